@@ -1,0 +1,52 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * A replica's entries in {@code (base().index, last().index]}. Changes are visible at once, and
+ * reach the disk in order. Whatever is in the log when it is opened is already durable.
+ */
+public interface Log {
+  /** The position just before the first entry held. */
+  Position base();
+
+  /** The last entry's position, or the base if there is none. */
+  Position last();
+
+  /** Returns the position at an index from the base to the last entry, without reading the disk. */
+  Position positionAt(long index);
+
+  /** The membership entries held, oldest first, without reading the disk. */
+  List<Entry> membershipEntries();
+
+  /** Adds the entry that follows the last one. */
+  void append(Entry entry);
+
+  /** Drops the entries after an index, which is not below the base. */
+  void truncateAfter(long index);
+
+  /** Drops every entry, and continues after the given position. */
+  void reset(Position base);
+
+  /** Allows entries up to an index to be dropped, while keeping at least the newest given bytes. */
+  void compact(long upToIndex, long keepBytes);
+
+  /** Calls back, in order, once every earlier change is durable. Waiting calls share one sync. */
+  void sync(Runnable done);
+
+  /**
+   * Returns consecutive entries from {@code from} to at most {@code to}, within {@code maxBytes}
+   * but at least one, or null if the first is no longer in memory.
+   */
+  @Nullable List<Entry> recent(long from, long to, int maxBytes);
+
+  /**
+   * Like {@link #recent}, but reads the disk. The result is empty if the first entry has been
+   * dropped, or the log was truncated or reset meanwhile.
+   */
+  void fetch(long from, long to, int maxBytes, Consumer<List<Entry>> done);
+}

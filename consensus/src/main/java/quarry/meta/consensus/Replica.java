@@ -1,0 +1,27 @@
+package quarry.meta.consensus;
+
+import quarry.meta.consensus.wire.PeerMessage;
+
+/** A voter or a listener, as its host drives it. Everything is called on the core thread. */
+public interface Replica {
+  /**
+   * Takes a message.
+   *
+   * @param fromVoter whether the sender has a voter's credentials
+   */
+  void onMessage(Peer from, boolean fromVoter, PeerMessage message);
+
+  /** A connection to a peer closed or was refused. Only a hint: the peer may be well. */
+  void onDisconnected(Peer peer);
+
+  /** Asks for a check to start as soon as pacing allows, because a read is waiting. */
+  void requestCheck();
+
+  /**
+   * Runs timers, and sends, syncs and applies what the inputs since the last call made ready. The
+   * host calls it after every batch of inputs and callbacks.
+   *
+   * @return the {@link Clock#nanos} at which to call again if nothing else happens
+   */
+  long poll();
+}

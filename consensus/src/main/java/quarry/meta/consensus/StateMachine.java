@@ -1,0 +1,23 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+
+/** What committed entries are applied to. */
+public interface StateMachine {
+  /** Where it stood when it was opened, or when a checkpoint was last installed. */
+  Basis basis();
+
+  /**
+   * Applies the next entries, of any kind, and stores {@code after} with them, atomically. Calls
+   * back, in order, once readers can see them. Several calls may be outstanding.
+   */
+  void apply(List<Entry> entries, Basis after, Runnable done);
+
+  /** The index that would survive a power cut. The log is needed from here on. */
+  long flushedIndex();
+
+  /** Asks for {@link #flushedIndex} to advance soon, because the log wants to shrink. */
+  void requestFlush();
+}

@@ -1,0 +1,22 @@
+package quarry.meta.consensus;
+
+import quarry.meta.consensus.wire.PeerMessage;
+
+/**
+ * Sends messages to other nodes, connecting as needed. Messages to one peer on one lane normally
+ * arrive in order, but any may be lost, repeated or late. A message is dropped when too many bytes
+ * are waiting, so senders keep their own windows.
+ */
+public interface Transport {
+  /** Each lane is its own connection, so that a backlog on one does not delay another. */
+  enum Lane {
+    /** Small and urgent: votes, checks, tree upkeep. */
+    CONTROL,
+    /** Entries, and whatever must stay in order with them. */
+    STREAM,
+    /** Checkpoint files. */
+    BULK
+  }
+
+  void send(Peer to, Lane lane, PeerMessage message);
+}

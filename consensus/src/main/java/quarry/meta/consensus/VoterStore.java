@@ -1,0 +1,24 @@
+package quarry.meta.consensus;
+
+import quarry.meta.consensus.wire.VoterState;
+
+/** A voter's term, vote and start id, and what is known about the disk that holds them. */
+public interface VoterStore {
+  /** What the disk was found to be at start. */
+  enum Disk {
+    /** Its start mark proves that it is current, or it belongs to a cluster just created. */
+    CURRENT,
+    /** Nothing is wrong with it, but no mark survives, so it may be an old copy. */
+    UNPROVEN,
+    /** Known to have lost something: it is, or has been, empty, damaged or behind its mark. */
+    LOST
+  }
+
+  Disk disk();
+
+  /** The state found at start. */
+  VoterState initial();
+
+  /** Calls back, in order, once the state is durable and the start mark covers it. */
+  void save(VoterState state, Runnable done);
+}

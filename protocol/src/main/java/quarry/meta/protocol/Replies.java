@@ -1,0 +1,26 @@
+package quarry.meta.protocol;
+
+import com.google.protobuf.MessageLite;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/** Builds replies. */
+public final class Replies {
+  private Replies() {}
+
+  public static Reply ok(long index) {
+    return Reply.newBuilder().setIndex(index).build();
+  }
+
+  public static Reply ok(long index, MessageLite body) {
+    return Reply.newBuilder().setIndex(index).setBody(body.toByteString()).build();
+  }
+
+  public static Reply error(ErrorCode code, String message) {
+    return Reply.newBuilder().setError(code).setMessage(message).build();
+  }
+
+  public static Reply unavailable(String message) {
+    return error(ErrorCode.UNAVAILABLE, message);
+  }
+}
