@@ -1,0 +1,149 @@
+package quarry.meta.server;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+
+/**
+ * A node's settings. The file lives outside the data folder, so that it survives a lost disk.
+ *
+ * @param version of the file's format
+ * @param listen where the native port binds, as {@code host:port}; HTTP and S3 take the next two
+ * @param advertise where others reach the native port
+ * @param dataDir relative to the file, unless absolute
+ * @param voters for a voter, every voter; for a listener, one or more nodes to join through
+ * @param credentials the folder with this node's credentials; needed beyond loopback
+ */
+public record NodeConfig(
+    int version,
+    String id,
+    Role role,
+    String clusterId,
+    String listen,
+    String advertise,
+    String dataDir,
+    List<Peer> voters,
+    @Nullable String credentials,
+    Tuning tuning) {
+  public static final int VERSION = 1;
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .build();
+
+  /** Whether a node takes part in elections and commits. */
+  public enum Role {
+    VOTER,
+    LISTENER
+  }
+
+  /**
+   * Settings that have defaults. Zero, or leaving one out of the file, selects the default.
+   *
+   * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind
+   * @param maxLagMs the staleness past which the node refuses every read
+   * @param memoryBytes the budget for caches and write buffers; by default, as much as the heap
+   * @param snapshotBytesPerSecond the most that this node sends to replicas that are catching up
+   * @param maxChildren how many listeners this node feeds; by default, it depends on the cores
+   * @param auditIntervalMs the pause between audits of the stored records against the log's digest
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public record Tuning(
+      long logRetentionBytes,
+      long maxLagMs,
+      long memoryBytes,
+      long snapshotBytesPerSecond,
+      int maxChildren,
+      long auditIntervalMs) {
+    public static final Tuning DEFAULTS = new Tuning(0, 0, 0, 0, 0, 0);
+
+    public Tuning withLogRetention(long bytes) {
+      return new Tuning(
+          bytes, maxLagMs, memoryBytes, snapshotBytesPerSecond, maxChildren, auditIntervalMs);
+    }
+
+    /** Returns these settings with this machine's defaults filled in. */
+    public Tuning resolved() {
+      Runtime machine = Runtime.getRuntime();
+      return new Tuning(
+          orDefault(logRetentionBytes, 512L << 20),
+          orDefault(maxLagMs, 2_000),
+          orDefault(memoryBytes, machine.maxMemory()),
+          orDefault(
+              snapshotBytesPerSecond, Math.min(machine.availableProcessors(), 8) * (24L << 20)),
+          (int) orDefault(maxChildren, machine.availableProcessors() == 1 ? 4 : 8),
+          orDefault(auditIntervalMs, 3_600_000));
+    }
+
+    private static long orDefault(long value, long fallback) {
+      require(value >= 0, "tuning values cannot be negative");
+      return value == 0 ? fallback : value;
+    }
+  }
+
+  public NodeConfig {
+    require(version == VERSION, "\"version\" must be " + VERSION);
+    require(
+        id != null && id.matches("[\\w.-]{1,64}"), "\"id\" must be 1 to 64 of A-Z a-z 0-9 _ . -");
+    require(role != null, "\"role\" must be voter or listener");
+    require(clusterId != null && !clusterId.isEmpty(), "\"clusterId\" is missing");
+    require(listen != null, "\"listen\" is missing");
+    require(dataDir != null, "\"dataDir\" is missing");
+    require(voters != null && !voters.isEmpty(), "\"voters\" must name at least one node");
+    advertise = Objects.requireNonNullElse(advertise, listen);
+    voters = List.copyOf(voters);
+    tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
+  }
+
+  /** Reads a file, and makes its folders absolute. */
+  public static NodeConfig read(Path file) throws IOException {
+    try {
+      return JSON.readValue(Files.readAllBytes(file), NodeConfig.class)
+          .resolveAgainst(file.toAbsolutePath());
+    } catch (JsonProcessingException e) {
+      String cause =
+          e.getCause() instanceof IllegalArgumentException invalid
+              ? invalid.getMessage()
+              : e.getOriginalMessage();
+      throw new IOException(file + " is not a valid node configuration: " + cause, e);
+    }
+  }
+
+  public void write(Path file) throws IOException {
+    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+  }
+
+  public Peer self() {
+    return new Peer(id, advertise);
+  }
+
+  private NodeConfig resolveAgainst(Path file) {
+    return new NodeConfig(
+        version,
+        id,
+        role,
+        clusterId,
+        listen,
+        advertise,
+        file.resolveSibling(dataDir).toString(),
+        voters,
+        credentials == null ? null : file.resolveSibling(credentials).toString(),
+        tuning);
+  }
+
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}
