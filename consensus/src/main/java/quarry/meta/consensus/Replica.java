@@ -1,5 +1,8 @@
 package quarry.meta.consensus;
 
+import java.util.List;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 
 /** A voter or a listener, as its host drives it. Everything is called on the core thread. */
@@ -24,4 +27,12 @@ public interface Replica {
    * @return the {@link Clock#nanos} at which to call again if nothing else happens
    */
   long poll();
+
+  /** The gate for this replica's reads. It never changes, and any thread may use it. */
+  ReadGate gate();
+
+  ReplicaStatus status();
+
+  /** Every node that this one has heard of lately, itself included. Costs no message. */
+  List<NodeInfo> directory();
 }

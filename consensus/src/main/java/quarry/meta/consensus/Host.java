@@ -1,0 +1,17 @@
+package quarry.meta.consensus;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The ports that every replica needs.
+ *
+ * @param random used on the core thread only; must differ from one run of a process to the next
+ */
+public record Host(
+    Clock clock,
+    RandomGenerator random,
+    Transport transport,
+    Log log,
+    StateMachine stateMachine,
+    Snapshots snapshots,
+    ReplicaEvents events) {}

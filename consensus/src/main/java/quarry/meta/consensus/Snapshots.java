@@ -1,0 +1,48 @@
+package quarry.meta.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.SnapshotManifest;
+
+/**
+ * Checkpoints of the state machine, as files. Every replica may be both a source and a receiver.
+ * Calls on the receiving side take effect, and call back, in order.
+ */
+public interface Snapshots {
+  /**
+   * Makes a checkpoint that includes every entry whose apply has called back. It is kept until it
+   * is released, even if another is installed meanwhile. Those left by an earlier run may go.
+   */
+  void create(Consumer<SnapshotManifest> done);
+
+  /**
+   * Reads a range, which lies inside a file of a checkpoint that is kept. Reads call back in order.
+   */
+  void read(ChunkRequest range, Consumer<ByteString> done);
+
+  /** Deletes a checkpoint, once the reads already asked for are done. */
+  void release(long snapshotId);
+
+  /**
+   * Starts or resumes receiving a checkpoint. Whatever was staged before, in this run or an earlier
+   * one, is kept for files of the same size and checksum and otherwise deleted. The manifest's file
+   * names have been checked to be plain and distinct.
+   *
+   * @param done takes the number of leading bytes already held of each file, in manifest order
+   */
+  void stage(SnapshotManifest manifest, Consumer<List<Long>> done);
+
+  /** Appends to a staged file, at the offset where its bytes end. They need not be durable yet. */
+  void write(int file, long offset, ByteString data, Runnable done);
+
+  /**
+   * Verifies and syncs the staged files, then replaces the state machine's data with them in one
+   * durable step, so that {@link StateMachine#basis} and its flushed index are the checkpoint's. No
+   * apply is outstanding meanwhile.
+   *
+   * @param done takes false if a file was damaged; it is then deleted, and the state is unchanged
+   */
+  void install(Consumer<Boolean> done);
+}
