@@ -197,11 +197,48 @@
         <version>3.3.0</version>
         <executions>
           <execution>
+            <id>jdk</id>
             <goals>
               <goal>select-jdk-toolchain</goal>
             </goals>
             <configuration>
               <version>[25,)</version>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- These two are run by .ci/format. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>formatter</id>
+            <inherited>false</inherited>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>com.google.googlejavaformat</groupId>
+                  <artifactId>google-java-format</artifactId>
+                  <version>1.37.0</version>
+                  <classifier>all-deps</classifier>
+                  <destFileName>formatter.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <inherited>false</inherited>
+        <executions>
+          <execution>
+            <id>formatter</id>
+            <configuration>
+              <executable>java</executable>
+              <commandlineArgs>-jar target/dependency/formatter.jar ${format.mode} @target/java-files</commandlineArgs>
             </configuration>
           </execution>
         </executions>
