@@ -1,0 +1,193 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Ack;
+import quarry.meta.consensus.wire.Append;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RaftMessage;
+
+/** Takes entries from the term's leader, if there is one, and notices when it has gone. */
+final class Follower implements Role {
+  private final Voter voter;
+  private @Nullable Peer leader;
+  private ByteString leaderStartId = ByteString.EMPTY;
+  private long loyalUntil;
+  private long campaignAt;
+  private boolean gaveWay;
+  private boolean takeOver;
+
+  /** The log equals the leader's up to here. */
+  private long matchedIndex;
+
+  private long highestSerial;
+  private long ackedIndex;
+  private boolean ackDue;
+  private @Nullable Position snapshotNeeded;
+
+  /** The vote that this follower has cast, until it is saved and can be sent. */
+  private @Nullable Runnable heldVote;
+
+  Follower(Voter voter) {
+    this.voter = voter;
+    campaignAt = voter.now() + voter.options().electionNanos() + stagger();
+  }
+
+  @Nullable Peer leader() {
+    return leader;
+  }
+
+  /** Whether it has heard a leader so recently that it refuses pre-votes. */
+  boolean isLoyal() {
+    return voter.now() < loyalUntil;
+  }
+
+  @Nullable Position snapshotNeeded() {
+    return snapshotNeeded;
+  }
+
+  /** Takes a message from the leader of the current term. */
+  void onLeaderMessage(Peer from, RaftMessage message) {
+    leader = from;
+    leaderStartId = message.getSender().getStartId();
+    loyalUntil = voter.now() + voter.options().loyaltyNanos();
+    campaignAt = loyalUntil + voter.options().heartbeatNanos();
+    gaveWay = false;
+    if (message.hasAppend()) {
+      onAppend(message.getAppend());
+    } else if (message.hasHeartbeat()) {
+      highestSerial = Math.max(highestSerial, message.getHeartbeat().getSerial());
+      ackDue = true;
+    } else {
+      takeOver = voter.mayCampaign();
+    }
+  }
+
+  /** A closed connection most often means a dead process, so there is no need to wait. */
+  void onDisconnected(Peer peer) {
+    if (leader != null && leader.id().equals(peer.id()) && isLoyal()) {
+      loyalUntil = 0;
+      // The others need a moment to notice too.
+      campaignAt = voter.now() + voter.options().heartbeatNanos() / 10;
+    }
+  }
+
+  /** Lets a rival finish its campaign. Only once, as the rival may be unable to hear its votes. */
+  void giveWay() {
+    if (!gaveWay) {
+      gaveWay = true;
+      campaignAt = Math.max(campaignAt, voter.now() + voter.options().heartbeatNanos());
+    }
+  }
+
+  void sendOnceSaved(Runnable vote) {
+    heldVote = vote;
+  }
+
+  @Override
+  public Role poll() {
+    if (takeOver) {
+      return new Candidate(voter, 0);
+    }
+    if (!voter.record().isSaved()) {
+      // A slow disk here is probably slow at the candidate too, so its time starts afterwards.
+      campaignAt = Math.max(campaignAt, voter.now() + voter.options().electionNanos());
+      return this;
+    }
+    if (heldVote != null) {
+      heldVote.run();
+      heldVote = null;
+    }
+    if (ackDue || durableMatch() > ackedIndex) {
+      acknowledge(Ack.newBuilder().setSerial(highestSerial));
+    }
+    if (voter.now() >= campaignAt && voter.now() >= campaignAt + turn() && voter.mayCampaign()) {
+      return new PreCandidate(voter, 0);
+    }
+    return this;
+  }
+
+  @Override
+  public long deadline() {
+    long at = voter.now() < campaignAt ? campaignAt : campaignAt + turn();
+    return at > voter.now() ? at : Long.MAX_VALUE;
+  }
+
+  private void onAppend(Append append) {
+    RaftLog log = voter.log();
+    highestSerial = Math.max(highestSerial, append.getSerial());
+    Position previous = append.getPrevious();
+    if (!Chain.holds(log.entries(), previous)) {
+      refuse(append);
+      return;
+    }
+    snapshotNeeded = null;
+    long matchedBefore = matchedIndex;
+    matchedIndex = Math.max(matchedIndex, log.accept(previous, append.getEntriesList()));
+    long commitBefore = log.commitIndex();
+    log.commit(Math.min(append.getCommit(), matchedIndex));
+    // Entries are acknowledged when they are durable, and news of a commit needs no answer.
+    ackDue |=
+        append.getEntriesCount() == 0
+            && (matchedIndex > matchedBefore || log.commitIndex() == commitBefore);
+  }
+
+  private void refuse(Append append) {
+    long previousIndex = append.getPrevious().getIndex();
+    // A late message may name a base that this log has meanwhile passed.
+    if (append.hasCatchUpTo() && previousIndex > voter.log().commitIndex()) {
+      snapshotNeeded = append.getCatchUpTo();
+    }
+    if (voter.record().isSaved()) {
+      acknowledge(
+          Ack.newBuilder().setSerial(append.getSerial()).setRetryAfter(retryAfter(previousIndex)));
+    }
+  }
+
+  /** The likeliest place at which the logs agree. A conflict rules out its whole term at once. */
+  private long retryAfter(long refusedIndex) {
+    RaftLog log = voter.log();
+    if (refusedIndex > log.lastIndex()) {
+      return log.lastIndex();
+    }
+    long index = Math.max(refusedIndex, log.commitIndex());
+    long term = log.entries().positionAt(index).getTerm();
+    while (index > log.commitIndex() && log.entries().positionAt(index).getTerm() == term) {
+      index--;
+    }
+    return index;
+  }
+
+  private void acknowledge(Ack.Builder ack) {
+    ackDue = false;
+    ackedIndex = durableMatch();
+    ack.setMatched(matchedIndex).setDurable(ackedIndex).setCommit(voter.log().commitIndex());
+    voter.reply(
+        Objects.requireNonNull(leader), leaderStartId, RaftMessage.newBuilder().setAck(ack));
+  }
+
+  private long durableMatch() {
+    return Math.min(matchedIndex, voter.log().durableIndex());
+  }
+
+  /** Followers campaign in the order in which they come after the leader in the membership. */
+  private long turn() {
+    if (leader == null) {
+      return 0;
+    }
+    List<String> ids =
+        Members.voters(voter.log().membership()).stream().map(Member::getId).toList();
+    int places = ids.indexOf(voter.id()) - ids.indexOf(leader.id()) - 1;
+    return Math.floorMod(places, Math.max(1, ids.size())) * voter.options().staggerNanos();
+  }
+
+  /** With no leader to count from, chance sets the order. */
+  private long stagger() {
+    return voter.random().nextLong(voter.options().electionNanos() / 2);
+  }
+}

@@ -1,0 +1,172 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.TakeOver;
+
+/** Appends entries, commits what a quorum has on disk, and leaves when it can no longer serve. */
+final class Leader implements Role {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  private final Voter voter;
+  private final Followers followers;
+  private final Reconfiguration reconfiguration;
+  private final long barrierIndex;
+  private final long electedAt;
+  private long heartbeatAt;
+
+  /**
+   * Set during a handover, when the log must stand still so that the successor can reach its end.
+   */
+  private @Nullable Replicator successor;
+
+  private long handoverEndsAt;
+  private long takeOverDueAt;
+
+  Leader(Voter voter) {
+    this.voter = voter;
+    followers = new Followers(voter);
+    reconfiguration =
+        new Reconfiguration(voter, followers, () -> hasCommittedInTerm() && acceptsProposals());
+    // Linking first makes the first probe name the entry before the barrier, which others hold.
+    followers.all();
+    barrierIndex = voter.log().append(voter.record().term(), Entry.Kind.BARRIER, ByteString.EMPTY);
+    electedAt = voter.now();
+    LOG.info("Leading term {} from index {}", voter.record().term(), barrierIndex);
+  }
+
+  Followers followers() {
+    return followers;
+  }
+
+  Reconfiguration reconfiguration() {
+    return reconfiguration;
+  }
+
+  boolean hasCommittedInTerm() {
+    return voter.log().commitIndex() >= barrierIndex;
+  }
+
+  boolean acceptsProposals() {
+    return successor == null && isVoter();
+  }
+
+  void onAck(Peer from, RaftMessage message) {
+    Replicator link = followers.get(from.id());
+    if (link != null) {
+      link.onAck(message.getSender(), message.getAck());
+    }
+  }
+
+  /** Starts a handover to the given voter, or to the best one (Raft thesis, 3.10). */
+  Verdict handOver(@Nullable String id) {
+    if (voter.id().equals(id)) {
+      return Verdict.accepted(id + " already leads");
+    }
+    if (id != null && !Members.isVoter(voter.log().membership(), id)) {
+      return Verdict.refused(id + " is not a voter");
+    }
+    if (successor == null) {
+      successor = bestSuccessor(id);
+      handoverEndsAt = voter.now() + voter.options().patienceNanos();
+    }
+    if (successor == null) {
+      return Verdict.refused(
+          (id == null ? "no other voter is" : id + " is not") + " up and verified");
+    }
+    String chosen = successor.peer().id();
+    return id == null || id.equals(chosen)
+        ? Verdict.accepted("handing over to " + chosen)
+        : Verdict.busy("already handing over to " + chosen);
+  }
+
+  @Override
+  public Role poll() {
+    long quorumIndex = followers.quorumIndex();
+    // Counting copies commits only entries of the leader's own term (Raft paper, 5.4.2).
+    if (quorumIndex >= barrierIndex) {
+      voter.log().commit(quorumIndex);
+    }
+    if (successor == null) {
+      reconfiguration.poll();
+    }
+    if (voter.now() >= heartbeatAt) {
+      heartbeatAt = voter.now() + voter.options().heartbeatNanos();
+      if (hasLostQuorum()) {
+        LOG.warn("Stepping down in term {}: no quorum is answering", voter.record().term());
+        return new Follower(voter);
+      }
+      followers.all().forEach(Replicator::heartbeat);
+      giveWayIfStalled();
+    }
+    followers.all().forEach(Replicator::send);
+    return isVoter() || !voter.log().isMembershipCommitted() ? continueHandover() : leave();
+  }
+
+  @Override
+  public long deadline() {
+    return heartbeatAt;
+  }
+
+  private boolean isVoter() {
+    return Members.isVoter(voter.log().membership(), voter.id());
+  }
+
+  private boolean hasLostQuorum() {
+    long patience = voter.options().patienceNanos();
+    return voter.now() - electedAt >= patience
+        && !followers.isQuorum(voter.log().membership(), link -> link.answeredWithin(patience));
+  }
+
+  /** A disk that is merely as slow as everyone else's is no reason for an election. */
+  private void giveWayIfStalled() {
+    Replicator best = successor == null ? bestSuccessor(null) : null;
+    if (best != null
+        && voter.log().isStalled(voter.options().patienceNanos(), best.durableIndex())) {
+      LOG.warn("The disk has stalled: {}", handOver(best.peer().id()).message());
+    }
+  }
+
+  private Role continueHandover() {
+    if (successor == null) {
+      return this;
+    }
+    if (voter.now() >= handoverEndsAt) {
+      LOG.warn("{} did not take over; still leading", successor.peer().id());
+      successor = null;
+    } else if (successor.durableIndex() == voter.log().lastIndex()
+        && voter.now() >= takeOverDueAt) {
+      takeOverDueAt = voter.now() + voter.options().heartbeatNanos();
+      askToTakeOver(successor);
+    }
+    return this;
+  }
+
+  private Role leave() {
+    LOG.info("Stepping down in term {}: removed from the cluster", voter.record().term());
+    Replicator best = bestSuccessor(null);
+    if (best != null) {
+      askToTakeOver(best);
+    }
+    return new Follower(voter);
+  }
+
+  private void askToTakeOver(Replicator link) {
+    voter.send(link.peer(), RaftMessage.newBuilder().setTakeOver(TakeOver.getDefaultInstance()));
+  }
+
+  private @Nullable Replicator bestSuccessor(@Nullable String id) {
+    return followers.all().stream()
+        .filter(link -> id == null || link.peer().id().equals(id))
+        .filter(link -> Members.isVoter(voter.log().membership(), link.peer().id()))
+        .filter(link -> followers.isVerified(link) && followers.isReachable(link))
+        .max(Comparator.comparingLong(Replicator::durableIndex))
+        .orElse(null);
+  }
+}

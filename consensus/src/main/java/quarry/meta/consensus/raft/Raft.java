@@ -1,0 +1,281 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Ack;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.Vote;
+import quarry.meta.consensus.wire.VoteRequest;
+
+/**
+ * One voter's part in electing leaders and committing entries. It calls nobody back: its owner
+ * feeds it inputs, calls {@link #poll}, and reads what has changed. Core thread only.
+ */
+public final class Raft {
+  private static final Verdict NOT_LEADER =
+      new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is not the leader");
+
+  private final Voter voter;
+  private final VoterRecord record;
+  private final RaftLog log;
+  private Role role;
+
+  /**
+   * Starts as a follower.
+   *
+   * @param random must never repeat across starts, because start ids are drawn from it
+   * @param entries wholly durable
+   * @param basis where the state machine stands, which the log must hold
+   */
+  public Raft(
+      RaftOptions options,
+      Clock clock,
+      RandomGenerator random,
+      Transport transport,
+      Log entries,
+      VoterStore store,
+      Basis basis) {
+    AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
+    record = new VoterRecord(store, options.trustDisk(), random);
+    log = new RaftLog(entries, basis, Members.of(options.startupVoters()), awake);
+    voter = new Voter(options, awake, random, transport, record, log);
+    role = new Follower(voter);
+    observeTerm(log.last().getTerm());
+  }
+
+  public void onMessage(Peer from, RaftMessage message) {
+    voter.clock().advance();
+    switch (message.getKindCase()) {
+      case VOTE_REQUEST -> onVoteRequest(from, message);
+      case APPEND, HEARTBEAT, TAKE_OVER -> onLeaderMessage(from, message);
+      case VOTE, ACK -> onReply(from, message);
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  public void onDisconnected(Peer peer) {
+    voter.clock().advance();
+    if (role instanceof Follower follower) {
+      follower.onDisconnected(peer);
+    }
+  }
+
+  /** Runs timers, commits, sends and syncs. Returns the {@link Clock#nanos} of the next timer. */
+  public long poll() {
+    voter.clock().advance();
+    for (Role next = role.poll(); !next.equals(role); next = role.poll()) {
+      role = next;
+    }
+    log.sync();
+    ByteString startId = record.startId();
+    record.review(
+        Members.find(log.membership(), voter.id()),
+        Members.find(log.settledMembership(), voter.id()));
+    if (!startId.equals(record.startId())) {
+      role = new Follower(voter);
+    }
+    return voter.clock().wakeAt(role.deadline());
+  }
+
+  public long term() {
+    return record.term();
+  }
+
+  /** The leader of the current term, if known and not given up on. */
+  public @Nullable Peer leader() {
+    if (role instanceof Follower follower) {
+      return follower.leader();
+    }
+    return isLeader() ? voter.options().self() : null;
+  }
+
+  public boolean isLeader() {
+    return role instanceof Leader;
+  }
+
+  /** It may be ahead of this voter's own disk, but not of its log. */
+  public long commitIndex() {
+    return log.commitIndex();
+  }
+
+  /** Whether this voter leads, and its commit index covers all that earlier leaders committed. */
+  public boolean hasCommittedInTerm() {
+    return role instanceof Leader leader && leader.hasCommittedInTerm();
+  }
+
+  public Standing standing() {
+    return record.standing();
+  }
+
+  /** The newest membership in the log, committed or not. */
+  public Membership membership() {
+    return log.membership();
+  }
+
+  /** Whether this voter leads, and is neither handing over nor being removed. */
+  public boolean acceptsProposals() {
+    return role instanceof Leader leader && leader.acceptsProposals();
+  }
+
+  /** Appends a payload, which the next poll sends and syncs, and returns its index. */
+  public long propose(ByteString payload) {
+    if (!acceptsProposals()) {
+      throw new IllegalStateException(voter.id() + " accepts no proposals");
+    }
+    return log.append(record.term(), Entry.Kind.DATA, payload);
+  }
+
+  /** A committed position that this log lacks, if the leader has compacted what leads up to it. */
+  public @Nullable Position snapshotNeeded() {
+    return role instanceof Follower follower ? follower.snapshotNeeded() : null;
+  }
+
+  /**
+   * Gives the log up to the owner, who may reset it and spool committed entries into it, and who
+   * calls nothing else here until {@link #resume}. So the voter neither votes nor acknowledges
+   * while it lacks the state behind its log.
+   */
+  public void suspend() {
+    role = new Follower(voter);
+    log.release();
+  }
+
+  /** Takes the log back, once the state machine stands at a position that the log holds. */
+  public void resume(Basis basis) {
+    log.rebase(basis);
+    role = new Follower(voter);
+    observeTerm(log.last().getTerm());
+  }
+
+  /** Takes word from elsewhere that an entry is committed. Ignored unless the log holds it. */
+  public void learnCommitted(long index, long hash) {
+    if (Chain.holds(log.entries(), Position.newBuilder().setIndex(index).setHash(hash).build())) {
+      log.commit(index);
+    }
+  }
+
+  public Verdict addVoter(Peer peer) {
+    return role instanceof Leader leader ? leader.reconfiguration().add(peer) : NOT_LEADER;
+  }
+
+  public Verdict removeVoter(String id) {
+    return role instanceof Leader leader ? leader.reconfiguration().remove(id) : NOT_LEADER;
+  }
+
+  /** Hands over to the given voter, or with null to the one that is furthest along. */
+  public Verdict transferLeadership(@Nullable String id) {
+    return role instanceof Leader leader ? leader.handOver(id) : NOT_LEADER;
+  }
+
+  public RaftStatus status() {
+    Canvass canvass = canvass();
+    return new RaftStatus(
+        isLeader() ? "leader" : canvass == null ? "follower" : "candidate",
+        term(),
+        leader(),
+        log.commitIndex(),
+        log.lastIndex(),
+        standing().getVerified(),
+        log.membership(),
+        log.isMembershipCommitted(),
+        role instanceof Leader leader ? leader.followers().status() : List.of(),
+        role instanceof PreCandidate asking ? asking.canvass().waitingFor() : List.of(),
+        role instanceof PreCandidate asking ? asking.canvass().obstacle() : "");
+  }
+
+  /** Votes go to any voter that asks: this one's own membership may be out of date. */
+  private void onVoteRequest(Peer from, RaftMessage message) {
+    VoteRequest request = message.getVoteRequest();
+    boolean eligible = message.getTerm() >= term() && log.isNoNewerThan(request.getLast());
+    if (request.getPreVote()) {
+      boolean granted = eligible && !hasLiveLeader();
+      if (granted && role instanceof Follower follower) {
+        follower.giveWay();
+      }
+      answer(from, message, granted);
+      return;
+    }
+    ByteString startId = message.getSender().getStartId();
+    boolean laterTerm = message.getTerm() > term();
+    if (!eligible || !(laterTerm || (leader() == null && record.mayVoteFor(from.id(), startId)))) {
+      observeTerm(message.getTerm());
+      answer(from, message, false);
+      return;
+    }
+    if (laterTerm || !record.hasVoted()) {
+      record.vote(message.getTerm(), from.id(), startId);
+      role = new Follower(voter);
+    }
+    if (role instanceof Follower follower) {
+      follower.sendOnceSaved(() -> answer(from, message, true));
+    }
+  }
+
+  private void answer(Peer to, RaftMessage request, boolean granted) {
+    Vote.Builder vote =
+        Vote.newBuilder().setCampaign(request.getVoteRequest().getCampaign()).setGranted(granted);
+    voter.reply(to, request.getSender().getStartId(), RaftMessage.newBuilder().setVote(vote));
+  }
+
+  private void onLeaderMessage(Peer from, RaftMessage message) {
+    if (message.getTerm() < term()) {
+      // An empty answer, whose term makes the sender step down.
+      voter.reply(
+          from,
+          message.getSender().getStartId(),
+          RaftMessage.newBuilder().setAck(Ack.getDefaultInstance()));
+      return;
+    }
+    observeTerm(message.getTerm());
+    if (isLeader()) {
+      throw new IllegalStateException(from.id() + " also claims to lead term " + term());
+    }
+    Follower follower = role instanceof Follower current ? current : new Follower(voter);
+    role = follower;
+    follower.onLeaderMessage(from, message);
+  }
+
+  private void onReply(Peer from, RaftMessage message) {
+    if (!message.getAskerStartId().equals(record.startId())) {
+      return;
+    }
+    observeTerm(message.getTerm());
+    Canvass canvass = canvass();
+    if (message.hasVote() && canvass != null) {
+      canvass.onVote(from, message);
+    } else if (message.hasAck() && message.getTerm() == term() && role instanceof Leader leader) {
+      leader.onAck(from, message);
+    }
+  }
+
+  private void observeTerm(long term) {
+    if (term > record.term()) {
+      record.enterTerm(term);
+      role = new Follower(voter);
+    }
+  }
+
+  private boolean hasLiveLeader() {
+    return isLeader() || (role instanceof Follower follower && follower.isLoyal());
+  }
+
+  private @Nullable Canvass canvass() {
+    if (role instanceof PreCandidate preCandidate) {
+      return preCandidate.canvass();
+    }
+    return role instanceof Candidate candidate ? candidate.canvass() : null;
+  }
+}

@@ -1,0 +1,189 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Position;
+
+/** The log with what Raft tracks beside it: how much is durable and committed, and who votes. */
+final class RaftLog {
+  private final Log log;
+  private final AwakeClock clock;
+  private final Membership startupMembership;
+
+  /** By the index from which each holds. The first is the newest that is committed and durable. */
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
+  private long commitIndex;
+  private long durableIndex;
+
+  /** What the running sync will make durable, or -1 if none is running. */
+  private long syncingIndex = -1;
+
+  private long syncStartedAt;
+
+  RaftLog(Log log, Basis basis, Membership startupMembership, AwakeClock clock) {
+    this.log = log;
+    this.clock = clock;
+    this.startupMembership = startupMembership;
+    this.durableIndex = log.last().getIndex();
+    rebase(basis);
+  }
+
+  /** Continues from a state machine's position. */
+  void rebase(Basis basis) {
+    long index = basis.getPosition().getIndex();
+    if (!Chain.holds(log, basis.getPosition())) {
+      throw new IllegalArgumentException("the log does not hold the state at index " + index);
+    }
+    commitIndex = index;
+    memberships.clear();
+    boolean named = basis.getMembership().getMembersCount() > 0;
+    memberships.put(index, named ? basis.getMembership() : startupMembership);
+    for (Entry entry : log.membershipEntries()) {
+      if (entry.getIndex() > index) {
+        memberships.put(entry.getIndex(), Chain.membershipOf(entry));
+      }
+    }
+  }
+
+  /** Someone else will change the log, so nothing is known to be durable until the next sync. */
+  void release() {
+    dropped(0);
+  }
+
+  /** For reading only. */
+  Log entries() {
+    return log;
+  }
+
+  Position last() {
+    return log.last();
+  }
+
+  long lastIndex() {
+    return log.last().getIndex();
+  }
+
+  long commitIndex() {
+    return commitIndex;
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  /** The newest membership, which takes effect as soon as it is appended. */
+  Membership membership() {
+    return memberships.lastEntry().getValue();
+  }
+
+  boolean isMembershipCommitted() {
+    return memberships.lastKey() <= commitIndex;
+  }
+
+  /** The newest membership that is both committed and on this voter's disk. */
+  Membership settledMembership() {
+    long settled = Math.min(commitIndex, durableIndex);
+    while (memberships.size() > 1 && memberships.higherKey(memberships.firstKey()) <= settled) {
+      memberships.pollFirstEntry();
+    }
+    return memberships.firstEntry().getValue();
+  }
+
+  /** Whether a log that ends at the position is at least as up to date (Raft paper, 5.4.1). */
+  boolean isNoNewerThan(Position other) {
+    Position last = log.last();
+    return last.getTerm() != other.getTerm()
+        ? last.getTerm() < other.getTerm()
+        : last.getIndex() <= other.getIndex();
+  }
+
+  /** Adds an entry of this voter's own making, and returns its index. */
+  long append(long term, Entry.Kind kind, ByteString payload) {
+    Entry entry = Chain.next(log.last(), term, kind, payload);
+    append(entry);
+    return entry.getIndex();
+  }
+
+  /**
+   * Takes entries that follow a position this log holds, replacing any that conflict. Stops at one
+   * that breaks the chain or contradicts a committed entry.
+   *
+   * @return the index up to which this log now equals the sender's
+   */
+  long accept(Position previous, List<Entry> entries) {
+    Position reached = previous;
+    for (Entry entry : entries) {
+      if (!Chain.follows(reached, entry)) {
+        break;
+      }
+      Position position = Chain.positionOf(entry);
+      if (!Chain.holds(log, position)) {
+        if (entry.getIndex() <= commitIndex) {
+          break;
+        }
+        truncateAfter(reached.getIndex());
+        append(entry);
+      }
+      reached = position;
+    }
+    return reached.getIndex();
+  }
+
+  void commit(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** Starts a sync if one is due. Entries that arrive meanwhile share the next. */
+  void sync() {
+    if (syncingIndex < 0 && durableIndex < lastIndex()) {
+      syncingIndex = lastIndex();
+      syncStartedAt = clock.now();
+      log.sync(this::synced);
+    }
+  }
+
+  boolean isSynced() {
+    return durableIndex == lastIndex();
+  }
+
+  /** Whether the running sync has taken this long, although another disk holds all it covers. */
+  boolean isStalled(long nanos, long durableElsewhere) {
+    return syncingIndex >= 0
+        && clock.now() - syncStartedAt >= nanos
+        && durableElsewhere >= syncingIndex;
+  }
+
+  private void synced() {
+    durableIndex = Math.max(durableIndex, syncingIndex);
+    syncingIndex = -1;
+  }
+
+  private void append(Entry entry) {
+    log.append(entry);
+    if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+      memberships.put(entry.getIndex(), Chain.membershipOf(entry));
+    }
+  }
+
+  private void truncateAfter(long index) {
+    if (index < lastIndex()) {
+      log.truncateAfter(index);
+      memberships.tailMap(index, false).clear();
+      dropped(index);
+    }
+  }
+
+  /** The running sync says nothing about the entries that will take the dropped ones' places. */
+  private void dropped(long keptIndex) {
+    durableIndex = Math.min(durableIndex, keptIndex);
+    syncingIndex = Math.min(syncingIndex, keptIndex);
+  }
+}

@@ -1,0 +1,74 @@
+package quarry.meta.consensus.raft;
+
+import java.time.Duration;
+import java.util.List;
+import quarry.meta.consensus.Peer;
+
+/**
+ * A voter's settings.
+ *
+ * @param self this voter
+ * @param startupVoters the voters in the start-up configuration: the membership of an empty log,
+ *     and part of "every voter" in an election, because an old disk holds an old membership
+ * @param trustDisk whether an operator vouches that the disk is not an old copy
+ * @param heartbeatNanos the unit of all Raft timers
+ * @param maxAppendBytes the most entry bytes in one message, unless one entry is larger
+ * @param maxInFlightBytes the most entry bytes sent to a follower and not yet on its disk
+ */
+public record RaftOptions(
+    Peer self,
+    List<Peer> startupVoters,
+    boolean trustDisk,
+    long heartbeatNanos,
+    int maxAppendBytes,
+    int maxInFlightBytes) {
+
+  /** Six missed heartbeats start an election, which leaves time to finish it within 0.5 s. */
+  public static final long DEFAULT_HEARTBEAT_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Takes about 4 ms at 1 Gbit/s. */
+  private static final int DEFAULT_MAX_APPEND_BYTES = 512 << 10;
+
+  /** Carries 160 MB/s when a round trip and a sync take 50 ms. */
+  private static final int DEFAULT_MAX_IN_FLIGHT_BYTES = 8 << 20;
+
+  public RaftOptions {
+    startupVoters = List.copyOf(startupVoters);
+    if (heartbeatNanos <= 0 || maxAppendBytes <= 0 || maxInFlightBytes <= 0) {
+      throw new IllegalArgumentException("the heartbeat and the byte limits must be positive");
+    }
+  }
+
+  public static RaftOptions defaults(Peer self, List<Peer> startupVoters, boolean trustDisk) {
+    return new RaftOptions(
+        self,
+        startupVoters,
+        trustDisk,
+        DEFAULT_HEARTBEAT_NANOS,
+        DEFAULT_MAX_APPEND_BYTES,
+        DEFAULT_MAX_IN_FLIGHT_BYTES);
+  }
+
+  /** The silence after which the first follower campaigns. */
+  long electionNanos() {
+    return 6 * heartbeatNanos;
+  }
+
+  /** How long a follower stands by its leader. Others may have last heard it a heartbeat sooner. */
+  long loyaltyNanos() {
+    return electionNanos() - heartbeatNanos;
+  }
+
+  /** The head start each follower has on the next, so that votes are seldom split. */
+  long staggerNanos() {
+    return heartbeatNanos / 2;
+  }
+
+  /**
+   * How long a leader waits for a quorum, for its own disk or for a handover. It is generous, since
+   * followers that lose a leader do not wait for it to notice.
+   */
+  long patienceNanos() {
+    return 20 * heartbeatNanos;
+  }
+}

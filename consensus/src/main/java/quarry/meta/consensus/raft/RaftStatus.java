@@ -1,0 +1,33 @@
+package quarry.meta.consensus.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Membership;
+
+/**
+ * A voter's view of the group at one moment, for operators.
+ *
+ * @param role "leader", "follower" or "candidate"
+ * @param membership the newest in this voter's log
+ * @param membershipCommitted whether that membership is known to be committed
+ * @param followers how far each other member has come; empty except at the leader
+ * @param waitingFor the voters without which no leader can be elected, since too few are verified
+ * @param obstacle why no leader can be elected and what to do about it, or empty
+ */
+public record RaftStatus(
+    String role,
+    long term,
+    @Nullable Peer leader,
+    long commitIndex,
+    long lastIndex,
+    boolean verified,
+    Membership membership,
+    boolean membershipCommitted,
+    List<FollowerStatus> followers,
+    List<String> waitingFor,
+    String obstacle) {
+
+  /** A follower as its leader sees it. */
+  public record FollowerStatus(String id, long durableIndex, boolean verified, boolean reachable) {}
+}

@@ -1,0 +1,216 @@
+package quarry.meta.consensus.raft;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Ack;
+import quarry.meta.consensus.wire.Append;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Heartbeat;
+import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.Standing;
+
+/**
+ * The leader's link to one member. It probes with empty appends until the logs are known to meet,
+ * then streams entries within a window that the member's disk drains.
+ */
+final class Replicator {
+  /** Bounds the window's bookkeeping when entries are tiny. */
+  private static final int MAX_APPENDS_IN_FLIGHT = 1024;
+
+  private record InFlight(long lastIndex, int bytes) {}
+
+  private final Voter voter;
+  private final Peer peer;
+  private final Deque<InFlight> window = new ArrayDeque<>();
+  private long windowBytes;
+
+  private @Nullable Standing standing;
+  private long heardAt;
+  private long serial;
+
+  /** Messages up to this serial may have been answered by an earlier start of the member. */
+  private long startSerial;
+
+  /** Messages up to this serial were sent before the last rewind, so their refusal is old news. */
+  private long rewindSerial;
+
+  /** Never falls while the member's start id stays the same. */
+  private long durableIndex;
+
+  private long sentIndex;
+  private long sentCommit;
+  private long reportedCommit;
+  private boolean streaming;
+  private boolean probeDue = true;
+  private boolean fetching;
+  private List<Entry> fetched = List.of();
+
+  Replicator(Voter voter, Peer peer) {
+    this.voter = voter;
+    this.peer = peer;
+    this.sentIndex = voter.log().lastIndex();
+    this.heardAt = voter.now();
+  }
+
+  Peer peer() {
+    return peer;
+  }
+
+  /** Null until the member has answered in this term. */
+  @Nullable Standing standing() {
+    return standing;
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  boolean answeredWithin(long nanos) {
+    return standing != null && voter.now() - heardAt < nanos;
+  }
+
+  /** Whether it is at most one window behind. */
+  boolean isCaughtUp() {
+    return streaming && sentIndex == voter.log().lastIndex();
+  }
+
+  void onAck(Standing sender, Ack ack) {
+    if (!recognise(sender, ack.getSerial())) {
+      return;
+    }
+    heardAt = voter.now();
+    reportedCommit = ack.getCommit();
+    durableIndex = Math.max(durableIndex, ack.getDurable());
+    while (!window.isEmpty() && window.getFirst().lastIndex() <= durableIndex) {
+      windowBytes -= window.removeFirst().bytes();
+    }
+    if (ack.getSerial() <= rewindSerial) {
+      return;
+    }
+    if (ack.hasRetryAfter()) {
+      rewind(ack.getRetryAfter());
+    } else if (!streaming && ack.getMatched() >= sentIndex && sentIndex >= baseIndex()) {
+      streaming = true;
+      sentIndex = ack.getMatched();
+    }
+  }
+
+  /** Shows that the leader is alive, and finds out whether an append was lost. */
+  void heartbeat() {
+    voter.send(
+        peer, RaftMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder().setSerial(++serial)));
+    probeDue |=
+        !streaming || durableIndex < sentIndex || reportedCommit < voter.log().commitIndex();
+  }
+
+  /** Sends the entries that fit the window, and otherwise any news of the commit index. */
+  void send() {
+    if (sentIndex < baseIndex()) {
+      rewind(sentIndex);
+    }
+    while (streaming && hasRoom() && sentIndex < voter.log().lastIndex()) {
+      List<Entry> entries = nextEntries();
+      if (entries.isEmpty()) {
+        break;
+      }
+      append(entries);
+    }
+    if (probeDue || (streaming && sentCommit < Math.min(sentIndex, voter.log().commitIndex()))) {
+      append(List.of());
+    }
+  }
+
+  /**
+   * Accepts a different start id only in answer to a message sent after the present one was first
+   * heard. That proves it the later start, so a delayed reply cannot bring back an earlier one.
+   */
+  private boolean recognise(Standing sender, long answeredSerial) {
+    if (standing != null && standing.getStartId().equals(sender.getStartId())) {
+      if (sender.getVerified()) {
+        standing = sender;
+      }
+      return true;
+    }
+    if (answeredSerial <= startSerial) {
+      return false;
+    }
+    if (standing != null) {
+      durableIndex = 0;
+      rewind(voter.log().lastIndex());
+    }
+    standing = sender;
+    startSerial = serial;
+    return true;
+  }
+
+  private void rewind(long retryAfter) {
+    long index = Math.clamp(retryAfter, baseIndex(), voter.log().lastIndex());
+    // Asking the same again at once would spin while the member fetches a snapshot.
+    probeDue |= streaming || index != sentIndex;
+    sentIndex = index;
+    streaming = false;
+    rewindSerial = serial;
+    window.clear();
+    windowBytes = 0;
+  }
+
+  private boolean hasRoom() {
+    return windowBytes < voter.options().maxInFlightBytes()
+        && window.size() < MAX_APPENDS_IN_FLIGHT;
+  }
+
+  /** Returns nothing while the entries are being read from disk. */
+  private List<Entry> nextEntries() {
+    List<Entry> ready = fetched;
+    fetched = List.of();
+    if (!ready.isEmpty() && ready.getFirst().getIndex() == sentIndex + 1) {
+      return ready;
+    }
+    Log log = voter.log().entries();
+    int maxBytes = voter.options().maxAppendBytes();
+    List<Entry> recent = log.recent(sentIndex + 1, voter.log().lastIndex(), maxBytes);
+    if (recent != null) {
+      return recent;
+    }
+    if (!fetching) {
+      fetching = true;
+      log.fetch(sentIndex + 1, voter.log().lastIndex(), maxBytes, this::onFetched);
+    }
+    return List.of();
+  }
+
+  private void onFetched(List<Entry> entries) {
+    fetching = false;
+    fetched = entries;
+  }
+
+  private void append(List<Entry> entries) {
+    Log log = voter.log().entries();
+    Append.Builder builder =
+        Append.newBuilder()
+            .setSerial(++serial)
+            .setPrevious(log.positionAt(sentIndex))
+            .addAllEntries(entries)
+            .setCommit(voter.log().commitIndex());
+    if (sentIndex == baseIndex()) {
+      builder.setCatchUpTo(log.positionAt(builder.getCommit()));
+    }
+    Append append = builder.build();
+    voter.send(peer, RaftMessage.newBuilder().setAppend(append));
+    if (!entries.isEmpty()) {
+      sentIndex = entries.getLast().getIndex();
+      window.addLast(new InFlight(sentIndex, append.getSerializedSize()));
+      windowBytes += append.getSerializedSize();
+    }
+    sentCommit = Math.min(sentIndex, append.getCommit());
+    probeDue = false;
+  }
+
+  private long baseIndex() {
+    return voter.log().entries().base().getIndex();
+  }
+}

@@ -1,0 +1,153 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.VoterState;
+
+/**
+ * A voter's term, vote, start id and standing. Changes show at once and are saved in order; a
+ * message that relies on the term or the vote must wait until {@link #isSaved}.
+ */
+final class VoterRecord {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterRecord.class);
+
+  private static final int START_ID_BYTES = 16;
+
+  /** Ids are dropped only after this many power cuts in a row with no verification between. */
+  private static final int MAX_FORMER_START_IDS = 16;
+
+  private final VoterStore store;
+  private final RandomGenerator random;
+  private VoterState state;
+  private Standing standing = Standing.getDefaultInstance();
+  private int unsavedPromises;
+
+  VoterRecord(VoterStore store, boolean trustDisk, RandomGenerator random) {
+    this.store = store;
+    this.random = random;
+    this.state = store.initial();
+    VoterStore.Disk disk = store.disk();
+    boolean lost = disk == VoterStore.Disk.LOST || state.getLost();
+    boolean vouched = trustDisk && !lost;
+    if (trustDisk && lost) {
+      LOG.warn("Ignoring --trust-disk: this disk is known to be empty, damaged or out of date");
+    }
+    boolean current = disk == VoterStore.Disk.CURRENT && !state.getStartId().isEmpty();
+    if (current && (state.getVerified() || !vouched)) {
+      publishStanding();
+    } else {
+      startAgain(vouched, lost);
+    }
+  }
+
+  long term() {
+    return state.getTerm();
+  }
+
+  ByteString startId() {
+    return state.getStartId();
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  boolean isSaved() {
+    return unsavedPromises == 0;
+  }
+
+  /** Moves to a later term, with no vote cast. */
+  void enterTerm(long term) {
+    promise(state.toBuilder().setTerm(term).clearVotedFor().clearVotedForStartId());
+  }
+
+  /** A vote is for one start of a candidate, or a rolled-back leader could win its term twice. */
+  boolean mayVoteFor(String id, ByteString startId) {
+    return !hasVoted()
+        || (state.getVotedFor().equals(id) && state.getVotedForStartId().equals(startId));
+  }
+
+  boolean hasVoted() {
+    return !state.getVotedFor().isEmpty();
+  }
+
+  void vote(long term, String id, ByteString startId) {
+    promise(state.toBuilder().setTerm(term).setVotedFor(id).setVotedForStartId(startId));
+  }
+
+  /**
+   * Brings the standing in line with the log.
+   *
+   * @param newest this voter in the newest membership of its log
+   * @param settled this voter in the newest membership that is committed and on its disk
+   */
+  void review(@Nullable Member newest, @Nullable Member settled) {
+    if (standing.getVerified() && isSupersededBy(newest)) {
+      LOG.warn("The log names another start of this voter; starting again unverified");
+      startAgain(false, state.getLost());
+    } else if ((!state.getVerified() || state.getFormerStartIdsCount() > 0)
+        && namesThisStart(newest)
+        && namesThisStart(settled)) {
+      verify();
+    }
+  }
+
+  /** A member without a start id has yet to be named, which supersedes nobody. */
+  private boolean isSupersededBy(@Nullable Member member) {
+    return member != null && !member.getStartId().isEmpty() && !Quorum.isVerified(member, standing);
+  }
+
+  private boolean namesThisStart(@Nullable Member member) {
+    return member != null && member.getStartId().equals(state.getStartId());
+  }
+
+  /** The standing rises only once saved, so that a process crash cannot take it back. */
+  private void verify() {
+    LOG.info("Verified: this voter now counts toward a majority");
+    state = state.toBuilder().setVerified(true).setLost(false).clearFormerStartIds().build();
+    store.save(state, this::publishStanding);
+  }
+
+  private void startAgain(boolean verified, boolean lost) {
+    List<ByteString> former = new ArrayList<>(state.getFormerStartIdsList());
+    former.add(state.getStartId());
+    if (former.size() > MAX_FORMER_START_IDS) {
+      // The first is the last one verified, and so the likeliest to be the one named.
+      former.remove(1);
+    }
+    byte[] startId = new byte[START_ID_BYTES];
+    random.nextBytes(startId);
+    promise(
+        state.toBuilder()
+            .setStartId(ByteString.copyFrom(startId))
+            .setVerified(verified)
+            .setLost(lost)
+            .clearFormerStartIds()
+            .addAllFormerStartIds(former));
+    publishStanding();
+  }
+
+  private void promise(VoterState.Builder next) {
+    state = next.build();
+    unsavedPromises++;
+    store.save(state, () -> unsavedPromises--);
+  }
+
+  private void publishStanding() {
+    standing =
+        Standing.newBuilder()
+            .setStartId(state.getStartId())
+            .setVerified(state.getVerified())
+            .setLost(state.getLost())
+            .addAllVouchedStartIds(state.getVerified() ? state.getFormerStartIdsList() : List.of())
+            .build();
+  }
+}
