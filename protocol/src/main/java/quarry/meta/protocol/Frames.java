@@ -15,6 +15,9 @@ public final class Frames {
   /** Sent in {@code Hello} and {@code Welcome}. */
   public static final int PROTOCOL_VERSION = 1;
 
+  /** Field 1, as a varint. */
+  private static final int ID_TAG = 1 << 3;
+
   private Frames() {}
 
   /** Returns a handler that cuts a stream into frames, and fails at once on a longer one. */
@@ -35,6 +38,22 @@ public final class Frames {
       throw new UncheckedIOException(e);
     }
     out.writerIndex(out.writerIndex() + size);
+  }
+
+  /**
+   * Appends a {@code Request} or {@code Reply} under the given id without copying the message: the
+   * id is field 1 of both, and the last value of a field wins.
+   */
+  public static void writeWithId(ByteBuf out, MessageLite message, long id) {
+    int start = out.writerIndex();
+    write(out, message);
+    out.writeByte(ID_TAG);
+    long rest = id;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      out.writeByte((int) rest | 0x80);
+    }
+    out.writeByte((int) rest);
+    out.setInt(start, out.writerIndex() - start - Integer.BYTES);
   }
 
   /** Parses a frame's content. The result does not refer to the buffer. */

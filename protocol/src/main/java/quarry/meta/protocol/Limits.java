@@ -5,6 +5,18 @@ public final class Limits {
   /** As in S3. */
   public static final int KEY_BYTES = 1024;
 
+  /** Of a prefix, delimiter or start-after. Clients probe for a directory under the longest key. */
+  public static final int LIST_TERM_BYTES = 2 * KEY_BYTES;
+
+  /** Of a continuation token or scan position, which holds a bucket and a key in encoded form. */
+  public static final int TOKEN_BYTES = 8 * KEY_BYTES;
+
+  /** Of a node's or a cluster's id. */
+  public static final int ID_BYTES = 128;
+
+  /** The end of the year 9999, the last time that ISO 8601 and HTTP dates can carry. */
+  public static final long TIME_MS = 253_402_300_799_999L;
+
   /** Room for a hex SHA-512. */
   public static final int ETAG_BYTES = 128;
 

@@ -1,0 +1,217 @@
+package quarry.meta.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.ReadIndex;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatBucket;
+import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.StatResults;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/**
+ * The calls of a {@link Session}, without blocking. Thread-safe.
+ *
+ * <p>Calls in flight together are pipelined, and may take effect in any order. A result fails with
+ * a {@link QuarryException}, at once if the client is full. Results complete on the client's I/O
+ * threads, so what is chained to them must not block. Cancelling a result does not stop its call.
+ */
+public final class AsyncSession {
+  private final Scope scope;
+
+  AsyncSession(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** See {@link Session#stat}. */
+  public CompletableFuture<Lookup> stat(String bucket, String key) {
+    Stat.Builder stat = Stat.newBuilder().setBucket(bucket).setKey(Utf8.encode(key));
+    return scope.call(
+        scope.read().setStat(stat).build(), (reply, from) -> lookup(key, reply), true);
+  }
+
+  /** See {@link Session#statMany}. */
+  public CompletableFuture<Indexed<List<Optional<ObjectInfo>>>> statMany(
+      String bucket, List<String> keys) {
+    List<String> asked = List.copyOf(keys);
+    StatMany.Builder stat = StatMany.newBuilder().setBucket(bucket);
+    asked.forEach(key -> stat.addKeys(Utf8.encode(key)));
+    return scope.call(scope.read().setStatMany(stat), (reply, from) -> lookups(asked, reply));
+  }
+
+  /** See {@link Session#list}. */
+  public CompletableFuture<ListPage> list(ListQuery query) {
+    return scope.call(scope.read().setListObjects(query.wire), (reply, from) -> page(reply));
+  }
+
+  /** See {@link Session#statBucket}. */
+  public CompletableFuture<Optional<BucketInfo>> statBucket(String bucket) {
+    return scope.call(
+        scope.read().setStatBucket(StatBucket.newBuilder().setBucket(bucket)).build(),
+        (reply, from) ->
+            reply.getError() == ErrorCode.NO_SUCH_BUCKET
+                ? Optional.empty()
+                : Optional.of(
+                    BucketInfo.of(BucketRecord.parseFrom(Scope.checked(reply).getBody()))),
+        true);
+  }
+
+  /** See {@link Session#readIndex}. */
+  public CompletableFuture<Long> readIndex() {
+    return scope.call(
+        scope.read().setReadIndex(ReadIndex.getDefaultInstance()),
+        (reply, from) -> reply.getIndex());
+  }
+
+  /**
+   * Reads the log entries after an index, waiting up to {@code wait} for a first one. The result's
+   * index is the node's newest. Fails with CURSOR_COMPACTED or CURSOR_AHEAD rather than leave a
+   * gap.
+   */
+  public CompletableFuture<Indexed<ChangePage>> readChanges(long afterIndex, Duration wait) {
+    ReadChanges.Builder changes =
+        ReadChanges.newBuilder()
+            .setAfterIndex(afterIndex)
+            .setWaitMs(Math.toIntExact(wait.toMillis()));
+    return scope
+        .withTimeout(wait.plusNanos(scope.timeoutNanos()))
+        .call(
+            scope.read().setReadChanges(changes),
+            (reply, from) ->
+                new Indexed<>(reply.getIndex(), ChangePage.parseFrom(reply.getBody())));
+  }
+
+  /** See {@link Session#createBucket}. */
+  public CompletableFuture<Receipt> createBucket(String bucket) {
+    return write(to(bucket).setCreateBucket(CreateBucket.getDefaultInstance()));
+  }
+
+  /** Creates a bucket that comes from elsewhere, keeping its time. */
+  public CompletableFuture<Receipt> createBucket(String bucket, Instant created) {
+    return write(
+        to(bucket).setCreateBucket(CreateBucket.newBuilder().setCreatedMs(created.toEpochMilli())));
+  }
+
+  /** See {@link Session#deleteBucket}. */
+  public CompletableFuture<Receipt> deleteBucket(String bucket) {
+    return write(to(bucket).setDeleteBucket(DeleteBucket.getDefaultInstance()));
+  }
+
+  /** See {@link Session#put}. */
+  public CompletableFuture<Receipt> put(String bucket, PutOp put) {
+    return write(to(bucket).setPut(put.wire));
+  }
+
+  /** See {@link Session#delete(String, String)}. */
+  public CompletableFuture<Receipt> delete(String bucket, String key) {
+    return delete(bucket, DeleteOp.of(key));
+  }
+
+  /** See {@link Session#delete(String, DeleteOp)}. */
+  public CompletableFuture<Receipt> delete(String bucket, DeleteOp delete) {
+    return write(to(bucket).setDelete(delete.wire));
+  }
+
+  /** See {@link Session#rename}. */
+  public CompletableFuture<Receipt> rename(String bucket, String key, String to) {
+    return write(to(bucket).setRename(move(key, to)));
+  }
+
+  /** See {@link Session#renameIfAbsent}. */
+  public CompletableFuture<Receipt> renameIfAbsent(String bucket, String key, String to) {
+    return write(to(bucket).setRename(move(key, to).setIfAbsent(true)));
+  }
+
+  /** See {@link Session#batch}. */
+  public CompletableFuture<Receipt> batch(String bucket, List<? extends Op> ops) {
+    Batch.Builder batch = Batch.newBuilder();
+    for (Op op : ops) {
+      BatchOp.Builder each = BatchOp.newBuilder();
+      batch.addOps(
+          op instanceof PutOp put ? each.setPut(put.wire) : each.setDelete(((DeleteOp) op).wire));
+    }
+    return write(to(bucket).setBatch(batch));
+  }
+
+  /**
+   * Sends a request in wire form, with the usual routing and retries. The result never fails: an
+   * error is a reply. A write without a write id gets one. The session's staleness is not applied.
+   */
+  public CompletableFuture<Reply> send(Request request) {
+    return scope.call(request, (reply, from) -> reply.toBuilder().clearId().build(), true);
+  }
+
+  private CompletableFuture<Receipt> write(Write.Builder write) {
+    return scope.call(scope.request().setWrite(write), (reply, from) -> receipt(reply));
+  }
+
+  private static Write.Builder to(String bucket) {
+    return Write.newBuilder().setBucket(bucket);
+  }
+
+  private static Rename.Builder move(String key, String to) {
+    return Rename.newBuilder().setKey(Utf8.encode(key)).setTo(Utf8.encode(to));
+  }
+
+  private static Receipt receipt(Reply reply) throws InvalidProtocolBufferException {
+    WriteResult result = WriteResult.parseFrom(reply.getBody());
+    return new Receipt(
+        reply.getIndex(), result.getVersion(), Instant.ofEpochMilli(result.getModifiedMs()));
+  }
+
+  private static Lookup lookup(String key, Reply reply) throws InvalidProtocolBufferException {
+    if (reply.getError() == ErrorCode.NO_SUCH_KEY) {
+      return new Lookup(reply.getIndex(), Optional.empty());
+    }
+    ObjectRecord record = ObjectRecord.parseFrom(Scope.checked(reply).getBody());
+    return new Lookup(reply.getIndex(), Optional.of(new ObjectInfo(key, record)));
+  }
+
+  private static Indexed<List<Optional<ObjectInfo>>> lookups(List<String> keys, Reply reply)
+      throws InvalidProtocolBufferException {
+    StatResults results = StatResults.parseFrom(reply.getBody());
+    List<Optional<ObjectInfo>> found = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      StatResult result = results.getResults(i);
+      found.add(
+          result.hasRecord()
+              ? Optional.of(new ObjectInfo(keys.get(i), result.getRecord()))
+              : Optional.empty());
+    }
+    return new Indexed<>(reply.getIndex(), Collections.unmodifiableList(found));
+  }
+
+  private static ListPage page(Reply reply) throws InvalidProtocolBufferException {
+    ObjectPage page = ObjectPage.parseFrom(reply.getBody());
+    List<ObjectInfo> objects = new ArrayList<>(page.getObjectsCount());
+    page.getObjectsList().forEach(record -> objects.add(ObjectInfo.of(record)));
+    List<String> prefixes = new ArrayList<>(page.getPrefixesCount());
+    page.getPrefixesList().forEach(prefix -> prefixes.add(prefix.toStringUtf8()));
+    return new ListPage(
+        reply.getIndex(),
+        Collections.unmodifiableList(objects),
+        Collections.unmodifiableList(prefixes),
+        page.getContinuationToken());
+  }
+}

@@ -1,0 +1,23 @@
+package quarry.meta.client;
+
+import quarry.meta.protocol.wire.Delete;
+
+/** Deletes an object. Without a condition it succeeds on a missing key. Immutable. */
+public final class DeleteOp implements Op {
+  final Delete wire;
+
+  private DeleteOp(Delete.Builder wire) {
+    this.wire = wire.build();
+  }
+
+  public static DeleteOp of(String key) {
+    return new DeleteOp(Delete.newBuilder().setKey(Utf8.encode(key)));
+  }
+
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing.
+   */
+  public DeleteOp ifMatch(String etag) {
+    return new DeleteOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
+  }
+}

@@ -1,0 +1,49 @@
+package quarry.meta.client;
+
+import quarry.meta.protocol.wire.ListObjects;
+
+/** What to list, by the rules of S3's ListObjectsV2. Immutable: each method returns a new query. */
+public final class ListQuery {
+  final ListObjects wire;
+
+  private ListQuery(ListObjects.Builder wire) {
+    this.wire = wire.build();
+  }
+
+  /** Every key of the bucket. */
+  public static ListQuery of(String bucket) {
+    return new ListQuery(ListObjects.newBuilder().setBucket(bucket));
+  }
+
+  /** Only keys that begin with this text. */
+  public ListQuery prefix(String prefix) {
+    return new ListQuery(wire.toBuilder().setPrefix(Utf8.encode(prefix)));
+  }
+
+  /** Collapses keys that have the delimiter after the prefix into one entry for each group. */
+  public ListQuery delimiter(String delimiter) {
+    return new ListQuery(wire.toBuilder().setDelimiter(Utf8.encode(delimiter)));
+  }
+
+  /** Only entries after this key, which need not exist. */
+  public ListQuery startAfter(String key) {
+    return new ListQuery(wire.toBuilder().setStartAfter(Utf8.encode(key)));
+  }
+
+  /** The most entries in a page. The default and the limit are 1,000. */
+  public ListQuery maxKeys(int maxKeys) {
+    if (maxKeys < 0) {
+      throw new IllegalArgumentException("maxKeys must not be negative: " + maxKeys);
+    }
+    return new ListQuery(wire.toBuilder().setMaxKeys(maxKeys));
+  }
+
+  /** Goes on behind the page that gave this token. */
+  public ListQuery continuationToken(String token) {
+    return new ListQuery(wire.toBuilder().setContinuationToken(token));
+  }
+
+  ListQuery pinned(long pinId) {
+    return new ListQuery(wire.toBuilder().setPinId(pinId));
+  }
+}

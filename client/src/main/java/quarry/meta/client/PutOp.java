@@ -1,0 +1,78 @@
+package quarry.meta.client;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.function.UnaryOperator;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
+
+/** Creates or replaces an object. Immutable: each method returns a new operation. */
+public final class PutOp implements Op {
+  final Put wire;
+
+  private PutOp(Put.Builder wire) {
+    this.wire = wire.build();
+  }
+
+  public static PutOp of(String key, long size, String etag) {
+    if (size < 0) {
+      throw new IllegalArgumentException("size must not be negative: " + size);
+    }
+    return of(
+        ObjectRecord.newBuilder()
+            .setKey(Utf8.encode(key))
+            .setSize(size)
+            .setEtag(Utf8.checked(etag))
+            .build());
+  }
+
+  /** Stores a record as a scan gave it. The service still sets its version and time. */
+  public static PutOp of(ObjectRecord record) {
+    return new PutOp(Put.newBuilder().setRecord(record));
+  }
+
+  public PutOp storageClass(String storageClass) {
+    return with(record -> record.setStorageClass(Utf8.checked(storageClass)));
+  }
+
+  /** Where Quarry's data layer keeps the bytes. */
+  public PutOp location(ByteString location) {
+    return with(record -> record.setLocation(location));
+  }
+
+  /** Adds one entry of user metadata. */
+  public PutOp metadata(String name, String value) {
+    MetadataEntry.Builder entry =
+        MetadataEntry.newBuilder().setName(Utf8.checked(name)).setValue(Utf8.checked(value));
+    return with(record -> record.addUserMetadata(entry));
+  }
+
+  /** Stores the object's data inline: up to 4 KiB, and as long as its size says. */
+  public PutOp body(ByteString body) {
+    return with(record -> record.setBody(body));
+  }
+
+  /** Keeps this time instead of the present one, for an object that comes from elsewhere. */
+  public PutOp modified(Instant time) {
+    Put.Builder put = wire.toBuilder().setKeepModified(true);
+    put.getRecordBuilder().setModifiedMs(time.toEpochMilli());
+    return new PutOp(put);
+  }
+
+  /** Fails with PRECONDITION_FAILED if the key exists. */
+  public PutOp ifAbsent() {
+    return new PutOp(wire.toBuilder().setIfAbsent(true));
+  }
+
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing.
+   */
+  public PutOp ifMatch(String etag) {
+    return new PutOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
+  }
+
+  private PutOp with(UnaryOperator<ObjectRecord.Builder> change) {
+    return new PutOp(wire.toBuilder().setRecord(change.apply(wire.getRecord().toBuilder())));
+  }
+}

@@ -1,0 +1,167 @@
+package quarry.meta.client;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.routing.RoutingOptions;
+import quarry.meta.client.transport.Lanes;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * The connections to one cluster, and a first {@link Session} on them. Thread-safe; make one for a
+ * process and share it.
+ *
+ * <pre>{@code
+ * try (QuarryClient client = QuarryClient.connect("127.0.0.1:7100")) {
+ *   client.put("logs", PutOp.of("2026/01/a.gz", 1024, "9e107d9d"));
+ *   Lookup found = client.stat("logs", "2026/01/a.gz");
+ * }
+ * }</pre>
+ *
+ * <p>The client finds the rest of the cluster from any one node, spreads reads over listeners,
+ * sends writes to the leader, and moves calls when a node fails. It connects when the first call is
+ * made.
+ */
+public final class QuarryClient extends Session implements AutoCloseable {
+  private QuarryClient(Scope scope) {
+    super(scope);
+  }
+
+  /** Makes a client with default settings from the {@code host:port} of one or more nodes. */
+  public static QuarryClient connect(String... seeds) {
+    return builder(List.of(seeds)).build();
+  }
+
+  public static Builder builder(List<String> seeds) {
+    return new Builder(seeds);
+  }
+
+  /** A session of its own, whose stale reads do not wait for what other sessions have seen. */
+  public Session newSession() {
+    return new Session(scope.startingAt("", 0));
+  }
+
+  /** A session that has seen everything up to the cursor, and works only on that cluster. */
+  public Session resume(Cursor cursor) {
+    return new Session(scope.startingAt(cursor.clusterId(), cursor.index()));
+  }
+
+  /** The cluster's id. Blocks if no node has been reached yet. */
+  public String clusterId() {
+    if (scope.lanes().clusterId().isEmpty()) {
+      admin().directory();
+    }
+    return scope.lanes().clusterId();
+  }
+
+  /** See {@link AsyncSession#send}. */
+  public CompletableFuture<Reply> send(Request request) {
+    return async().send(request);
+  }
+
+  /** Fails the calls in flight, and closes all connections. Sessions end with their client. */
+  @Override
+  public void close() {
+    scope.lanes().close();
+  }
+
+  /** A client's settings. */
+  public static final class Builder {
+    /** Keeps attempts, with their hedges, well inside the 24 bits of a request id's slot. */
+    private static final int MAX_IN_FLIGHT_LIMIT = 1 << 21;
+
+    private final List<String> seeds;
+    private List<String> readNodes = List.of();
+    private Duration timeout = Duration.ofSeconds(10);
+    private int ioThreads = 1;
+    private int connectionsPerNode = 1;
+    private int maxListeners = RoutingOptions.DEFAULT_MAX_LISTENERS;
+    private int maxInFlight = 65_536;
+    private boolean hedging = true;
+    private @Nullable Supplier<SslContext> tls;
+
+    private Builder(List<String> seeds) {
+      this.seeds = addresses("seed", seeds);
+    }
+
+    /** How long a call may take, retries included. The default is 10 seconds. */
+    public Builder timeout(Duration timeout) {
+      this.timeout = timeout;
+      return this;
+    }
+
+    /** Threads that encode, send and complete calls. The default is 1. */
+    public Builder ioThreads(int count) {
+      ioThreads = inRange("ioThreads", count, 1024);
+      return this;
+    }
+
+    /** Connections for reads to each node, rounded up to a multiple of the I/O threads. */
+    public Builder connectionsPerNode(int count) {
+      connectionsPerNode = inRange("connectionsPerNode", count, 65_535);
+      return this;
+    }
+
+    /** How many listeners each I/O thread spreads reads over. The default is 24. */
+    public Builder maxListeners(int count) {
+      maxListeners = inRange("maxListeners", count, 65_535);
+      return this;
+    }
+
+    /** Reads only from these nodes, whatever their role. Writes still go to the leader. */
+    public Builder readFrom(List<String> addresses) {
+      readNodes = addresses("node to read from", addresses);
+      return this;
+    }
+
+    /**
+     * Past this many unfinished calls, a new one fails at once with {@link UnavailableException}. A
+     * call counts once more for each 4 KiB of its request. The default is 65,536.
+     */
+    public Builder maxInFlight(int calls) {
+      maxInFlight = inRange("maxInFlight", calls, MAX_IN_FLIGHT_LIMIT);
+      return this;
+    }
+
+    /** Whether a slow read is also sent to a second node. The default is true. */
+    public Builder hedging(boolean enabled) {
+      hedging = enabled;
+      return this;
+    }
+
+    /** Uses TLS. The supplier is asked for each new connection, so certificates can be renewed. */
+    public Builder tls(Supplier<SslContext> context) {
+      tls = context;
+      return this;
+    }
+
+    /** Makes the client, without touching the network. */
+    public QuarryClient build() {
+      int perThread = (connectionsPerNode + ioThreads - 1) / ioThreads;
+      RoutingOptions options =
+          new RoutingOptions(seeds, readNodes, maxListeners, perThread, hedging);
+      Scope.positiveNanos(timeout);
+      return new QuarryClient(new Scope(new Lanes(options, ioThreads, maxInFlight, tls), timeout));
+    }
+
+    private static List<String> addresses(String what, List<String> addresses) {
+      if (addresses.isEmpty()) {
+        throw new IllegalArgumentException("At least one " + what + " is needed");
+      }
+      addresses.forEach(Addresses::parse);
+      return addresses.stream().distinct().toList();
+    }
+
+    private static int inRange(String name, int value, int max) {
+      if (value < 1 || value > max) {
+        throw new IllegalArgumentException(name + " must be from 1 to " + max + ": " + value);
+      }
+      return value;
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package quarry.meta.client;
+
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * A call failed. Unless it is an {@link OutcomeUnknownException}, the call changed nothing, and
+ * never will.
+ */
+public sealed class QuarryException extends RuntimeException
+    permits UnavailableException, OutcomeUnknownException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+  private final long index;
+
+  QuarryException(ErrorCode code, String message, long index) {
+    super(message);
+    this.code = code;
+    this.index = index;
+  }
+
+  /** Returns the exception for a reply whose code is not OK. */
+  public static QuarryException of(Reply reply) {
+    ErrorCode code = reply.getError();
+    String message = reply.getMessage().isEmpty() ? code.name() : reply.getMessage();
+    return switch (code) {
+      case UNAVAILABLE -> new UnavailableException(message);
+      case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);
+      default -> new QuarryException(code, message, reply.getIndex());
+    };
+  }
+
+  public ErrorCode code() {
+    return code;
+  }
+
+  /** The log index at which the answer held, as for PRECONDITION_FAILED; otherwise 0. */
+  public long index() {
+    return index;
+  }
+
+  /** An event loop's stack says nothing, and is costly to record. Blocking calls add their own. */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+
+  QuarryException withCallersStack() {
+    setStackTrace(new Throwable().getStackTrace());
+    return this;
+  }
+}

@@ -1,0 +1,157 @@
+package quarry.meta.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import quarry.meta.protocol.Addresses;
+
+/**
+ * Blocking reads and writes, and the highest log index that they have seen. A read never reflects
+ * less than a call of the same session that had finished before it began. Thread-safe, and cheap: a
+ * session holds no connection and needs no closing.
+ *
+ * <p>Reads are linearizable unless {@link #withMaxStaleness} is used. A write that is retried takes
+ * effect once. Calls throw {@link QuarryException}. The {@code with} methods and {@link #at} return
+ * views that share the session's index.
+ */
+public sealed class Session permits QuarryClient {
+  final Scope scope;
+  private final AsyncSession async;
+
+  Session(Scope scope) {
+    this.scope = scope;
+    this.async = new AsyncSession(scope);
+  }
+
+  /** The same calls without blocking. */
+  public AsyncSession async() {
+    return async;
+  }
+
+  /** A view whose reads may miss writes up to this old, and so need not wait for the voters. */
+  public Session withMaxStaleness(Duration bound) {
+    if (bound.isNegative()) {
+      throw new IllegalArgumentException("Staleness must not be negative: " + bound);
+    }
+    return new Session(
+        scope.withMaxStalenessMs((int) Math.min(Integer.MAX_VALUE, bound.toMillis())));
+  }
+
+  /** A view whose calls give up after this long, retries included. */
+  public Session withTimeout(Duration timeout) {
+    return new Session(scope.withTimeout(timeout));
+  }
+
+  /** A view whose reads go only to the node at {@code host:port}. Writes still go to the leader. */
+  public Session at(String address) {
+    Addresses.parse(address);
+    return new Session(scope.at(address));
+  }
+
+  /** A view whose reads report the first refusal or lost connection. */
+  public Session withoutRetries() {
+    return new Session(scope.withoutRetries());
+  }
+
+  /** The highest log index that this session has seen. */
+  public long index() {
+    return scope.index().get();
+  }
+
+  /** This session's position, for {@link QuarryClient#resume} in any process. */
+  public Cursor cursor() {
+    return scope.cursorAt(index());
+  }
+
+  /** Looks up one key. A missing bucket is an error, and a missing key is not. */
+  public Lookup stat(String bucket, String key) {
+    return scope.await(() -> async.stat(bucket, key));
+  }
+
+  /** Looks up as many as 1,000 keys at one index. The results are in the order of the keys. */
+  public Indexed<List<Optional<ObjectInfo>>> statMany(String bucket, List<String> keys) {
+    return scope.await(() -> async.statMany(bucket, keys));
+  }
+
+  /** Fetches one page. */
+  public ListPage list(ListQuery query) {
+    return scope.await(() -> async.list(query));
+  }
+
+  /** Walks all pages. Writes may fall between them; {@link #snapshot} prevents that. */
+  public Listing listAll(ListQuery query) {
+    return new Listing(query, this::list);
+  }
+
+  public Optional<BucketInfo> statBucket(String bucket) {
+    return scope.await(() -> async.statBucket(bucket));
+  }
+
+  /** Fetches every bucket whose name begins with the prefix, in order. */
+  public List<BucketInfo> listBuckets(String prefix) {
+    return Buckets.list(scope, prefix, 0);
+  }
+
+  /** Returns the index that a read would reflect now. */
+  public long readIndex() {
+    return scope.await(async::readIndex);
+  }
+
+  /** Holds the namespace still at one index, on one node, until the snapshot is closed. */
+  public Snapshot snapshot() {
+    return snapshot(1);
+  }
+
+  /** As {@link #snapshot()}, divided into at most this many ranges for parallel scans. */
+  public Snapshot snapshot(int ranges) {
+    return scope.await(() -> Snapshot.open(scope, ranges));
+  }
+
+  /** Follows every change after the cursor. */
+  public ChangeStream changesAfter(Cursor cursor) {
+    return new ChangeStream(scope, cursor);
+  }
+
+  /** Status, membership and leadership, under this view's timeout. */
+  public ClusterAdmin admin() {
+    return new ClusterAdmin(scope);
+  }
+
+  /** Fails with BUCKET_ALREADY_EXISTS or INVALID_BUCKET_NAME. */
+  public Receipt createBucket(String bucket) {
+    return scope.await(() -> async.createBucket(bucket));
+  }
+
+  /** Fails with BUCKET_NOT_EMPTY. */
+  public Receipt deleteBucket(String bucket) {
+    return scope.await(() -> async.deleteBucket(bucket));
+  }
+
+  public Receipt put(String bucket, PutOp put) {
+    return scope.await(() -> async.put(bucket, put));
+  }
+
+  /** Succeeds on a missing key. */
+  public Receipt delete(String bucket, String key) {
+    return delete(bucket, DeleteOp.of(key));
+  }
+
+  public Receipt delete(String bucket, DeleteOp delete) {
+    return scope.await(() -> async.delete(bucket, delete));
+  }
+
+  /** Moves an object atomically, replacing the target. Fails with NO_SUCH_KEY. */
+  public Receipt rename(String bucket, String key, String to) {
+    return scope.await(() -> async.rename(bucket, key, to));
+  }
+
+  /** As {@link #rename}, but fails with PRECONDITION_FAILED if the target exists. */
+  public Receipt renameIfAbsent(String bucket, String key, String to) {
+    return scope.await(() -> async.renameIfAbsent(bucket, key, to));
+  }
+
+  /** Applies up to 1,000 operations on distinct keys: all of them, or none. */
+  public Receipt batch(String bucket, List<? extends Op> ops) {
+    return scope.await(() -> async.batch(bucket, ops));
+  }
+}

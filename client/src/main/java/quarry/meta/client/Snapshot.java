@@ -1,0 +1,134 @@
+package quarry.meta.client;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quarry.meta.protocol.wire.ClosePin;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.ScanPage;
+
+/**
+ * The whole namespace at one log index, pinned on one node. Every listing and scan reflects exactly
+ * that index. If the node restarts, or the snapshot goes unused for its lease, calls fail with
+ * PIN_LOST. Thread-safe.
+ */
+public final class Snapshot implements AutoCloseable {
+  /**
+   * A part of the namespace. Positions are opaque, ordered as unsigned bytes, and mean the same in
+   * every snapshot of a cluster.
+   *
+   * @param from inclusive; empty is the start
+   * @param to exclusive; empty is the end
+   */
+  public record Range(ByteString from, ByteString to) {}
+
+  /** Closing is a courtesy, since the lease ends anyway. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scope scope;
+  private final Pin pin;
+  private final long index;
+
+  private Snapshot(Scope scope, Pin pin, long index) {
+    this.scope = scope;
+    this.pin = pin;
+    this.index = index;
+  }
+
+  static CompletableFuture<Snapshot> open(Scope scope, int ranges) {
+    if (ranges < 1) {
+      throw new IllegalArgumentException("ranges must be at least 1: " + ranges);
+    }
+    return scope.call(
+        scope.read().setOpenPin(OpenPin.newBuilder().setRanges(ranges)),
+        (reply, from) ->
+            new Snapshot(
+                scope.at(from).withMaxStalenessMs(-1),
+                Pin.parseFrom(reply.getBody()),
+                reply.getIndex()));
+  }
+
+  public long index() {
+    return index;
+  }
+
+  /** Where {@link Session#changesAfter} takes over from this snapshot. */
+  public Cursor cursor() {
+    return scope.cursorAt(index);
+  }
+
+  /** A rough count, for progress reports. */
+  public long estimatedObjects() {
+    return pin.getEstimatedObjects();
+  }
+
+  public ListPage list(ListQuery query) {
+    return new Session(scope).list(query.pinned(pin.getPinId()));
+  }
+
+  public Listing listAll(ListQuery query) {
+    return new Listing(query, this::list);
+  }
+
+  public List<BucketInfo> listBuckets(String prefix) {
+    return Buckets.list(scope, prefix, pin.getPinId());
+  }
+
+  /** Ranges of similar size that cover every object once, in order. */
+  public List<Range> ranges() {
+    List<Range> ranges = new ArrayList<>();
+    ByteString from = ByteString.EMPTY;
+    for (ByteString split : pin.getSplitsList()) {
+      ranges.add(new Range(from, split));
+      from = split;
+    }
+    ranges.add(new Range(from, ByteString.EMPTY));
+    return List.copyOf(ranges);
+  }
+
+  /**
+   * Walks a range's pages, blocking for each. Give each range a thread to scan in parallel.
+   *
+   * @param fullRecords whether to include locations, user metadata and inline bodies
+   */
+  public Iterable<ScanPage> scan(Range range, boolean fullRecords) {
+    return () ->
+        new Pages<ScanPage>(
+            previous -> {
+              Range rest = previous == null ? range : new Range(previous.getNext(), range.to());
+              return scope.await(() -> scanPage(rest, fullRecords));
+            },
+            page -> !page.getNext().isEmpty());
+  }
+
+  /** Fetches a range's first page without blocking. The rest begins at its {@code next}. */
+  public CompletableFuture<ScanPage> scanPage(Range range, boolean fullRecords) {
+    Scan.Builder scan =
+        Scan.newBuilder()
+            .setPinId(pin.getPinId())
+            .setFrom(range.from())
+            .setTo(range.to())
+            .setFullRecords(fullRecords);
+    return scope.call(
+        scope.request().setScan(scan), (reply, from) -> ScanPage.parseFrom(reply.getBody()));
+  }
+
+  /** Releases the pin. Never fails. */
+  @Override
+  public void close() {
+    CompletableFuture<?> closed =
+        new AsyncSession(scope.withTimeout(CLOSE_TIMEOUT).withoutRetries())
+            .send(
+                scope
+                    .request()
+                    .setClosePin(ClosePin.newBuilder().setPinId(pin.getPinId()))
+                    .build());
+    if (!scope.lanes().isEventLoop()) {
+      closed.join();
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package quarry.meta.client.routing;
+
+import org.jspecify.annotations.Nullable;
+
+/** One sending of a call on one connection. */
+final class Attempt {
+  final long id;
+  final Call call;
+  final Link link;
+  final long sentAt;
+
+  // The neighbours in InFlight's order of sending.
+  @Nullable Attempt older;
+  @Nullable Attempt newer;
+
+  Attempt(long id, Call call, Link link, long sentAt) {
+    this.id = id;
+    this.call = call;
+    this.link = link;
+    this.sentAt = sentAt;
+  }
+}

@@ -1,0 +1,146 @@
+package quarry.meta.client.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the node for a read: the less loaded of two, from a bounded subset of the listeners.
+ * Followers serve only while no listener can, and the leader only while no follower can.
+ */
+final class Balancer {
+  /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
+  private static final int BURST = 64;
+
+  /** A full subset swaps one member in one refresh out of this many, so new listeners get work. */
+  private static final int SWAP_ONE_IN = 8;
+
+  private final RoutingOptions options;
+  private final Remotes remotes;
+  private final Discovery discovery;
+  private final Hedging hedging;
+  private final RandomGenerator random;
+  private final List<Remote> subset = new ArrayList<>();
+  private long answersSeen;
+  private @Nullable Link burstLink;
+  private int burstLeft;
+
+  Balancer(
+      RoutingOptions options,
+      Remotes remotes,
+      Discovery discovery,
+      Hedging hedging,
+      RandomGenerator random,
+      long now) {
+    this.options = options;
+    this.remotes = remotes;
+    this.discovery = discovery;
+    this.hedging = hedging;
+    this.random = random;
+    options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
+  }
+
+  boolean uses(Remote remote) {
+    return subset.contains(remote);
+  }
+
+  /** Returns null if the read must wait. */
+  @Nullable Link pick(long now) {
+    Link link = burstLink;
+    if (link == null || burstLeft-- <= 0 || !link.isOpen() || link.remote.isRefusing(now)) {
+      Remote remote = choose(null, now);
+      link = remote == null ? null : remote.nextLink();
+      burstLink = link;
+      burstLeft = BURST - 1;
+    }
+    return link;
+  }
+
+  /** The reads so far have been flushed, so the next may go elsewhere at no cost. */
+  void endBurst() {
+    burstLink = null;
+  }
+
+  /** Returns a node other than the slow one that is making progress, if there is one. */
+  @Nullable Link pickInsteadOf(Remote slow, long now) {
+    Remote remote = choose(slow, now);
+    return remote == null || hedging.isStalled(remote, now) ? null : remote.nextLink();
+  }
+
+  /** Why a read may have found no node. */
+  String problem() {
+    return subset.isEmpty() ? discovery.problem() : subset.get(0).problem();
+  }
+
+  private @Nullable Remote choose(@Nullable Remote avoid, long now) {
+    if (options.readNodes().isEmpty() && answersSeen != discovery.answers()) {
+      answersSeen = discovery.answers();
+      updateSubset(now);
+    }
+    Remote best = bestOf(subset, avoid, options.connectionsPerNode(), now);
+    if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
+      return best;
+    }
+    List<Remote> followers = new ArrayList<>();
+    String leader = discovery.leader();
+    for (String voter : discovery.voters()) {
+      if (!voter.equals(leader)) {
+        followers.add(remotes.get(voter, now));
+      }
+    }
+    best = bestOf(followers, avoid, options.connectionsPerNode(), now);
+    if (best != null || leader == null || isWorthWaitingFor(followers, now)) {
+      return best;
+    }
+    return bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
+  }
+
+  private static boolean isWorthWaitingFor(List<Remote> nodes, long now) {
+    return nodes.stream().anyMatch(node -> node.isStarting(now) || canServe(node, now));
+  }
+
+  private static boolean canServe(Remote node, long now) {
+    return node.firstLink() != null && !node.isSilent() && !node.isRefusing(now);
+  }
+
+  /**
+   * Compares the first two nodes making progress, from a random start; else takes a stalled one.
+   */
+  private @Nullable Remote bestOf(
+      List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
+    int count = nodes.size();
+    int start = count == 0 ? 0 : random.nextInt(count);
+    Remote first = null;
+    Remote stalled = null;
+    for (int i = 0; i < count; i++) {
+      Remote node = nodes.get((start + i) % count);
+      node.connect(connections, now);
+      if (node.equals(avoid) || !canServe(node, now)) {
+        continue;
+      }
+      if (hedging.isStalled(node, now)) {
+        stalled = stalled == null || node.load() < stalled.load() ? node : stalled;
+      } else if (first == null) {
+        first = node;
+      } else {
+        return node.load() < first.load() ? node : first;
+      }
+    }
+    return first != null ? first : stalled;
+  }
+
+  private void updateSubset(long now) {
+    List<String> offered = new ArrayList<>(discovery.listeners());
+    int max = options.maxListeners();
+    boolean canReplace = offered.size() > max;
+    subset.removeIf(node -> node.isDown() && (canReplace || !offered.contains(node.address)));
+    subset.forEach(node -> offered.remove(node.address));
+    if (subset.size() >= max && !offered.isEmpty() && random.nextInt(SWAP_ONE_IN) == 0) {
+      subset.remove(random.nextInt(subset.size()));
+    }
+    while (subset.size() < max && !offered.isEmpty()) {
+      subset.add(remotes.get(offered.remove(random.nextInt(offered.size())), now));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package quarry.meta.client.routing;
+
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** One request of a caller, through all its attempts. Owned by the dispatcher once submitted. */
+public abstract class Call {
+  /** What may be done with a request. */
+  enum Kind {
+    /** A read that is normally answered in milliseconds, so slowness says something of the node. */
+    QUICK_READ,
+    /** A read that may take long, such as a poll for changes. */
+    SLOW_READ,
+    /** For the leader, and safe to repeat under one write id. */
+    WRITE,
+    /** For the leader, and never repeated after an attempt that may have happened. */
+    ADMIN
+  }
+
+  final Kind kind;
+  final long timeoutNanos;
+  final @Nullable String node;
+  final boolean retry;
+
+  /** The request as it is sent. A write gains its id here. */
+  Request request;
+
+  long deadline;
+
+  /** Attempts that await a reply: two while a read is hedged, otherwise at most one. */
+  int liveAttempts;
+
+  /** Whether an attempt has ended without the node saying that it did nothing. */
+  boolean inDoubt;
+
+  /** Whether the write id in {@link #request} was given by the dispatcher's own session. */
+  boolean stamped;
+
+  boolean done;
+  @Nullable String lastProblem;
+
+  /** A call that goes wherever suits it, and is retried until its time is up. */
+  protected Call(Request request, long timeoutNanos) {
+    this(request, timeoutNanos, null, true);
+  }
+
+  /**
+   * A call with a say in how it is read. Writes always go to the leader, and are always retried.
+   *
+   * @param node the address of the only node that may answer, or null for any
+   * @param retry false to report the first refusal or lost connection
+   */
+  protected Call(Request request, long timeoutNanos, @Nullable String node, boolean retry) {
+    this.request = request;
+    this.timeoutNanos = timeoutNanos;
+    this.kind = kindOf(request);
+    this.node = isRead() ? node : null;
+    this.retry = retry || !isRead();
+  }
+
+  /**
+   * Receives the outcome, exactly once, on the dispatcher's thread. Must not call the dispatcher.
+   *
+   * @param reply for a write, UNAVAILABLE only if no attempt can have happened
+   * @param address the node that answered, or empty if the dispatcher gave up
+   */
+  protected abstract void complete(Reply reply, String address);
+
+  final void finish(Reply reply, String address) {
+    if (!done) {
+      done = true;
+      complete(reply, address);
+    }
+  }
+
+  /** Whether the request changes nothing. */
+  public final boolean isRead() {
+    return kind == Kind.QUICK_READ || kind == Kind.SLOW_READ;
+  }
+
+  /** Whether a node that takes long over this call is in trouble. */
+  final boolean isPrompt() {
+    return kind == Kind.QUICK_READ || kind == Kind.WRITE;
+  }
+
+  private static Kind kindOf(Request request) {
+    return switch (request.getOperationCase()) {
+      case STAT, LIST_OBJECTS, STAT_MANY, STAT_BUCKET, READ_INDEX -> Kind.QUICK_READ;
+      case WRITE -> Kind.WRITE;
+      case ADMIN -> Kind.ADMIN;
+      default -> Kind.SLOW_READ;
+    };
+  }
+}

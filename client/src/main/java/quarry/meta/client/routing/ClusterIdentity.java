@@ -1,0 +1,21 @@
+package quarry.meta.client.routing;
+
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The one cluster that a client talks to: the first it meets. An address that another cluster takes
+ * over later is treated as dead, since indexes and sessions mean nothing there. Thread-safe.
+ */
+public final class ClusterIdentity {
+  private final AtomicReference<String> id = new AtomicReference<>("");
+
+  /** Returns the id, which is empty until a node has been reached. */
+  @SuppressWarnings("NullAway") // Never set to null.
+  public String id() {
+    return id.get();
+  }
+
+  boolean admit(String clusterId) {
+    return clusterId.equals(id.updateAndGet(known -> known.isEmpty() ? clusterId : known));
+  }
+}

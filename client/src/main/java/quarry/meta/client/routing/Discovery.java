@@ -1,0 +1,171 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.Discover;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Learns who leads, votes and listens. While all is well it asks one node now and then. While calls
+ * are stuck it asks every seed and voter, often at first and less often as the trouble lasts. What
+ * it learns is only a hint: a wrong one costs a refusal, never a wrong answer.
+ */
+final class Discovery {
+  private static final long REFRESH_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long MIN_SEARCH_GAP_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_SEARCH_GAP_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A search adds at most this fraction to the outage that it waits out. */
+  private static final int SEARCH_GAP_DIVISOR = 20;
+
+  private static final long ASK_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
+  private static final Request DISCOVER =
+      Request.newBuilder().setDiscover(Discover.getDefaultInstance()).build();
+
+  private final List<String> seeds;
+  private final RandomGenerator random;
+  private final Consumer<Call> submit;
+  private final Set<String> beingAsked = new HashSet<>();
+  private List<String> voters = List.of();
+  private List<String> listeners = List.of();
+  private @Nullable String leader;
+  private long term;
+  private long answers;
+  private boolean searching;
+  private long searchingSince;
+  private long askedAt;
+  private String problem;
+
+  Discovery(List<String> seeds, RandomGenerator random, Consumer<Call> submit) {
+    this.seeds = seeds;
+    this.random = random;
+    this.submit = submit;
+    this.problem = "no answer from " + String.join(", ", seeds);
+  }
+
+  @Nullable String leader() {
+    return leader;
+  }
+
+  List<String> voters() {
+    return voters;
+  }
+
+  List<String> listeners() {
+    return listeners;
+  }
+
+  /** How many directories have arrived. */
+  long answers() {
+    return answers;
+  }
+
+  /** Why there may be no node to send a call to. */
+  String problem() {
+    return answers == 0 ? problem : "the cluster has no leader, or no node is serving";
+  }
+
+  /** Follows the hint in a NOT_LEADER reply. */
+  void redirect(String from, Reply reply) {
+    try {
+      String hint = NodeAddress.parseFrom(reply.getBody()).getAddress();
+      if (from.equals(leader) && !hint.isEmpty()) {
+        leader = hint;
+      }
+    } catch (InvalidProtocolBufferException e) {
+      problem = from + ": " + e.getMessage();
+    }
+  }
+
+  /** Asks around, because calls have nowhere to go or the leader has stalled. */
+  void search(long now) {
+    long gap = (now - searchingSince) / SEARCH_GAP_DIVISOR;
+    gap = Math.max(MIN_SEARCH_GAP_NANOS, Math.min(MAX_SEARCH_GAP_NANOS, gap));
+    if (searching && now - askedAt < gap) {
+      return;
+    }
+    if (!searching) {
+      searching = true;
+      searchingSince = now;
+    }
+    askedAt = now;
+    Set<String> targets = new LinkedHashSet<>(seeds);
+    targets.addAll(voters);
+    if (!listeners.isEmpty()) {
+      targets.add(anyOf(listeners));
+    }
+    targets.forEach(this::ask);
+  }
+
+  /** Keeps the picture fresh while nothing is wrong. */
+  void refresh(long now) {
+    searching = false;
+    if (answers > 0 && now - askedAt > REFRESH_NANOS) {
+      askedAt = now;
+      List<String> known = listeners.isEmpty() || random.nextInt(4) == 0 ? voters : listeners;
+      ask(anyOf(known.isEmpty() ? seeds : known));
+    }
+  }
+
+  private String anyOf(List<String> addresses) {
+    return addresses.get(random.nextInt(addresses.size()));
+  }
+
+  private void ask(String address) {
+    if (!beingAsked.add(address)) {
+      return;
+    }
+    submit.accept(
+        new Call(DISCOVER, ASK_TIMEOUT_NANOS, address, false) {
+          @Override
+          protected void complete(Reply reply, String from) {
+            beingAsked.remove(address);
+            onAnswer(address, reply);
+          }
+        });
+  }
+
+  private void onAnswer(String address, Reply reply) {
+    if (reply.getError() != ErrorCode.OK) {
+      problem = reply.getMessage();
+      return;
+    }
+    try {
+      learn(Directory.parseFrom(reply.getBody()));
+    } catch (InvalidProtocolBufferException e) {
+      problem = address + ": " + e.getMessage();
+    }
+  }
+
+  private void learn(Directory directory) {
+    answers++;
+    if (directory.getListenersCount() > 0) {
+      listeners = addresses(directory.getListenersList());
+    }
+    boolean current = directory.getTerm() >= term;
+    if (directory.getVotersCount() > 0 && (current || voters.isEmpty())) {
+      voters = addresses(directory.getVotersList());
+    }
+    // A deposed leader that is cut off still names itself, but under an older term.
+    if (current && !directory.getLeader().getAddress().isEmpty()) {
+      term = directory.getTerm();
+      leader = directory.getLeader().getAddress();
+    }
+  }
+
+  private static List<String> addresses(List<NodeAddress> nodes) {
+    return nodes.stream().map(NodeAddress::getAddress).filter(each -> !each.isEmpty()).toList();
+  }
+}

@@ -1,0 +1,283 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * Sees calls through to an outcome: matches replies, retries, hedges, follows the leader, and ends
+ * calls whose time is up. Lives on one thread. The host calls {@link #submit}, delivers the {@link
+ * Network}'s events, and calls {@link #poll} as often as it asks. The host bounds how many calls it
+ * submits, and that bounds every queue here.
+ */
+public final class Dispatcher {
+  /** The gap between polls while there is work, and so the precision of hedges. */
+  public static final long BUSY_POLL_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long IDLE_POLL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** How often every call's deadline is looked at. */
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A leader that has answered no write for this long may have been replaced. */
+  private static final long LEADER_STALL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final LongSupplier nanoClock;
+  private final ClusterIdentity identity;
+  private final InFlight inFlight = new InFlight();
+  private final Remotes remotes;
+  private final Hedging hedging;
+  private final Router router;
+  private long now;
+  private long sweptAt;
+  private long submittedAt;
+  private String writesGoTo = "";
+  private boolean closed;
+
+  public Dispatcher(
+      RoutingOptions options,
+      ClusterIdentity identity,
+      Network network,
+      LongSupplier nanoClock,
+      RandomGenerator random) {
+    this.nanoClock = nanoClock;
+    this.identity = identity;
+    this.now = nanoClock.getAsLong();
+    this.sweptAt = now;
+    this.submittedAt = now;
+    this.remotes = new Remotes(network, new LinkEvents());
+    this.hedging = new Hedging(options.hedging());
+    this.router = new Router(options, remotes, inFlight, hedging, random, now);
+  }
+
+  /** Starts a call. The host must poll within {@link #BUSY_POLL_NANOS}. */
+  public void submit(Call call) {
+    if (closed) {
+      giveUp(call, "The client is closed");
+      return;
+    }
+    readClock();
+    submittedAt = now;
+    router.start(call);
+    if (router.discovery.answers() == 0 && call.node == null) {
+      router.discovery.search(now);
+    }
+  }
+
+  /** Tells that everything sent so far has been flushed. */
+  public void onFlushed() {
+    router.balancer.endBurst();
+  }
+
+  /** Does what is due, and returns the nanoseconds until the next poll. */
+  public long poll() {
+    if (closed) {
+      return IDLE_POLL_NANOS;
+    }
+    readClock();
+    boolean busy = now - submittedAt < IDLE_POLL_NANOS;
+    for (Remote remote : remotes.all()) {
+      remote.poll(now);
+      busy |= remote.load() > 0;
+    }
+    if (now - sweptAt >= SWEEP_NANOS) {
+      sweep();
+    }
+    hedge();
+    advance();
+    Remote leader = router.leader();
+    if (router.needsDiscovery()
+        || (leader != null && leader.stallNanos(now) > LEADER_STALL_NANOS)) {
+      router.discovery.search(now);
+    } else if (busy) {
+      router.discovery.refresh(now);
+    }
+    router.balancer.endBurst();
+    return busy || router.hasWaiting() ? BUSY_POLL_NANOS : IDLE_POLL_NANOS;
+  }
+
+  /** Ends every call and closes every connection. */
+  public void close() {
+    closed = true;
+    readClock();
+    remotes.all().forEach(remote -> remote.close("the client is closed"));
+    router.removeWaiting(call -> true).forEach(call -> giveUp(call, "The client is closed"));
+  }
+
+  private void readClock() {
+    now = nanoClock.getAsLong();
+    router.setTime(now);
+  }
+
+  private void sweep() {
+    sweptAt = now;
+    for (Attempt attempt : inFlight.sentBy(now, each -> isLate(each.call))) {
+      timeOut(attempt.call, attempt.link.remote.address + " has not answered");
+      settle(attempt);
+    }
+    router.removeWaiting(this::isLate).forEach(call -> timeOut(call, router.problem(call)));
+    router.session.dropSettled();
+    remotes.forgetIdle(router.balancer::uses, now);
+  }
+
+  private boolean isLate(Call call) {
+    return now - call.deadline >= 0;
+  }
+
+  private void hedge() {
+    long slowSince = now - hedging.delayNanos();
+    for (Attempt attempt : inFlight.sentBy(slowSince, each -> hedging.wants(each, now))) {
+      // Asked again, because the hedges before it may have used up the budget.
+      if (hedging.wants(attempt, now)) {
+        Link second = router.balancer.pickInsteadOf(attempt.link.remote, now);
+        if (second != null) {
+          hedging.onHedged(attempt, now);
+          router.send(attempt.call, second);
+        }
+      }
+    }
+  }
+
+  /** Acts on news: takes writes away from a former leader, and sends what was waiting. */
+  private void advance() {
+    String leader = router.discovery.leader();
+    if (leader != null && !leader.equals(writesGoTo)) {
+      writesGoTo = leader;
+      inFlight.sentBy(now, each -> each.call.kind == Call.Kind.WRITE).stream()
+          .filter(attempt -> !attempt.link.remote.address.equals(leader))
+          .forEach(attempt -> lose(attempt, "no longer the leader"));
+    }
+    router.drain();
+  }
+
+  private void settle(Attempt attempt) {
+    inFlight.remove(attempt);
+    attempt.link.settle();
+    if (attempt.call.isPrompt()) {
+      attempt.link.remote.onSettled();
+    }
+  }
+
+  /** Ends an attempt whose outcome will never be heard. */
+  private void lose(Attempt attempt, String reason) {
+    settle(attempt);
+    attempt.call.inDoubt = !attempt.call.isRead();
+    retry(attempt.call, attempt.link.remote.address + ": " + reason);
+  }
+
+  private void retry(Call call, String problem) {
+    call.lastProblem = problem;
+    if (call.done || call.liveAttempts > 0) {
+      return;
+    }
+    if (closed || !call.retry || (call.kind == Call.Kind.ADMIN && call.inDoubt)) {
+      giveUp(call, problem);
+    } else if (isLate(call)) {
+      timeOut(call, problem);
+    } else {
+      router.route(call);
+    }
+  }
+
+  private void onReply(Attempt attempt, Reply reply) {
+    Call call = attempt.call;
+    Remote remote = attempt.link.remote;
+    settle(attempt);
+    switch (Verdict.of(call, reply.getError())) {
+      case ANSWER -> {
+        if (call.isPrompt()) {
+          remote.onServed(now);
+        }
+        if (call.kind == Call.Kind.QUICK_READ && !call.done) {
+          hedging.onAnswered(now - attempt.sentAt);
+        }
+        call.finish(reply, remote.address);
+      }
+      case REFUSED -> onRefused(call, remote, reply);
+      case DOUBTFUL -> {
+        call.inDoubt = true;
+        onRefused(call, remote, reply);
+      }
+      case NEW_SESSION -> {
+        router.session.onExpired(call);
+        router.session.unstamp(call);
+        retry(call, describe(remote, reply));
+      }
+      case UNKNOWABLE -> {
+        call.inDoubt = true;
+        giveUp(call, describe(remote, reply));
+      }
+    }
+  }
+
+  private void onRefused(Call call, Remote remote, Reply reply) {
+    if (reply.getError() == ErrorCode.NOT_LEADER) {
+      router.discovery.redirect(remote.address, reply);
+    }
+    remote.onRefused(reasonIn(reply), now);
+    retry(call, describe(remote, reply));
+  }
+
+  private static String describe(Remote remote, Reply reply) {
+    return remote.address + ": " + reasonIn(reply);
+  }
+
+  private static String reasonIn(Reply reply) {
+    return reply.getMessage().isEmpty() ? reply.getError().name() : reply.getMessage();
+  }
+
+  private static void timeOut(Call call, String problem) {
+    giveUp(call, "Gave up after " + call.timeoutNanos / 1_000_000 + " ms; " + problem);
+  }
+
+  private static void giveUp(Call call, String why) {
+    call.finish(Verdict.giveUp(call, why), "");
+  }
+
+  private final class LinkEvents implements Link.Observer {
+    @Override
+    public void onOpen(Link link, String clusterId) {
+      readClock();
+      if (!identity.admit(clusterId)) {
+        link.close("it belongs to cluster " + clusterId + ", not " + identity.id());
+        return;
+      }
+      link.heard(now);
+      link.remote.onOpen();
+      advance();
+    }
+
+    @Override
+    public void onReply(Link link, Reply reply) {
+      readClock();
+      link.heard(now);
+      Attempt attempt = inFlight.find(reply.getId());
+      if (attempt == null || !attempt.link.equals(link)) {
+        return;
+      }
+      Dispatcher.this.onReply(attempt, reply);
+      // These may be the answers to discovery, or to the opening of a session.
+      if (attempt.call.kind != Call.Kind.QUICK_READ && !attempt.call.stamped) {
+        advance();
+      }
+    }
+
+    @Override
+    public void onClosed(Link link, String reason) {
+      readClock();
+      Remote remote = link.remote;
+      remote.onClosed(link, reason, now);
+      if (link.owesReplies()) {
+        inFlight.sentBy(now, each -> each.link.equals(link)).forEach(each -> lose(each, reason));
+      }
+      if (remote.isDown()) {
+        router
+            .removeWaiting(call -> !call.retry && remote.address.equals(call.node))
+            .forEach(call -> giveUp(call, remote.problem()));
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import quarry.meta.protocol.wire.Discover;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * One connection, from opening to closing; never reused. While it owes replies and says nothing, it
+ * is pinged, which tells a node that is waiting for the cluster from one that is paused or cut off.
+ */
+final class Link implements Network.Events {
+  /** Learns what happens on links. */
+  interface Observer {
+    void onOpen(Link link, String clusterId);
+
+    void onReply(Link link, Reply reply);
+
+    void onClosed(Link link, String reason);
+  }
+
+  /** Longer than a healthy read, so a working connection carries no pings. */
+  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
+  private static final long DEAD_AFTER_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** No attempt has this id, so the answer is only a sign of life. */
+  private static final long PING_ID = 0;
+
+  private static final Request PING =
+      Request.newBuilder().setDiscover(Discover.newBuilder().setPing(true)).build();
+
+  final Remote remote;
+  private final Observer observer;
+  private final Network.Connection connection;
+  private boolean open;
+  private boolean closed;
+  private int owed;
+  private long quietSince;
+
+  /** Whether a greeting or a ping, sent at {@link #probedAt}, is unanswered. */
+  private boolean probing = true;
+
+  private long probedAt;
+
+  Link(Remote remote, Network network, Observer observer, long now) {
+    this.remote = remote;
+    this.observer = observer;
+    this.probedAt = now;
+    this.connection = network.open(remote.address, this);
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  boolean owesReplies() {
+    return owed > 0;
+  }
+
+  void send(Attempt attempt) {
+    if (owed++ == 0) {
+      quietSince = attempt.sentAt;
+    }
+    connection.send(attempt.id, attempt.call.request);
+  }
+
+  /** An attempt was answered or given up. */
+  void settle() {
+    owed--;
+  }
+
+  void heard(long now) {
+    quietSince = now;
+    probing = false;
+  }
+
+  /** How long a greeting or ping has gone unanswered. */
+  long silenceNanos(long now) {
+    return probing && !closed ? now - probedAt : 0;
+  }
+
+  void poll(long now) {
+    if (silenceNanos(now) > DEAD_AFTER_NANOS) {
+      close("no answer for " + DEAD_AFTER_NANOS / 1_000_000 + " ms");
+    } else if (open && !probing && owed > 0 && now - quietSince > PING_AFTER_NANOS) {
+      probing = true;
+      probedAt = now;
+      connection.send(PING_ID, PING);
+    }
+  }
+
+  void close(String reason) {
+    if (!closed) {
+      connection.close();
+      onClosed(reason);
+    }
+  }
+
+  @Override
+  public void onOpen(String clusterId) {
+    if (!closed) {
+      open = true;
+      observer.onOpen(this, clusterId);
+    }
+  }
+
+  @Override
+  public void onReply(Reply reply) {
+    if (open) {
+      observer.onReply(this, reply);
+    }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    if (!closed) {
+      closed = true;
+      open = false;
+      observer.onClosed(this, reason);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node as the dispatcher sees it: its connections, its load, and how it has been behaving. */
+final class Remote {
+  /** A ping is answered without any work, so this long a silence means a pause or a cut. */
+  private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(50);
+
+  /** How long reads wait for a first connection to a listener before they settle for a voter. */
+  private static final long FIRST_CONTACT_NANOS = MILLISECONDS.toNanos(1000);
+
+  final String address;
+  private final Network network;
+  private final Link.Observer observer;
+  private final List<Link> links = new ArrayList<>();
+  private final Backoff reconnects =
+      new Backoff(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(250));
+  private final Backoff refusals = new Backoff(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(100));
+  private int turn;
+  private boolean everOpen;
+  private boolean silent;
+  private long usedAt;
+  private String problem = "no answer";
+
+  /** Prompt attempts that await a reply, including those that a hedge has overtaken. */
+  private int load;
+
+  /** When it last answered a prompt attempt, or began to owe one. */
+  private long progressAt;
+
+  Remote(String address, Network network, Link.Observer observer, long now) {
+    this.address = address;
+    this.network = network;
+    this.observer = observer;
+    this.usedAt = now;
+  }
+
+  /** Starts connections until there are {@code count}, unless one has just failed. */
+  void connect(int count, long now) {
+    usedAt = now;
+    // A node that is down is tried with one connection.
+    int wanted = reconnects.isFailing() ? 1 : count;
+    while (links.size() < wanted && !reconnects.isPausing(now)) {
+      links.add(new Link(this, network, observer, now));
+    }
+  }
+
+  /** Returns the oldest open connection, so that writes stay in order and share packets. */
+  @Nullable Link firstLink() {
+    return openLinkFrom(0);
+  }
+
+  /** Returns each open connection in turn. */
+  @Nullable Link nextLink() {
+    turn = turn + 1 < links.size() ? turn + 1 : 0;
+    return openLinkFrom(turn);
+  }
+
+  private @Nullable Link openLinkFrom(int start) {
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get((start + i) % links.size());
+      if (link.isOpen()) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  void onOpen() {
+    everOpen = true;
+    reconnects.succeed();
+  }
+
+  void onClosed(Link link, String reason, long now) {
+    links.remove(link);
+    reconnects.fail(now);
+    problem = reason;
+  }
+
+  void onSent(long now) {
+    if (load++ == 0) {
+      progressAt = now;
+    }
+  }
+
+  void onSettled() {
+    load--;
+  }
+
+  void onServed(long now) {
+    progressAt = now;
+    silent = false;
+    if (!refusals.isPausing(now)) {
+      refusals.succeed();
+    }
+  }
+
+  void onRefused(String reason, long now) {
+    refusals.fail(now);
+    problem = reason;
+  }
+
+  void poll(long now) {
+    long silence = 0;
+    for (int i = links.size() - 1; i >= 0; i--) {
+      Link link = links.get(i);
+      link.poll(now);
+      silence = Math.max(silence, link.isOpen() ? link.silenceNanos(now) : 0);
+    }
+    silent = silence > SILENT_AFTER_NANOS;
+  }
+
+  int load() {
+    return load;
+  }
+
+  /** How long it has owed prompt replies without giving any. */
+  long stallNanos(long now) {
+    return load > 0 ? now - progressAt : 0;
+  }
+
+  boolean isSilent() {
+    return silent;
+  }
+
+  boolean isRefusing(long now) {
+    return refusals.isPausing(now);
+  }
+
+  /** Whether the last connection to it failed, and none is open. */
+  boolean isDown() {
+    return reconnects.isFailing() && firstLink() == null;
+  }
+
+  /** Whether a first connection is under way, and worth waiting for. */
+  boolean isStarting(long now) {
+    return !everOpen
+        && !reconnects.isFailing()
+        && !links.isEmpty()
+        && links.get(0).silenceNanos(now) < FIRST_CONTACT_NANOS;
+  }
+
+  /** How long nothing has been asked of it. */
+  long idleNanos(long now) {
+    return links.stream().anyMatch(Link::owesReplies) ? 0 : now - usedAt;
+  }
+
+  /** The last thing that went wrong, for a caller's error message. */
+  String problem() {
+    return address + ": " + problem;
+  }
+
+  void close(String reason) {
+    List.copyOf(links).forEach(link -> link.close(reason));
+  }
+}

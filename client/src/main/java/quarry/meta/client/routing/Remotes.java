@@ -1,0 +1,47 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The nodes in use, by address. */
+final class Remotes {
+  /** After this long unused, a node's connections are closed. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(30);
+
+  private final Map<String, Remote> byAddress = new LinkedHashMap<>();
+  private final Network network;
+  private final Link.Observer observer;
+
+  Remotes(Network network, Link.Observer observer) {
+    this.network = network;
+    this.observer = observer;
+  }
+
+  Remote get(String address, long now) {
+    Remote remote = byAddress.get(address);
+    if (remote == null) {
+      remote = new Remote(address, network, observer, now);
+      byAddress.put(address, remote);
+    }
+    return remote;
+  }
+
+  /** Returns a copy, so that the caller may cause nodes to be added. */
+  List<Remote> all() {
+    return new ArrayList<>(byAddress.values());
+  }
+
+  void forgetIdle(Predicate<Remote> keep, long now) {
+    for (Remote remote : all()) {
+      if (remote.idleNanos(now) > IDLE_NANOS && !keep.test(remote)) {
+        byAddress.remove(remote.address);
+        remote.close("idle");
+      }
+    }
+  }
+}

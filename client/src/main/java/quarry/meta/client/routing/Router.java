@@ -1,0 +1,151 @@
+package quarry.meta.client.routing;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Reply;
+
+/** Sends each call to the right node, and holds it while there is none. */
+final class Router {
+  final Discovery discovery;
+  final WriteSession session;
+  final Balancer balancer;
+
+  private final Remotes remotes;
+  private final InFlight inFlight;
+
+  // Within each of the first two queues, all calls wait for the same thing.
+  private final ArrayDeque<Call> reads = new ArrayDeque<>();
+  private final ArrayDeque<Call> writes = new ArrayDeque<>();
+  private final ArrayDeque<Call> others = new ArrayDeque<>();
+  private final List<ArrayDeque<Call>> queues = List.of(others, writes, reads);
+
+  /** The time of the input being handled. */
+  private long now;
+
+  Router(
+      RoutingOptions options,
+      Remotes remotes,
+      InFlight inFlight,
+      Hedging hedging,
+      RandomGenerator random,
+      long now) {
+    this.remotes = remotes;
+    this.inFlight = inFlight;
+    this.now = now;
+    this.discovery = new Discovery(options.seeds(), random, this::start);
+    this.session = new WriteSession(this::start, this::failWaitingWrites);
+    this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
+  }
+
+  void setTime(long now) {
+    this.now = now;
+  }
+
+  void start(Call call) {
+    call.deadline = now + call.timeoutNanos;
+    route(call);
+  }
+
+  void route(Call call) {
+    ArrayDeque<Call> queue = queueFor(call);
+    boolean mustQueue = !queue.isEmpty() && !queue.equals(others);
+    if (mustQueue || !trySend(call)) {
+      queue.add(call);
+    }
+  }
+
+  /** Sends the waiting calls that now can be. */
+  void drain() {
+    for (int left = others.size(); left > 0; left--) {
+      route(others.removeFirst());
+    }
+    drainInOrder(writes);
+    drainInOrder(reads);
+  }
+
+  private void drainInOrder(ArrayDeque<Call> queue) {
+    while (!queue.isEmpty() && trySend(queue.getFirst())) {
+      queue.removeFirst();
+    }
+  }
+
+  void send(Call call, Link link) {
+    if (call.isPrompt()) {
+      link.remote.onSent(now);
+    }
+    link.send(inFlight.add(call, link, now));
+  }
+
+  boolean hasWaiting() {
+    return !reads.isEmpty() || !writes.isEmpty() || !others.isEmpty();
+  }
+
+  /** Whether calls wait that a better picture of the cluster could help. */
+  boolean needsDiscovery() {
+    return !reads.isEmpty()
+        || !writes.isEmpty()
+        || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null));
+  }
+
+  List<Call> removeWaiting(Predicate<Call> filter) {
+    List<Call> removed = new ArrayList<>();
+    queues.forEach(queue -> queue.removeIf(call -> filter.test(call) && removed.add(call)));
+    return removed;
+  }
+
+  @Nullable Remote leader() {
+    String address = discovery.leader();
+    return address == null ? null : remotes.get(address, now);
+  }
+
+  /** Why a waiting call has not been answered. */
+  String problem(Call call) {
+    if (call.node != null) {
+      return remotes.get(call.node, now).problem();
+    } else if (call.lastProblem != null) {
+      return call.lastProblem;
+    } else if (call.isRead()) {
+      return balancer.problem();
+    }
+    Remote leader = leader();
+    return leader == null ? discovery.problem() : "the last known leader, " + leader.problem();
+  }
+
+  private ArrayDeque<Call> queueFor(Call call) {
+    if (call.isRead()) {
+      return call.node == null ? reads : others;
+    }
+    return call.stamped || WriteSession.needsId(call) ? writes : others;
+  }
+
+  /** Returns false if the call must wait. */
+  private boolean trySend(Call call) {
+    Link link;
+    if (call.node != null) {
+      link = linkTo(remotes.get(call.node, now), call.retry);
+    } else {
+      link = call.isRead() ? balancer.pick(now) : linkTo(leader(), true);
+    }
+    if (link == null || (WriteSession.needsId(call) && !session.stamp(call))) {
+      return false;
+    }
+    send(call, link);
+    return true;
+  }
+
+  private @Nullable Link linkTo(@Nullable Remote remote, boolean heedRefusals) {
+    if (remote == null) {
+      return null;
+    }
+    remote.connect(1, now);
+    return heedRefusals && remote.isRefusing(now) ? null : remote.firstLink();
+  }
+
+  private void failWaitingWrites(Reply denial) {
+    removeWaiting(WriteSession::needsId).forEach(call -> call.finish(denial, ""));
+  }
+}

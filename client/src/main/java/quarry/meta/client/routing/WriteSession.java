@@ -1,0 +1,128 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.OpenSession;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteId;
+import quarry.meta.protocol.wire.WriteResult;
+
+/**
+ * Gives each write the id under which the cluster remembers its outcome, so that it can be sent any
+ * number of times and takes effect once. A write keeps its id for good once an attempt is in doubt.
+ */
+final class WriteSession {
+  /** Opening is simply tried again afterwards, if writes still wait. */
+  private static final long OPEN_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private static final Request OPEN =
+      Request.newBuilder()
+          .setWrite(Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
+          .build();
+
+  private final Consumer<Call> submit;
+  private final Consumer<Reply> onDenied;
+
+  /** This session's writes in order of sequence, from the first that may still be sent. */
+  private final ArrayDeque<Call> unsettled = new ArrayDeque<>();
+
+  /** Zero while there is none. */
+  private long session;
+
+  private long nextSequence;
+  private boolean opening;
+
+  /**
+   * Makes a session that opens with the first write.
+   *
+   * @param onDenied told when the cluster will not give this client a session
+   */
+  WriteSession(Consumer<Call> submit, Consumer<Reply> onDenied) {
+    this.submit = submit;
+    this.onDenied = onDenied;
+  }
+
+  /** Whether the call is a write that cannot be sent without an id from here. */
+  static boolean needsId(Call call) {
+    return call.kind == Call.Kind.WRITE
+        && !call.request.hasWriteId()
+        && !call.request.getWrite().hasOpenSession();
+  }
+
+  /** Gives the write an id, or returns false while a session is being opened. */
+  boolean stamp(Call call) {
+    if (session == 0) {
+      open();
+      return false;
+    }
+    dropSettled();
+    WriteId.Builder id =
+        WriteId.newBuilder()
+            .setSession(session)
+            .setSequence(nextSequence)
+            .setSettledBelow(nextSequence - unsettled.size());
+    nextSequence++;
+    unsettled.add(call);
+    call.request = call.request.toBuilder().setWriteId(id).build();
+    call.stamped = true;
+    return true;
+  }
+
+  /** Lets go of finished writes. */
+  void dropSettled() {
+    while (!unsettled.isEmpty() && unsettled.getFirst().done) {
+      unsettled.removeFirst();
+    }
+  }
+
+  /** The cluster has forgotten the session under which this write was sent. */
+  void onExpired(Call call) {
+    if (call.stamped && call.request.getWriteId().getSession() == session) {
+      session = 0;
+      unsettled.clear();
+    }
+  }
+
+  /** Takes the id from a write that certainly has not happened, so that it gets a new one. */
+  void unstamp(Call call) {
+    call.request = call.request.toBuilder().clearWriteId().build();
+    call.stamped = false;
+  }
+
+  private void open() {
+    if (opening) {
+      return;
+    }
+    opening = true;
+    submit.accept(
+        new Call(OPEN, OPEN_TIMEOUT_NANOS) {
+          @Override
+          protected void complete(Reply reply, String address) {
+            opening = false;
+            onOpened(reply);
+          }
+        });
+  }
+
+  private void onOpened(Reply reply) {
+    switch (reply.getError()) {
+      case OK -> {
+        try {
+          session = WriteResult.parseFrom(reply.getBody()).getSession();
+          nextSequence = 1;
+        } catch (InvalidProtocolBufferException e) {
+          onDenied.accept(Replies.error(ErrorCode.INTERNAL, "Unreadable reply: " + e.getMessage()));
+        }
+      }
+      case UNAVAILABLE, OUTCOME_UNKNOWN -> {}
+      default -> onDenied.accept(reply);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package quarry.meta.client.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.routing.Network;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Welcome;
+
+/** One socket that speaks the native protocol. Used only on its event loop. */
+final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Network.Connection {
+  private static final int FIRST_BUFFER_BYTES = 8192;
+
+  private final Network.Events events;
+  private final Consumer<NettyConnection> flushSoon;
+  private final Bootstrap bootstrap;
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf pending;
+  private boolean welcomed;
+  private boolean closed;
+
+  NettyConnection(
+      Bootstrap bootstrap,
+      String address,
+      @Nullable Supplier<SslContext> tls,
+      Network.Events events,
+      Consumer<NettyConnection> flushSoon) {
+    this.bootstrap = bootstrap;
+    this.events = events;
+    this.flushSoon = flushSoon;
+    // As a task of its own, since a connection can fail at once and events must come later.
+    bootstrap.config().group().execute(() -> connect(address, tls));
+  }
+
+  private void connect(String address, @Nullable Supplier<SslContext> tls) {
+    if (closed) {
+      return;
+    }
+    try {
+      InetSocketAddress target = Addresses.parse(address);
+      ChannelFuture connected = bootstrap.handler(pipeline(target, tls)).connect(target);
+      channel = connected.channel();
+      connected.addListener(
+          result -> {
+            if (!result.isSuccess()) {
+              fail(result.cause());
+            }
+          });
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private ChannelInitializer<Channel> pipeline(
+      InetSocketAddress target, @Nullable Supplier<SslContext> tls) {
+    SslContext context = tls == null ? null : tls.get();
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel socket) {
+        if (context != null) {
+          socket
+              .pipeline()
+              .addLast(
+                  context.newHandler(socket.alloc(), target.getHostString(), target.getPort()));
+        }
+        socket.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), NettyConnection.this);
+      }
+    };
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    ByteBuf hello = context.alloc().buffer();
+    Frames.write(hello, Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION).build());
+    context.writeAndFlush(hello, context.voidPromise());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+      throws InvalidProtocolBufferException {
+    if (welcomed) {
+      events.onReply(Frames.parse(frame, Reply.parser()));
+      return;
+    }
+    Welcome welcome = Frames.parse(frame, Welcome.parser());
+    if (!welcome.getRefusal().isEmpty()) {
+      fail(welcome.getRefusal());
+    } else if (welcome.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
+      fail("it speaks protocol version " + welcome.getProtocolVersion());
+    } else {
+      welcomed = true;
+      events.onOpen(welcome.getClusterId());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  @Override
+  public void send(long id, Request request) {
+    if (pending == null) {
+      pending = Objects.requireNonNull(channel).alloc().ioBuffer(FIRST_BUFFER_BYTES);
+      flushSoon.accept(this);
+    }
+    Frames.writeWithId(pending, request, id);
+  }
+
+  void flush() {
+    ByteBuf frames = pending;
+    pending = null;
+    if (frames != null && channel != null) {
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (pending != null) {
+      pending.release();
+      pending = null;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void fail(Throwable cause) {
+    Throwable root = cause;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String what = Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
+    fail(welcomed ? what : "cannot connect to a quarry-meta node (" + what + ")");
+  }
+
+  private void fail(String reason) {
+    if (!closed) {
+      events.onClosed(reason);
+      close();
+    }
+  }
+}

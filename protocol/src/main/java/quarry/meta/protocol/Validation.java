@@ -1,0 +1,129 @@
+package quarry.meta.protocol;
+
+import static quarry.meta.protocol.FieldRules.require;
+
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ListBuckets;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.StatMany;
+
+/**
+ * Everything that can be said against a request without looking at data. A request that passes is
+ * within {@link Limits}, and its indexes and sizes are not negative as Java numbers. Its 32-bit
+ * wishes (page sizes, waits, leases, staleness) are unsigned, and for the handler to cap.
+ */
+public final class Validation {
+  private Validation() {}
+
+  /** Returns the error to reply with, or null if the request is valid. Any thread. */
+  public static @Nullable Reply check(Request request) {
+    try {
+      envelope(request);
+      operation(request);
+      return null;
+    } catch (InvalidRequest e) {
+      return e.reply();
+    }
+  }
+
+  /** Checks one put, for a caller that gathers many into a batch and must name the bad one. */
+  public static @Nullable Reply check(String bucket, Put put) {
+    try {
+      FieldRules.bucket(bucket);
+      WriteRules.put(put);
+      return null;
+    } catch (InvalidRequest e) {
+      return e.reply();
+    }
+  }
+
+  private static void envelope(Request request) throws InvalidRequest {
+    require(request.getMinIndex() >= 0, "minIndex must be from 0 to 2^63 - 1");
+    FieldRules.label("clusterId", request.getClusterId(), Limits.ID_BYTES);
+    if (request.hasWriteId()) {
+      WriteRules.id(request.getWriteId());
+    }
+  }
+
+  private static void operation(Request request) throws InvalidRequest {
+    switch (request.getOperationCase()) {
+      case STAT -> {
+        FieldRules.bucket(request.getStat().getBucket());
+        FieldRules.key("key", request.getStat().getKey());
+      }
+      case STAT_MANY -> statMany(request.getStatMany());
+      case STAT_BUCKET -> FieldRules.bucket(request.getStatBucket().getBucket());
+      case LIST_OBJECTS -> listObjects(request.getListObjects());
+      case LIST_BUCKETS -> listBuckets(request.getListBuckets());
+      case WRITE -> WriteRules.write(request.getWrite());
+      case SCAN -> scan(request.getScan());
+      case READ_CHANGES ->
+          require(
+              request.getReadChanges().getAfterIndex() >= 0,
+              "afterIndex must be from 0 to 2^63 - 1");
+      case ADMIN -> admin(request.getAdmin());
+      case OPERATION_NOT_SET ->
+          throw new InvalidRequest("The request names no operation that this node knows");
+      default -> {}
+    }
+  }
+
+  private static void statMany(StatMany stat) throws InvalidRequest {
+    FieldRules.bucket(stat.getBucket());
+    WriteRules.count("keys", stat.getKeysCount());
+    for (int i = 0; i < stat.getKeysCount(); i++) {
+      try {
+        FieldRules.key("key", stat.getKeys(i));
+      } catch (InvalidRequest e) {
+        throw e.within("keys[" + i + "]");
+      }
+    }
+  }
+
+  private static void listObjects(ListObjects list) throws InvalidRequest {
+    FieldRules.bucket(list.getBucket());
+    FieldRules.utf8("prefix", list.getPrefix(), Limits.LIST_TERM_BYTES);
+    FieldRules.utf8("delimiter", list.getDelimiter(), Limits.LIST_TERM_BYTES);
+    FieldRules.utf8("startAfter", list.getStartAfter(), Limits.LIST_TERM_BYTES);
+    FieldRules.label("continuationToken", list.getContinuationToken(), Limits.TOKEN_BYTES);
+  }
+
+  private static void listBuckets(ListBuckets list) throws InvalidRequest {
+    FieldRules.label("prefix", list.getPrefix(), Limits.LIST_TERM_BYTES);
+    FieldRules.label("startAfter", list.getStartAfter(), Limits.LIST_TERM_BYTES);
+  }
+
+  private static void scan(Scan scan) throws InvalidRequest {
+    require(scan.getPinId() != 0, "A scan needs a pin");
+    FieldRules.length("from", scan.getFrom().size(), Limits.TOKEN_BYTES);
+    FieldRules.length("to", scan.getTo().size(), Limits.TOKEN_BYTES);
+  }
+
+  private static void admin(Admin admin) throws InvalidRequest {
+    switch (admin.getActionCase()) {
+      case ADD_VOTER -> {
+        nodeId(admin.getAddVoter().getId());
+        try {
+          Addresses.parse(admin.getAddVoter().getAddress());
+        } catch (IllegalArgumentException e) {
+          throw new InvalidRequest(String.valueOf(e.getMessage()));
+        }
+      }
+      case REMOVE_VOTER -> nodeId(admin.getRemoveVoter());
+      case TRANSFER_LEADER ->
+          FieldRules.label("The voter's id", admin.getTransferLeader(), Limits.ID_BYTES);
+      case ACTION_NOT_SET -> throw new InvalidRequest("The request names no known admin action");
+      default -> {}
+    }
+  }
+
+  private static void nodeId(String id) throws InvalidRequest {
+    require(!id.isEmpty(), "The voter's id is empty");
+    FieldRules.label("The voter's id", id, Limits.ID_BYTES);
+  }
+}

@@ -1,0 +1,92 @@
+package quarry.meta.protocol;
+
+import static quarry.meta.protocol.FieldRules.require;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteId;
+
+/** The rules for writes. */
+final class WriteRules {
+  private WriteRules() {}
+
+  static void id(WriteId id) throws InvalidRequest {
+    require(id.getSession() > 0, "The write id has no session");
+    require(id.getSequence() > 0, "The write id's sequence must be from 1 to 2^63 - 1");
+    require(
+        id.getSettledBelow() >= 0 && id.getSettledBelow() <= id.getSequence(),
+        "The write id calls its own sequence settled");
+  }
+
+  static void write(Write write) throws InvalidRequest {
+    require(write.getKindCase() != Write.KindCase.KIND_NOT_SET, "The write is of no known kind");
+    if (!write.hasOpenSession()) {
+      FieldRules.bucket(write.getBucket());
+    }
+    switch (write.getKindCase()) {
+      case PUT -> put(write.getPut());
+      case DELETE -> delete(write.getDelete());
+      case RENAME -> {
+        FieldRules.key("key", write.getRename().getKey());
+        FieldRules.key("to", write.getRename().getTo());
+      }
+      case BATCH -> batch(write.getBatch());
+      case CREATE_BUCKET ->
+          FieldRules.time("The bucket's creation time", write.getCreateBucket().getCreatedMs());
+      default -> {}
+    }
+  }
+
+  static ByteString put(Put put) throws InvalidRequest {
+    FieldRules.record(put.getRecord());
+    require(!(put.getIfAbsent() && put.hasIfMatch()), "ifAbsent and ifMatch exclude each other");
+    FieldRules.label("ifMatch", put.getIfMatch(), Limits.ETAG_BYTES);
+    if (put.getKeepModified()) {
+      FieldRules.time("The modification time", put.getRecord().getModifiedMs());
+    }
+    return put.getRecord().getKey();
+  }
+
+  private static ByteString delete(Delete delete) throws InvalidRequest {
+    FieldRules.key("key", delete.getKey());
+    FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
+    return delete.getKey();
+  }
+
+  private static void batch(Batch batch) throws InvalidRequest {
+    count("operations", batch.getOpsCount());
+    Set<ByteString> keys = new HashSet<>(2 * batch.getOpsCount());
+    for (int i = 0; i < batch.getOpsCount(); i++) {
+      try {
+        ByteString key = operation(batch.getOps(i));
+        if (!keys.add(key)) {
+          throw new InvalidRequest(
+              "the key " + Texts.quote(key.toStringUtf8()) + " is already in this batch");
+        }
+      } catch (InvalidRequest e) {
+        throw e.within("ops[" + i + "]");
+      }
+    }
+  }
+
+  static void count(String what, int count) throws InvalidRequest {
+    if (count < 1 || count > Limits.BATCH_KEYS) {
+      throw new InvalidRequest(
+          "There are " + count + " " + what + "; from 1 to " + Limits.BATCH_KEYS + " are allowed");
+    }
+  }
+
+  private static ByteString operation(BatchOp op) throws InvalidRequest {
+    return switch (op.getOpCase()) {
+      case PUT -> put(op.getPut());
+      case DELETE -> delete(op.getDelete());
+      case OP_NOT_SET -> throw new InvalidRequest("neither a put nor a delete");
+    };
+  }
+}
