@@ -1,11 +1,11 @@
 package quarry.meta.consensus.raft;
 
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +51,10 @@ final class Canvass {
     }
     long heartbeat = voter.options().heartbeatNanos();
     askAt = voter.now() + heartbeat / 2 + voter.random().nextLong(heartbeat);
-    for (Peer peer : everyOtherVoter()) {
-      voter.send(peer, RaftMessage.newBuilder().setVoteRequest(request));
+    for (Member member : voter.log().membership().getMembersList()) {
+      if (!member.getId().equals(voter.id())) {
+        voter.send(Members.peer(member), RaftMessage.newBuilder().setVoteRequest(request));
+      }
     }
   }
 
@@ -69,10 +71,15 @@ final class Canvass {
     if (!isMajority(standing -> true) || isQuorum(id -> standingOf(id, false))) {
       return List.of();
     }
-    return everyOtherVoter().stream()
-        .map(Peer::id)
-        .filter(id -> standingOf(id, false) == null)
-        .toList();
+    Set<String> everyVoter = new TreeSet<>();
+    for (Member member : Members.voters(voter.log().membership())) {
+      everyVoter.add(member.getId());
+      Standing standing = standingOf(member.getId(), false);
+      if (standing != null) {
+        everyVoter.addAll(standing.getConfiguredVotersList());
+      }
+    }
+    return everyVoter.stream().filter(id -> standingOf(id, false) == null).toList();
   }
 
   /** Why the voters that answer can elect nobody, or empty. */
@@ -91,7 +98,7 @@ final class Canvass {
   }
 
   private boolean isQuorum(Function<String, @Nullable Standing> agreeing) {
-    return Quorum.isMet(voter.log().membership(), voter.options().startupVoters(), agreeing);
+    return Quorum.isMet(voter.log().membership(), agreeing);
   }
 
   private boolean isMajority(Predicate<Standing> test) {
@@ -114,15 +121,5 @@ final class Canvass {
             && voter.now() - answer.at() < answerLifeNanos
             && (answer.granted() || !onlyIfGranted);
     return counts ? Objects.requireNonNull(answer).standing() : null;
-  }
-
-  private Collection<Peer> everyOtherVoter() {
-    Map<String, Peer> peers = new LinkedHashMap<>();
-    voter.options().startupVoters().forEach(peer -> peers.put(peer.id(), peer));
-    for (Member member : Members.voters(voter.log().membership())) {
-      peers.put(member.getId(), Members.peer(member));
-    }
-    peers.remove(voter.id());
-    return peers.values();
   }
 }

@@ -1,9 +1,7 @@
 package quarry.meta.consensus.raft;
 
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
@@ -11,7 +9,9 @@ import quarry.meta.consensus.wire.Standing;
 /**
  * Who counts toward an election, a commit or a read check. A quorum is a majority of the voters,
  * all verified, or else every voter. The second form restarts a cluster after a site-wide power
- * cut, and is safe because some voter of every earlier majority still has its disk.
+ * cut, and is safe because some voter of every earlier majority still has its disk. Old disks hold
+ * an old membership, so "every voter" includes those in the start-up configuration of each
+ * unverified one.
  */
 public final class Quorum {
   private Quorum() {}
@@ -24,16 +24,11 @@ public final class Quorum {
    */
   public static boolean isMet(
       Membership membership, Function<String, @Nullable Standing> agreeing) {
-    return isMet(membership, List.of(), agreeing);
-  }
-
-  /** As above, where "every voter" also includes the given peers. */
-  static boolean isMet(
-      Membership membership, List<Peer> others, Function<String, @Nullable Standing> agreeing) {
     int voters = 0;
     int present = 0;
     int verified = 0;
     int lost = 0;
+    boolean configuredAgree = true;
     for (Member member : membership.getMembersList()) {
       if (member.getJoining()) {
         continue;
@@ -44,14 +39,14 @@ public final class Quorum {
         present++;
         verified += isVerified(member, standing) ? 1 : 0;
         lost += standing.getLost() ? 1 : 0;
+        for (String id : standing.getConfiguredVotersList()) {
+          configuredAgree &= agreeing.apply(id) != null;
+        }
       }
     }
     int majority = voters / 2 + 1;
     return verified >= majority
-        || (voters > 0
-            && present == voters
-            && lost < majority
-            && others.stream().allMatch(peer -> agreeing.apply(peer.id()) != null));
+        || (voters > 0 && present == voters && configuredAgree && lost < majority);
   }
 
   /** A voter is verified only under the start id that the membership names for it. */

@@ -49,7 +49,7 @@ public final class Raft {
       VoterStore store,
       Basis basis) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    record = new VoterRecord(store, options.trustDisk(), random);
+    record = new VoterRecord(store, options, random);
     log = new RaftLog(entries, basis, Members.of(options.startupVoters()), awake);
     voter = new Voter(options, awake, random, transport, record, log);
     role = new Follower(voter);

@@ -9,7 +9,8 @@ import quarry.meta.consensus.Peer;
  *
  * @param self this voter
  * @param startupVoters the voters in the start-up configuration: the membership of an empty log,
- *     and part of "every voter" in an election, because an old disk holds an old membership
+ *     and part of "every voter" while this one is unverified, because an old disk holds an old
+ *     membership
  * @param trustDisk whether an operator vouches that the disk is not an old copy
  * @param heartbeatNanos the unit of all Raft timers
  * @param maxAppendBytes the most entry bytes in one message, unless one entry is larger

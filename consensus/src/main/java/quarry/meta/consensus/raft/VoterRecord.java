@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Standing;
@@ -26,18 +27,20 @@ final class VoterRecord {
 
   private final VoterStore store;
   private final RandomGenerator random;
+  private final List<String> configuredVoters;
   private VoterState state;
   private Standing standing = Standing.getDefaultInstance();
   private int unsavedPromises;
 
-  VoterRecord(VoterStore store, boolean trustDisk, RandomGenerator random) {
+  VoterRecord(VoterStore store, RaftOptions options, RandomGenerator random) {
+    this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.store = store;
     this.random = random;
     this.state = store.initial();
     VoterStore.Disk disk = store.disk();
     boolean lost = disk == VoterStore.Disk.LOST || state.getLost();
-    boolean vouched = trustDisk && !lost;
-    if (trustDisk && lost) {
+    boolean vouched = options.trustDisk() && !lost;
+    if (options.trustDisk() && lost) {
       LOG.warn("Ignoring --trust-disk: this disk is known to be empty, damaged or out of date");
     }
     boolean current = disk == VoterStore.Disk.CURRENT && !state.getStartId().isEmpty();
@@ -148,6 +151,7 @@ final class VoterRecord {
             .setVerified(state.getVerified())
             .setLost(state.getLost())
             .addAllVouchedStartIds(state.getVerified() ? state.getFormerStartIdsList() : List.of())
+            .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters)
             .build();
   }
 }
