@@ -1,0 +1,82 @@
+package quarry.meta.namespace;
+
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.Views;
+import quarry.meta.namespace.store.Cursor;
+
+/**
+ * Checks one replica against the log: reads every bucket and object at one index, and compares
+ * their digest with the one that the leader logged. The caller sets the pace. One thread at a time.
+ */
+public final class Audit implements AutoCloseable {
+  /** How an audit stands. */
+  public enum Verdict {
+    RUNNING,
+    MATCHES,
+    /** The replica must stop serving and fetch a fresh copy. */
+    DIFFERS,
+    /** The view was lost, to a close or a pause longer than {@link Pins#MAX_LEASE}. */
+    UNCHECKED
+  }
+
+  private final Pins pins;
+  private final long pinId;
+  private final Position position;
+  private byte[] from = Keys.first(Keys.BUCKET);
+  private long digest;
+  private long rows;
+  private Verdict verdict = Verdict.RUNNING;
+
+  Audit(Views views, Pins pins) {
+    this.pins = pins;
+    try (View view = views.acquire()) {
+      this.position = view == null ? views.position() : view.position();
+      this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
+    }
+  }
+
+  public long index() {
+    return position.index();
+  }
+
+  public long rowsRead() {
+    return rows;
+  }
+
+  /** Reads up to {@code maxRows} more rows. May wait for the disk. */
+  public Verdict step(int maxRows) {
+    if (verdict == Verdict.RUNNING) {
+      try (View view = pins.acquire(pinId)) {
+        verdict = view == null ? Verdict.UNCHECKED : read(view, maxRows);
+      }
+    }
+    if (verdict != Verdict.RUNNING) {
+      close();
+    }
+    return verdict;
+  }
+
+  @Override
+  public void close() {
+    pins.release(pinId);
+  }
+
+  private Verdict read(View view, int maxRows) {
+    try (Cursor cursor = view.rows().cursor(from, Keys.end(Keys.OBJECT))) {
+      for (int count = 0; cursor.next(); count++) {
+        if (count == maxRows) {
+          from = cursor.copyKey();
+          return Verdict.RUNNING;
+        }
+        long keyHash = RowKey.hash(cursor.keyBuffer(), cursor.keyLength());
+        digest += RowKey.digest(keyHash, cursor.valueBuffer(), cursor.valueLength());
+        rows++;
+      }
+    }
+    return digest == position.totals().digest() ? Verdict.MATCHES : Verdict.DIFFERS;
+  }
+}

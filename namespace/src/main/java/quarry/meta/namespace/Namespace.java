@@ -1,0 +1,129 @@
+package quarry.meta.namespace;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.read.Reads;
+import quarry.meta.namespace.read.Tokens;
+import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * One replica's buckets and objects. One thread applies; any thread reads. Every reply is exact at
+ * the index that it names, which is never below {@link #appliedIndex} at the time of the call
+ * unless the request names a pin. The caller validates requests and decides when a read is fresh
+ * enough.
+ *
+ * <p>After any exception from {@link #apply}, or a {@link StoreException} from anything, the
+ * replica must stop.
+ */
+public final class Namespace implements AutoCloseable {
+  private final AppliedState state;
+  private final Pins pins;
+  private final Reads reads;
+
+  /** Takes ownership of the store. */
+  public Namespace(OrderedStore store, NamespaceOptions options) {
+    this.state = new AppliedState(store, options.cacheBytes());
+    this.pins = new Pins(options.nanoClock(), options.random());
+    this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
+  }
+
+  /** Returns the basis in a store that no namespace has open; empty if nothing was ever applied. */
+  public static byte[] basisOf(OrderedStore store) {
+    try (StoreView view = store.view()) {
+      return Position.decode(view.get(Position.key())).basis();
+    }
+  }
+
+  /**
+   * Applies the entries after {@link #appliedIndex} up to {@code lastIndex}, as one atomic step.
+   * Readers see it by the time this returns.
+   *
+   * @param payloads those of the entries that came from a {@link WritePipeline}, in order
+   * @param basis opaque bytes to store with the step
+   */
+  public void apply(List<LoggedPayload> payloads, long lastIndex, byte[] basis) {
+    if (state.views().isClosed() || lastIndex < appliedIndex()) {
+      throw new IllegalStateException(
+          "cannot apply index " + lastIndex + ": closed, or already at " + appliedIndex());
+    }
+    List<Map.Entry<Long, Payload>> decoded = new ArrayList<>(payloads.size());
+    for (LoggedPayload logged : payloads) {
+      decoded.add(Map.entry(logged.index(), Payload.decode(logged.bytes())));
+    }
+    pins.expire();
+    state.apply(decoded, lastIndex, basis);
+  }
+
+  public long appliedIndex() {
+    return state.views().position().index();
+  }
+
+  /** Returns what the last {@link #apply} stored; empty if there has been none. */
+  public byte[] basis() {
+    return state.views().position().basis();
+  }
+
+  /** Returns the object count and digest at {@link #appliedIndex}. */
+  public Totals totals() {
+    return state.views().position().totals();
+  }
+
+  /** Returns an index that would survive a power cut; 0 once closed. May wait for the disk. */
+  public long flushedIndex() {
+    try (View open = state.views().acquire()) {
+      return open == null ? 0 : Position.decode(state.store().getFlushed(Position.key())).index();
+    }
+  }
+
+  /** Asks for {@link #flushedIndex} to reach {@link #appliedIndex} soon. */
+  public void requestFlush() {
+    try (View open = state.views().acquire()) {
+      if (open != null) {
+        state.store().requestFlush();
+      }
+    }
+  }
+
+  /** Answers a stat, listing, scan, pin or read-index request. May wait for the disk. */
+  public Reply read(Request request) {
+    return reads.read(request);
+  }
+
+  /** As {@link #read} if the answer is in memory, and otherwise null. Never waits for the disk. */
+  public @Nullable Reply readCached(Request request) {
+    return reads.readCached(request);
+  }
+
+  /** Starts an audit at {@link #appliedIndex}. */
+  public Audit startAudit() {
+    return new Audit(state.views(), pins);
+  }
+
+  /**
+   * Loses all pins, waits for reads in progress and closes the store. Later reads are refused. Must
+   * not overlap {@link #apply}.
+   */
+  @Override
+  public void close() {
+    if (!state.views().isClosed()) {
+      pins.close();
+      state.close();
+    }
+  }
+
+  AppliedState state() {
+    return state;
+  }
+}

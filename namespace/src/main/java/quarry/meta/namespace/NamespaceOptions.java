@@ -1,0 +1,14 @@
+package quarry.meta.namespace;
+
+import java.util.function.LongSupplier;
+
+/**
+ * What a {@link Namespace} needs from its host.
+ *
+ * @param clusterId binds continuation tokens to this cluster
+ * @param cacheBytes heap for cached records and pages, claimed as they fill
+ * @param nanoClock monotonic; times the leases of pins
+ * @param random names pins, so it must differ between nodes and between restarts
+ */
+public record NamespaceOptions(
+    String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {}

@@ -1,0 +1,68 @@
+package quarry.meta.namespace;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.write.Epoch;
+import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.namespace.write.WriteReplies;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Decides writes on the leader and proposes their effects. Refusals are logged too, and nobody is
+ * answered before the commit, so every answer is linearizable.
+ *
+ * <p>One thread calls every method, and calls {@link #poll} after each batch of inputs. Callbacks
+ * run on that thread, and must not call back in.
+ */
+public final class WritePipeline {
+  private final Namespace namespace;
+  private final PipelineHost host;
+  private final WriteLimits limits;
+  private @Nullable Epoch epoch;
+
+  public WritePipeline(Namespace namespace, PipelineHost host, WriteLimits limits) {
+    this.namespace = namespace;
+    this.host = host;
+    this.limits = limits;
+  }
+
+  /**
+   * Starts to decide. Every earlier payload that will ever commit must have been applied, which is
+   * so once a new leader has applied its own first entry.
+   */
+  public void lead(long epochNumber) {
+    stepDown();
+    epoch = new Epoch(epochNumber, namespace.state(), host, limits);
+  }
+
+  /** Answers every waiting write with OUTCOME_UNKNOWN if it was proposed, and else NOT_LEADER. */
+  public void stepDown() {
+    Epoch ended = epoch;
+    epoch = null;
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  /**
+   * Starts a validated write.
+   *
+   * @param done called exactly once; a NOT_LEADER reply has no body
+   */
+  public void submit(Request request, Consumer<Reply> done) {
+    if (epoch == null) {
+      done.accept(WriteReplies.NOT_LEADER);
+    } else {
+      epoch.submit(request, done);
+    }
+  }
+
+  /** Starts reads, decides what has been read, and proposes. It needs no timer. */
+  public void poll() {
+    if (epoch != null) {
+      epoch.poll();
+    }
+  }
+}

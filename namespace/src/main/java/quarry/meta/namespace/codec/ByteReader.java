@@ -1,0 +1,79 @@
+package quarry.meta.namespace.codec;
+
+import java.util.Arrays;
+
+/** Reads what {@link ByteWriter} wrote. Bad input gives a {@link MalformedException}. */
+public final class ByteReader {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int length) {
+    this.bytes = bytes;
+    this.end = length;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public int u8() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public long fixed64() {
+    return (long) ByteWriter.LONG.get(bytes, skip(Long.BYTES));
+  }
+
+  public long varint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a varint is too long");
+  }
+
+  /** Reads the number of bytes or items that follow, which cannot exceed the bytes left. */
+  public int count() {
+    long count = varint();
+    if (count < 0 || count > remaining()) {
+      throw new MalformedException("a length runs past the end");
+    }
+    return (int) count;
+  }
+
+  /** Steps over {@code length} bytes and returns the offset of the first. */
+  public int skip(int length) {
+    if (length < 0 || length > remaining()) {
+      throw new MalformedException("the data ends early");
+    }
+    position += length;
+    return position - length;
+  }
+
+  public byte[] raw(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  /** Reads a leading format number, and refuses any but {@code known}. */
+  public void expectFormat(String what, int known) {
+    int format = u8();
+    if (format != known) {
+      throw new MalformedException(
+          what + " has format " + format + ", but this version reads only format " + known);
+    }
+  }
+}

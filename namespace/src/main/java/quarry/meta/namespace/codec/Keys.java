@@ -1,0 +1,100 @@
+package quarry.meta.namespace.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+
+/**
+ * The layout of stored keys. The first byte gives the kind of row:
+ *
+ * <pre>
+ * 'b' name               a bucket
+ * 'o' bucket 0x00 key    an object
+ * 'r' slot               recent session events
+ * 's' id                 a session
+ * 'z'                    where the replica stands
+ * </pre>
+ *
+ * <p>Objects carry the bucket's name, not a number, so that a stat which hits reads one row. The
+ * store's prefix compression makes the name nearly free.
+ */
+public final class Keys {
+  public static final byte BUCKET = 'b';
+  public static final byte OBJECT = 'o';
+  public static final byte JOURNAL = 'r';
+  public static final byte SESSION = 's';
+  public static final byte POSITION = 'z';
+
+  private Keys() {}
+
+  /** Returns the lowest key of a kind. */
+  public static byte[] first(byte kind) {
+    return new byte[] {kind};
+  }
+
+  /** Returns the lowest key above those of a kind. */
+  public static byte[] end(byte kind) {
+    return afterPrefix(first(kind), 1);
+  }
+
+  public static byte[] of(byte kind, ByteString rest) {
+    byte[] key = new byte[1 + rest.size()];
+    key[0] = kind;
+    rest.copyTo(key, 1);
+    return key;
+  }
+
+  public static byte[] numbered(byte kind, long number) {
+    return new ByteWriter(1 + Long.BYTES).u8(kind).fixed64(number).toArray();
+  }
+
+  public static byte[] bucket(ByteString name) {
+    return of(BUCKET, name);
+  }
+
+  public static byte[] object(ByteString bucket, ByteString key) {
+    byte[] stored = new byte[nameOffset(bucket) + key.size()];
+    stored[0] = OBJECT;
+    bucket.copyTo(stored, 1);
+    key.copyTo(stored, nameOffset(bucket));
+    return stored;
+  }
+
+  /** Returns where the user's key starts in the stored keys of a bucket's objects. */
+  public static int nameOffset(ByteString bucket) {
+    return bucket.size() + 2;
+  }
+
+  /** Returns where the user's key starts in an object's stored key. */
+  public static int nameOffset(byte[] key, int length) {
+    for (int i = 1; i < length; i++) {
+      if (key[i] == 0) {
+        return i + 1;
+      }
+    }
+    throw new MalformedException("an object's key names no bucket");
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  public static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Returns the lowest key above all that start with the first {@code length} bytes of a key. */
+  public static byte[] afterPrefix(byte[] key, int length) {
+    while (key[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] after = Arrays.copyOf(key, length);
+    after[length - 1]++;
+    return after;
+  }
+
+  public static boolean startsWith(byte[] key, int keyLength, byte[] prefix, int prefixLength) {
+    return keyLength >= prefixLength
+        && Arrays.equals(key, 0, prefixLength, prefix, 0, prefixLength);
+  }
+
+  public static byte[] max(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(first, second) >= 0 ? first : second;
+  }
+}

@@ -1,0 +1,69 @@
+package quarry.meta.namespace.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of one log entry: the results of many writes, in the order they were decided. Each
+ * key is stored as its difference from the one before, which shrinks batches.
+ */
+public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> events) {
+  private static final int FORMAT = 1;
+
+  public ByteString encode() {
+    ByteWriter out = new ByteWriter(64 + 160 * effects.size() + 16 * events.size());
+    totals.write(out.u8(FORMAT));
+    out.varint(effects.size());
+    byte[] previous = {};
+    for (Effect effect : effects) {
+      byte[] key = effect.key().bytes();
+      int mismatch = Arrays.mismatch(previous, key);
+      int shared = mismatch < 0 ? key.length : mismatch;
+      out.varint(key.length - shared).varint(shared).raw(key, shared, key.length - shared);
+      writeValue(effect.before(), out);
+      writeValue(effect.after(), out);
+      previous = key;
+    }
+    SessionEvent.writeAll(events, totals.timeMs(), out);
+    return out.finish();
+  }
+
+  public static Payload decode(ByteString encoded) {
+    byte[] bytes = encoded.toByteArray();
+    ByteReader in = new ByteReader(bytes);
+    in.expectFormat("a log entry", FORMAT);
+    Totals totals = Totals.read(in);
+    int count = in.count();
+    List<Effect> effects = new ArrayList<>(count);
+    byte[] previous = {};
+    for (int i = 0; i < count; i++) {
+      int rest = in.count();
+      long shared = in.varint();
+      if (shared < 0 || shared > previous.length || shared + rest == 0) {
+        throw new MalformedException("a key does not fit the one before it");
+      }
+      byte[] key = Arrays.copyOf(previous, (int) shared + rest);
+      System.arraycopy(bytes, in.skip(rest), key, (int) shared, rest);
+      effects.add(new Effect(new RowKey(key), readValue(in), readValue(in)));
+      previous = key;
+    }
+    return new Payload(totals, effects, SessionEvent.readAll(in, totals.timeMs()));
+  }
+
+  /** No value is empty, so a length of 0 can mean absent. */
+  private static void writeValue(byte @Nullable [] value, ByteWriter out) {
+    if (value == null) {
+      out.varint(0);
+    } else {
+      out.varint(value.length).raw(value);
+    }
+  }
+
+  private static byte @Nullable [] readValue(ByteReader in) {
+    int length = in.count();
+    return length == 0 ? null : in.raw(length);
+  }
+}

@@ -1,0 +1,165 @@
+package quarry.meta.namespace.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/**
+ * The stored form of records. An object's is:
+ *
+ * <pre>
+ * flags, version, modified, size      one byte and three varints
+ * etag                                16 bytes for an MD5; else a length, then hex or text
+ * storage class                       a length and text, unless the flags name it
+ * location and user metadata          if flagged: a length, then their protobuf fields
+ * body                                if flagged: the rest
+ * </pre>
+ *
+ * <p>A typical one takes 31 bytes, half its protobuf form. A bucket's is its creation time.
+ */
+public final class Records {
+  private static final int ETAG_MD5 = 1;
+  private static final int ETAG_HEX = 1 << 1;
+  private static final int HAS_ATTRIBUTES = 1 << 2;
+  private static final int HAS_BODY = 1 << 3;
+  private static final int CLASS_SHIFT = 4;
+  private static final int OTHER_CLASS = 15;
+  private static final int MD5_BYTES = 16;
+
+  /** Numbered in the flags, so new names go at the end. */
+  private static final List<String> CLASSES =
+      List.of(
+          "STANDARD",
+          "STANDARD_IA",
+          "ONEZONE_IA",
+          "INTELLIGENT_TIERING",
+          "GLACIER",
+          "GLACIER_IR",
+          "DEEP_ARCHIVE",
+          "REDUCED_REDUNDANCY");
+
+  private static final List<byte[]> CLASS_BYTES =
+      CLASSES.stream().map(name -> name.getBytes(UTF_8)).toList();
+
+  private Records() {}
+
+  public static byte[] encode(ObjectRecord record, long version, long modifiedMs) {
+    byte[] hex = Hex.pack(record.getEtag());
+    int etagFlag = hex == null ? 0 : hex.length == MD5_BYTES ? ETAG_MD5 : ETAG_HEX;
+    int classNumber = classNumber(record.getStorageClass());
+    boolean hasAttributes = !record.getLocation().isEmpty() || record.getUserMetadataCount() > 0;
+    int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
+
+    ByteWriter out = new ByteWriter(64 + record.getLocation().size() + record.getBody().size());
+    out.u8(flags | classNumber << CLASS_SHIFT).varint(version).varint(modifiedMs);
+    out.varint(record.getSize());
+    byte[] etag = hex == null ? record.getEtag().getBytes(UTF_8) : hex;
+    if (etagFlag != ETAG_MD5) {
+      out.varint(etag.length);
+    }
+    out.raw(etag);
+    if (classNumber == OTHER_CLASS) {
+      out.varint(record.getStorageClassBytes().size()).raw(record.getStorageClassBytes());
+    }
+    if (hasAttributes) {
+      byte[] attributes = attributes(record);
+      out.varint(attributes.length).raw(attributes);
+    }
+    return out.raw(record.getBody()).toArray();
+  }
+
+  /**
+   * Writes the fields of an {@link ObjectRecord}, except its key.
+   *
+   * @param full whether to include the location, user metadata and body
+   */
+  public static void writeFields(byte[] stored, int length, boolean full, ByteWriter out) {
+    ByteReader in = new ByteReader(stored, length);
+    int flags = in.u8();
+    out.varintField(ObjectRecord.VERSION_FIELD_NUMBER, in.varint());
+    out.varintField(ObjectRecord.MODIFIED_MS_FIELD_NUMBER, in.varint());
+    out.varintField(ObjectRecord.SIZE_FIELD_NUMBER, in.varint());
+    int etagLength = etagLength(flags, in);
+    if ((flags & (ETAG_MD5 | ETAG_HEX)) == 0) {
+      out.bytesField(ObjectRecord.ETAG_FIELD_NUMBER, stored, in.skip(etagLength), etagLength);
+    } else {
+      out.fieldHeader(ObjectRecord.ETAG_FIELD_NUMBER, 2 * etagLength);
+      Hex.unpack(stored, in.skip(etagLength), etagLength, out);
+    }
+    if (flags >>> CLASS_SHIFT != 0) {
+      byte[] name = className(flags >>> CLASS_SHIFT, in);
+      out.bytesField(ObjectRecord.STORAGE_CLASS_FIELD_NUMBER, name, 0, name.length);
+    }
+    if (full && (flags & HAS_ATTRIBUTES) != 0) {
+      int size = in.count();
+      out.raw(stored, in.skip(size), size);
+    }
+    if (full && (flags & HAS_BODY) != 0) {
+      out.bytesField(ObjectRecord.BODY_FIELD_NUMBER, stored, in.position(), in.remaining());
+    }
+  }
+
+  /** Returns the protobuf form of the whole record, without a key. */
+  public static ByteString toWire(byte[] stored) {
+    ByteWriter out = new ByteWriter(stored.length + 48);
+    writeFields(stored, stored.length, true, out);
+    return out.finish();
+  }
+
+  /** Returns the whole record, without a key. */
+  public static ObjectRecord decode(byte[] stored) {
+    try {
+      return ObjectRecord.parseFrom(toWire(stored));
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("a stored record is invalid: " + e.getMessage());
+    }
+  }
+
+  public static byte[] withoutBody(byte[] stored) {
+    if ((stored[0] & HAS_BODY) == 0) {
+      return stored;
+    }
+    ObjectRecord record = decode(stored).toBuilder().clearBody().build();
+    return encode(record, record.getVersion(), record.getModifiedMs());
+  }
+
+  public static byte[] encodeBucket(long createdMs) {
+    return new ByteWriter(16).varint(createdMs).toArray();
+  }
+
+  public static BucketRecord decodeBucket(ByteString name, byte[] stored, int length) {
+    long createdMs = new ByteReader(stored, length).varint();
+    return BucketRecord.newBuilder().setNameBytes(name).setCreatedMs(createdMs).build();
+  }
+
+  private static int etagLength(int flags, ByteReader in) {
+    return (flags & ETAG_MD5) != 0 ? MD5_BYTES : in.count();
+  }
+
+  private static int classNumber(String name) {
+    int number = name.isEmpty() ? 0 : CLASSES.indexOf(name);
+    return number < 0 ? OTHER_CLASS : number;
+  }
+
+  private static byte[] className(int number, ByteReader in) {
+    if (number == OTHER_CLASS) {
+      return in.raw(in.count());
+    }
+    if (number >= CLASS_BYTES.size()) {
+      throw new MalformedException("unknown storage class number " + number);
+    }
+    return CLASS_BYTES.get(number);
+  }
+
+  private static byte[] attributes(ObjectRecord record) {
+    return ObjectRecord.newBuilder()
+        .setLocation(record.getLocation())
+        .addAllUserMetadata(record.getUserMetadataList())
+        .build()
+        .toByteArray();
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.meta.namespace.read;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.state.View;
+
+/**
+ * Views held open for callers. They keep old rows on disk, so they are bounded in number and in
+ * time. Any thread may call it.
+ */
+public final class Pins {
+  public static final int MAX_PINS = 256;
+  public static final Duration DEFAULT_LEASE = Duration.ofMinutes(1);
+  public static final Duration MAX_LEASE = Duration.ofMinutes(10);
+
+  /** However often it is used. Long enough to export two billion keys, or audit them slowly. */
+  public static final Duration MAX_AGE = Duration.ofHours(12);
+
+  private static final class Held {
+    final View view;
+    final long leaseNanos;
+    final long openedNanos;
+    long usedNanos;
+
+    Held(View view, long leaseNanos, long nowNanos) {
+      this.view = view;
+      this.leaseNanos = leaseNanos;
+      this.openedNanos = nowNanos;
+      this.usedNanos = nowNanos;
+    }
+
+    boolean isExpired(long nowNanos) {
+      return nowNanos - usedNanos > leaseNanos || nowNanos - openedNanos > MAX_AGE.toNanos();
+    }
+  }
+
+  private final Map<Long, Held> pins = new HashMap<>();
+  private final LongSupplier nanoClock;
+  private final LongSupplier random;
+  private boolean closed;
+
+  public Pins(LongSupplier nanoClock, LongSupplier random) {
+    this.nanoClock = nanoClock;
+    this.random = random;
+  }
+
+  /** Pins a view that the caller holds. Returns the pin's id, or 0 if there is no room. */
+  public synchronized long open(View view, long leaseMs) {
+    expire();
+    if (closed || pins.size() >= MAX_PINS || !view.retain()) {
+      return 0;
+    }
+    long grantedMs =
+        leaseMs == 0 ? DEFAULT_LEASE.toMillis() : Math.min(leaseMs, MAX_LEASE.toMillis());
+    long id = random.getAsLong();
+    while (id == 0 || pins.containsKey(id)) {
+      id++;
+    }
+    pins.put(id, new Held(view, TimeUnit.MILLISECONDS.toNanos(grantedMs), nanoClock.getAsLong()));
+    return id;
+  }
+
+  /** Renews a pin and returns its view, which the caller must close, or null if it is lost. */
+  public synchronized @Nullable View acquire(long id) {
+    Held held = pins.get(id);
+    long now = nanoClock.getAsLong();
+    if (held == null || held.isExpired(now) || !held.view.retain()) {
+      return null;
+    }
+    held.usedNanos = now;
+    return held.view;
+  }
+
+  public synchronized void release(long id) {
+    Held held = pins.remove(id);
+    if (held != null) {
+      held.view.close();
+    }
+  }
+
+  public synchronized void expire() {
+    if (!pins.isEmpty()) {
+      long now = nanoClock.getAsLong();
+      List.copyOf(pins.keySet()).forEach(id -> releaseIfExpired(id, now));
+    }
+  }
+
+  /** Loses every pin, and refuses new ones. */
+  public synchronized void close() {
+    closed = true;
+    List.copyOf(pins.keySet()).forEach(this::release);
+  }
+
+  private void releaseIfExpired(long id, long nowNanos) {
+    if (requireNonNull(pins.get(id)).isExpired(nowNanos)) {
+      release(id);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package quarry.meta.namespace.read;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.ListBuckets;
+import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.ScanPage;
+
+/**
+ * Walks buckets, or the objects of all buckets. A scan position is a bucket's name, a zero byte and
+ * a key.
+ */
+final class Scans {
+  private static final int DEFAULT_PAGE_BYTES = 256 << 10;
+
+  /** Bounds how long one page holds a thread and a connection. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** Room for the record that takes a page over its size. */
+  private static final int PAGE_SLACK_BYTES = 4 << 10;
+
+  private static final int MAX_RANGES = 1024;
+
+  private Scans() {}
+
+  static BucketPage buckets(StoreView rows, ListBuckets request) {
+    int asked = request.getMaxBuckets();
+    int limit = asked <= 0 ? Limits.PAGE_BUCKETS : Math.min(asked, Limits.PAGE_BUCKETS);
+    byte[] prefix = Keys.bucket(request.getPrefixBytes());
+    byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
+    BucketPage.Builder page = BucketPage.newBuilder();
+    try (Cursor cursor = rows.cursor(from, Keys.afterPrefix(prefix, prefix.length))) {
+      while (cursor.next()) {
+        if (page.getBucketsCount() == limit) {
+          return page.setTruncated(true).build();
+        }
+        ByteString name = ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1);
+        page.addBuckets(Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()));
+      }
+    }
+    return page.build();
+  }
+
+  /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
+  static ByteString objects(StoreView rows, Scan request) {
+    long asked = Integer.toUnsignedLong(request.getMaxBytes());
+    int limit = asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
+    byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
+    byte[] to =
+        request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
+    ByteWriter out = new ByteWriter(limit + PAGE_SLACK_BYTES);
+    try (Cursor cursor = rows.cursor(from, to)) {
+      boolean more = cursor.next();
+      while (more && out.size() < limit) {
+        more = writeBucket(cursor, request.getFullRecords(), limit, out);
+      }
+      if (more) {
+        out.bytesField(ScanPage.NEXT_FIELD_NUMBER, cursor.keyBuffer(), 1, cursor.keyLength() - 1);
+      }
+    }
+    return out.finish();
+  }
+
+  /** Returns positions that cut the objects into at most {@code ranges} similar parts. */
+  static List<ByteString> splits(OrderedStore store, int ranges) {
+    return store.splits(Math.clamp(Integer.toUnsignedLong(ranges), 1, MAX_RANGES)).stream()
+        .filter(key -> key.length > 1 && key[0] == Keys.OBJECT)
+        .map(key -> ByteString.copyFrom(key, 1, key.length - 1))
+        .toList();
+  }
+
+  /** Writes objects until their bucket or the page ends. Returns whether the cursor is on a row. */
+  private static boolean writeBucket(Cursor cursor, boolean full, int limit, ByteWriter out) {
+    byte[] first = cursor.copyKey();
+    int nameOffset = Keys.nameOffset(first, first.length);
+    int start = out.beginMessage(ScanPage.BUCKETS_FIELD_NUMBER);
+    out.bytesField(BucketObjects.BUCKET_FIELD_NUMBER, first, 1, nameOffset - 2);
+    boolean more;
+    do {
+      Listing.writeObject(BucketObjects.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
+      more = cursor.next();
+    } while (more
+        && out.size() < limit
+        && Keys.startsWith(cursor.keyBuffer(), cursor.keyLength(), first, nameOffset));
+    out.endMessage(start);
+    return more;
+  }
+}

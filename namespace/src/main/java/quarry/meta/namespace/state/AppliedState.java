@@ -1,0 +1,119 @@
+package quarry.meta.namespace.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.cache.RowCache;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * The store, the caches and the sessions, kept in step. Changes are blind: nothing is read in order
+ * to apply a payload, and nothing is decided here.
+ */
+public final class AppliedState {
+  private final OrderedStore store;
+  private final RowCache rowCache;
+  private final Views views;
+
+  /** Guards itself, because a new leader copies the table from its own thread. */
+  private final SessionJournal journal;
+
+  /** The sessions and totals from which a new leader starts to decide. */
+  public record Handover(Totals totals, SessionTable sessions) {}
+
+  public AppliedState(OrderedStore store, long cacheBytes) {
+    this.store = store;
+    this.rowCache = new RowCache(cacheBytes);
+    StoreView rows = store.view();
+    try {
+      Position position = Position.decode(rows.get(Position.key()));
+      this.journal = new SessionJournal(rows, position.journalRows());
+      this.views = new Views(new View(position, rows));
+    } catch (RuntimeException e) {
+      rows.close();
+      store.close();
+      throw e;
+    }
+  }
+
+  public OrderedStore store() {
+    return store;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  /** Returns a row through the cache, or null if it is absent. May wait for the disk. */
+  public byte @Nullable [] get(View view, RowKey key) {
+    byte[] cached = rowCache.get(key, view.index());
+    if (cached != null) {
+      return RowCache.valueOf(cached);
+    }
+    return load(view, key);
+  }
+
+  /** As {@link #get}, for a caller that has just missed the cache. */
+  public byte @Nullable [] load(View view, RowKey key) {
+    byte[] value = view.rows().get(key.bytes());
+    rowCache.fill(key, value, view.index());
+    return value;
+  }
+
+  public RowCache rowCache() {
+    return rowCache;
+  }
+
+  /** Applies payloads, by index, as one step that readers see whole. On the apply thread. */
+  public void apply(List<Map.Entry<Long, Payload>> payloads, long lastIndex, byte[] basis) {
+    List<Effect> effects = new ArrayList<>();
+    payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
+    List<Row> batch = new ArrayList<>(effects.size() + 2);
+    effects.forEach(effect -> batch.add(new Row(effect.key().bytes(), effect.after())));
+    synchronized (journal) {
+      Totals totals = recordSessions(payloads);
+      journal.save(batch);
+      Position position = new Position(lastIndex, basis, totals, journal.rows());
+      batch.add(position.toRow());
+      store.write(batch);
+      for (Effect effect : effects) {
+        rowCache.changed(effect.key(), effect.after(), lastIndex);
+      }
+      views.publish(new View(position, store.view()));
+    }
+  }
+
+  public Handover handover() {
+    synchronized (journal) {
+      return new Handover(views.position().totals(), journal.table().copy());
+    }
+  }
+
+  /** Waits for readers, then closes the store. */
+  public void close() {
+    views.close();
+    store.close();
+  }
+
+  private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {
+    Totals totals = views.position().totals();
+    for (Map.Entry<Long, Payload> logged : payloads) {
+      Payload payload = logged.getValue();
+      if (payload.totals().payloads() != totals.payloads() + 1) {
+        throw new IllegalStateException(
+            "entry %d holds payload %d, but the last one applied was %d"
+                .formatted(logged.getKey(), payload.totals().payloads(), totals.payloads()));
+      }
+      totals = payload.totals();
+      journal.record(logged.getKey(), totals.timeMs(), payload.events());
+    }
+    return totals;
+  }
+}

@@ -1,0 +1,38 @@
+package quarry.meta.namespace.state;
+
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.ByteReader;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.store.Row;
+
+/**
+ * Where a replica stands. It is stored in the same atomic write as the rows it describes.
+ *
+ * @param basis opaque bytes from the consensus layer; empty in a new store
+ * @param journalRows how many rows of the {@link SessionJournal} are in use
+ */
+public record Position(long index, byte[] basis, Totals totals, int journalRows) {
+  /** Covers every kind of row in the store. */
+  private static final int FORMAT = 1;
+
+  public static byte[] key() {
+    return Keys.first(Keys.POSITION);
+  }
+
+  public static Position decode(byte @Nullable [] stored) {
+    if (stored == null) {
+      return new Position(0, new byte[0], Totals.EMPTY, 0);
+    }
+    ByteReader in = new ByteReader(stored);
+    in.expectFormat("the namespace", FORMAT);
+    return new Position(in.varint(), in.raw(in.count()), Totals.read(in), (int) in.varint());
+  }
+
+  Row toRow() {
+    ByteWriter out = new ByteWriter(64 + basis.length);
+    totals.write(out.u8(FORMAT).varint(index).varint(basis.length).raw(basis));
+    return new Row(key(), out.varint(journalRows).toArray());
+  }
+}

@@ -1,0 +1,75 @@
+package quarry.meta.namespace.state;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Outcome;
+import quarry.meta.namespace.codec.SessionEvent;
+
+/**
+ * Every open session. Each replica keeps one in memory, so a new leader only has to copy it. Not
+ * thread-safe.
+ */
+public final class SessionTable {
+  private final Map<Long, Session> sessions = new LinkedHashMap<>();
+  private long answers;
+
+  public @Nullable Session get(long id) {
+    return sessions.get(id);
+  }
+
+  public Set<Long> ids() {
+    return Collections.unmodifiableSet(sessions.keySet());
+  }
+
+  /** Returns how many answers all sessions hold together. */
+  public long answers() {
+    return answers;
+  }
+
+  public void open(long id) {
+    put(id, new Session());
+  }
+
+  public void expire(long id) {
+    answers -= require(id).size();
+    sessions.remove(id);
+  }
+
+  public void add(long id, Answer answer, long settledBelow) {
+    Session session = require(id);
+    answers -= session.size();
+    session.add(answer, settledBelow);
+    answers += session.size();
+  }
+
+  void apply(SessionEvent event, long index) {
+    switch (event) {
+      case SessionEvent.Opened(long id) -> open(id);
+      case SessionEvent.Expired(long id) -> expire(id);
+      case SessionEvent.Answered(long id, long sequence, long settledBelow, Outcome outcome) ->
+          add(id, new Answer(sequence, outcome, index), settledBelow);
+    }
+  }
+
+  void put(long id, Session session) {
+    sessions.put(id, session);
+    answers += session.size();
+  }
+
+  SessionTable copy() {
+    SessionTable copy = new SessionTable();
+    sessions.forEach((id, session) -> copy.put(id, session.copy()));
+    return copy;
+  }
+
+  private Session require(long id) {
+    Session session = sessions.get(id);
+    if (session == null) {
+      throw new IllegalStateException("the log names session " + id + ", which is not open");
+    }
+    return session;
+  }
+}

@@ -1,0 +1,71 @@
+package quarry.meta.namespace.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the newest {@link View} and frees old ones. The apply thread does the freeing, because
+ * it takes a lock in the store that readers must not wait for.
+ */
+public final class Views {
+  private final List<View> retired = new ArrayList<>();
+  private volatile View current;
+  private volatile boolean closed;
+
+  Views(View first) {
+    current = first;
+  }
+
+  /** Returns the newest position. Any thread. */
+  public Position position() {
+    return current.position();
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the newest view, which the caller must close, or null once closed. Any thread. */
+  public @Nullable View acquire() {
+    while (!closed) {
+      View view = current;
+      if (view.retain()) {
+        return view;
+      }
+    }
+    return null;
+  }
+
+  void publish(View next) {
+    View previous = current;
+    current = next;
+    retire(previous);
+  }
+
+  /** Refuses new readers, and waits for those at work. */
+  void close() {
+    closed = true;
+    retire(current);
+    while (!retired.isEmpty()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+      freeUnused();
+    }
+  }
+
+  private void retire(View view) {
+    view.close();
+    retired.add(view);
+    freeUnused();
+  }
+
+  private void freeUnused() {
+    for (int i = retired.size() - 1; i >= 0; i--) {
+      if (retired.get(i).isUnused()) {
+        retired.remove(i).rows().close();
+      }
+    }
+  }
+}

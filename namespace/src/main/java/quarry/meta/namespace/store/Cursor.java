@@ -1,0 +1,30 @@
+package quarry.meta.namespace.store;
+
+import java.util.Arrays;
+
+/**
+ * Walks a range of rows forwards, on one thread. The key and value start at offset 0 of buffers
+ * that are valid until the next move.
+ */
+public interface Cursor extends AutoCloseable {
+  /** Moves to the next row, or returns false at the end of the range. */
+  boolean next();
+
+  /** Moves to the first row at or after {@code target}, which lies beyond the current row. */
+  boolean seek(byte[] target);
+
+  byte[] keyBuffer();
+
+  int keyLength();
+
+  byte[] valueBuffer();
+
+  int valueLength();
+
+  default byte[] copyKey() {
+    return Arrays.copyOf(keyBuffer(), keyLength());
+  }
+
+  @Override
+  void close();
+}

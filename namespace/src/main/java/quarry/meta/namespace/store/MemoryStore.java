@@ -1,0 +1,145 @@
+package quarry.meta.namespace.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store on the heap, for tests and the simulator. Rows live in an immutable tree, so views and
+ * copies cost nothing. Nothing is durable until {@link #requestFlush}.
+ */
+public final class MemoryStore implements OrderedStore {
+  private volatile RowTree rows;
+  private volatile RowTree flushed;
+
+  public MemoryStore() {
+    this(RowTree.EMPTY);
+  }
+
+  private MemoryStore(RowTree rows) {
+    this.rows = rows;
+    this.flushed = rows;
+  }
+
+  /** Returns an independent, fully flushed copy, as a checkpoint is. */
+  public MemoryStore copy() {
+    return new MemoryStore(rows);
+  }
+
+  /** Returns what a restart after a crash would find. */
+  public MemoryStore crash() {
+    return new MemoryStore(flushed);
+  }
+
+  @Override
+  public void write(List<Row> changes) {
+    RowTree changed = rows;
+    for (Row row : changes) {
+      changed = changed.with(row);
+    }
+    rows = changed;
+  }
+
+  @Override
+  public StoreView view() {
+    return new View(rows);
+  }
+
+  @Override
+  public byte @Nullable [] getFlushed(byte[] key) {
+    return flushed.get(key);
+  }
+
+  @Override
+  public void requestFlush() {
+    flushed = rows;
+  }
+
+  @Override
+  public List<byte[]> splits(int ranges) {
+    List<byte[]> keys = new ArrayList<>();
+    try (Cursor cursor = view().cursor(new byte[0], new byte[] {-1})) {
+      while (cursor.next()) {
+        keys.add(cursor.copyKey());
+      }
+    }
+    int parts = Math.min(ranges, keys.size());
+    return IntStream.range(1, parts).mapToObj(i -> keys.get(i * keys.size() / parts)).toList();
+  }
+
+  @Override
+  public void close() {}
+
+  private record View(RowTree rows) implements StoreView {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public Cursor cursor(byte[] from, byte[] to) {
+      return new TreeCursor(rows, from, to);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static final class TreeCursor implements Cursor {
+    private final RowTree rows;
+    private final byte[] to;
+    private byte[] nextFrom;
+    private byte[] key = {};
+    private byte[] value = {};
+
+    TreeCursor(RowTree rows, byte[] from, byte[] to) {
+      this.rows = rows;
+      this.nextFrom = from;
+      this.to = to;
+    }
+
+    @Override
+    public boolean next() {
+      return seek(nextFrom);
+    }
+
+    @Override
+    public boolean seek(byte[] target) {
+      Row row = rows.ceiling(target);
+      if (row == null || Arrays.compareUnsigned(row.key(), to) >= 0) {
+        return false;
+      }
+      key = row.key();
+      value = requireNonNull(row.value());
+      nextFrom = Arrays.copyOf(key, key.length + 1);
+      return true;
+    }
+
+    @Override
+    public byte[] keyBuffer() {
+      return key;
+    }
+
+    @Override
+    public int keyLength() {
+      return key.length;
+    }
+
+    @Override
+    public byte[] valueBuffer() {
+      return value;
+    }
+
+    @Override
+    public int valueLength() {
+      return value.length;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

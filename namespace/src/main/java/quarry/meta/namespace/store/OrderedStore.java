@@ -1,0 +1,30 @@
+package quarry.meta.namespace.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows ordered by unsigned key bytes. A crash loses the newest writes, but only whole ones and only
+ * from the end. Any method may throw {@link StoreException}. Arrays that cross this interface are
+ * never modified afterwards.
+ */
+public interface OrderedStore extends AutoCloseable {
+  /** Applies the rows in order, all or none. Called by one thread at a time. */
+  void write(List<Row> rows);
+
+  /** Returns the rows as they are now. Called by the writing thread. */
+  StoreView view();
+
+  /** Returns the value that would survive a crash. Any thread. */
+  byte @Nullable [] getFlushed(byte[] key);
+
+  /** Starts making everything written so far durable. Any thread. */
+  void requestFlush();
+
+  /** Returns fewer than {@code ranges} ascending keys that cut the rows into similar parts. */
+  List<byte[]> splits(int ranges);
+
+  /** Called after every view has been closed. */
+  @Override
+  void close();
+}

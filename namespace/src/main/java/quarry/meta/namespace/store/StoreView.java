@@ -1,0 +1,15 @@
+package quarry.meta.namespace.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** The store's rows at one moment. Any number of threads may read it at once. */
+public interface StoreView extends AutoCloseable {
+  byte @Nullable [] get(byte[] key);
+
+  /** Returns a cursor placed before the first row from {@code from} and below {@code to}. */
+  Cursor cursor(byte[] from, byte[] to);
+
+  /** Called after every cursor has been closed. */
+  @Override
+  void close();
+}

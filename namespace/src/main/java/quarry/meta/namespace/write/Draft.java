@@ -1,0 +1,124 @@
+package quarry.meta.namespace.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.SessionEvent;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Answer;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Write;
+
+/** A log entry from its first decision until it is applied, with the callers who wait for it. */
+final class Draft {
+  private static final int OVERHEAD_BYTES = 16;
+
+  private record Waiter(Consumer<Reply> done, Write.KindCase kind, Answer answer) {}
+
+  private final long number;
+  private final long timeMs;
+  private final List<Effect> effects = new ArrayList<>();
+  private final List<SessionEvent> events = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private long serial;
+  private long objects;
+  private long digest;
+  private int bytes;
+  private int heldKeys;
+  private long heldBytes;
+  private long index;
+
+  Draft(Totals previous, long wallMillis) {
+    number = previous.payloads() + 1;
+    timeMs = Math.max(previous.timeMs(), wallMillis);
+    serial = previous.serial();
+    objects = previous.objects();
+    digest = previous.digest();
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  long nextSerial() {
+    return ++serial;
+  }
+
+  /** Returns about how long the payload is. */
+  int bytes() {
+    return bytes;
+  }
+
+  int heldKeys() {
+    return heldKeys;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Returns 0 until it is committed. */
+  long index() {
+    return index;
+  }
+
+  List<Effect> effects() {
+    return effects;
+  }
+
+  Effect change(RowKey key, byte @Nullable [] before, byte @Nullable [] after) {
+    boolean isObject = key.bytes()[0] == Keys.OBJECT;
+    count(key, before, -1, isObject);
+    count(key, after, 1, isObject);
+    bytes += key.bytes().length;
+    Effect effect =
+        new Effect(key, isObject && before != null ? Records.withoutBody(before) : before, after);
+    effects.add(effect);
+    return effect;
+  }
+
+  void add(SessionEvent event) {
+    events.add(event);
+  }
+
+  /** Gives the answer once this entry commits. It belongs to this entry or to an earlier one. */
+  void answerOnCommit(Attempt attempt, Answer answer) {
+    waiters.add(new Waiter(attempt.done, attempt.request.getWrite().getKindCase(), answer));
+    bytes += OVERHEAD_BYTES;
+    heldKeys += attempt.weight();
+    heldBytes += attempt.request.getSerializedSize();
+  }
+
+  Payload toPayload() {
+    return new Payload(new Totals(number, timeMs, serial, objects, digest), effects, events);
+  }
+
+  void committed(long committedIndex) {
+    index = committedIndex;
+    for (Waiter waiter : waiters) {
+      waiter.answer.committedAt(committedIndex);
+      waiter.done.accept(WriteReplies.of(waiter.kind, waiter.answer));
+    }
+    waiters.clear();
+  }
+
+  /** Answers whoever still waits. */
+  void abandon(Reply reply) {
+    waiters.forEach(waiter -> waiter.done.accept(reply));
+    waiters.clear();
+  }
+
+  private void count(RowKey key, byte @Nullable [] value, int sign, boolean isObject) {
+    if (value != null) {
+      digest += sign * RowKey.digest(key.hash(), value, value.length);
+      objects += isObject ? sign : 0;
+      bytes += value.length;
+    }
+  }
+}

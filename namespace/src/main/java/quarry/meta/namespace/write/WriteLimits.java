@@ -1,0 +1,31 @@
+package quarry.meta.namespace.write;
+
+import java.time.Duration;
+
+/**
+ * Bounds on what the leader holds.
+ *
+ * @param heldKeys keys in writes that were admitted and are not yet applied; more are refused
+ * @param heldBytes likewise, in request bytes
+ * @param entryBytes an entry is proposed at once when it has grown to this size
+ * @param entriesInFlight smaller entries keep growing while this many await their commit
+ * @param sessions beyond this many, the longest idle expires
+ * @param sessionAnswers unsettled writes in one session; more are refused
+ * @param totalAnswers beyond this many in all sessions together, the longest idle expires
+ * @param sessionIdle a session may expire when it has not written for this long
+ */
+public record WriteLimits(
+    int heldKeys,
+    long heldBytes,
+    int entryBytes,
+    int entriesInFlight,
+    int sessions,
+    int sessionAnswers,
+    int totalAnswers,
+    Duration sessionIdle) {
+
+  /** Holds a third of a second of peak load, and keeps the session table under about 40 MiB. */
+  public static final WriteLimits DEFAULT =
+      new WriteLimits(
+          131_072, 64 << 20, 256 << 10, 4, 65_536, 131_072, 524_288, Duration.ofMinutes(10));
+}

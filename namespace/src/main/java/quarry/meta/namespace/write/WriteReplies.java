@@ -1,0 +1,52 @@
+package quarry.meta.namespace.write;
+
+import quarry.meta.namespace.codec.Outcome;
+import quarry.meta.namespace.state.Answer;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** Builds the replies to writes. A retry gets exactly the reply that the first attempt got. */
+public final class WriteReplies {
+  public static final Reply NOT_LEADER =
+      Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
+  static final Reply OUTCOME_UNKNOWN =
+      Replies.error(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed");
+  static final Reply OVERLOADED =
+      Replies.unavailable("the leader has too many writes in progress; retry shortly");
+  static final Reply UNREADABLE = Replies.unavailable("the leader could not read its data");
+
+  private WriteReplies() {}
+
+  static Reply of(Write.KindCase kind, Answer answer) {
+    Outcome outcome = answer.outcome();
+    Reply.Builder reply = Reply.newBuilder().setIndex(answer.index());
+    if (outcome.error() != ErrorCode.OK) {
+      String where = outcome.number() == 0 ? "" : "ops[" + (outcome.number() - 1) + "]: ";
+      return reply.setError(outcome.error()).setMessage(where + explain(outcome.error())).build();
+    }
+    WriteResult.Builder result = WriteResult.newBuilder();
+    if (kind == Write.KindCase.OPEN_SESSION) {
+      result.setSession(outcome.number());
+    } else {
+      result.setVersion(outcome.number()).setModifiedMs(outcome.modifiedMs());
+    }
+    return reply.setBody(result.build().toByteString()).build();
+  }
+
+  private static String explain(ErrorCode error) {
+    return switch (error) {
+      case NO_SUCH_KEY -> "the key does not exist";
+      case NO_SUCH_BUCKET -> "the bucket does not exist";
+      case BUCKET_ALREADY_EXISTS -> "the bucket already exists";
+      case BUCKET_NOT_EMPTY -> "the bucket still holds objects";
+      case PRECONDITION_FAILED -> "the condition does not hold";
+      case SESSION_EXPIRED -> "the session has expired; open a new one";
+      case OUTCOME_UNKNOWN -> "the caller had settled this write, so its outcome is forgotten";
+      case UNAVAILABLE -> "the session has too many unsettled writes; retry shortly";
+      default -> error.name();
+    };
+  }
+}

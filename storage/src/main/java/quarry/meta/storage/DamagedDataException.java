@@ -1,0 +1,16 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+
+/** Stored data is missing or fails its checksum. Retrying cannot help; a peer's copy can. */
+public final class DamagedDataException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public DamagedDataException(String message) {
+    super(message);
+  }
+
+  public DamagedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,206 @@
+package quarry.meta.storage.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksObject;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.DamagedDataException;
+
+/**
+ * An {@link OrderedStore} in one folder. RocksDB's own write-ahead log is off, because the Raft log
+ * plays that part. There is one column family, so a flush always holds a prefix of the writes.
+ */
+public final class RocksStore implements OrderedStore {
+  /** A memory budget for nodes with about 256 MiB in all. */
+  public static final long SMALL_MEMORY_BYTES = 16 << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private enum Mode {
+    CREATE,
+    OPEN,
+    READ_ONLY
+  }
+
+  private final RocksSettings settings;
+  private final RocksDB db;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
+  private final FlushOptions inBackground =
+      new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
+  private final WriteBatch batch = new WriteBatch();
+
+  /** Guarded by this, which keeps a close from overlapping a checkpoint. */
+  private boolean closed;
+
+  private RocksStore(RocksSettings settings, RocksDB db) {
+    this.settings = settings;
+    this.db = db;
+  }
+
+  /**
+   * Makes an empty store in a folder that holds none.
+   *
+   * @param memoryBytes native memory for write buffers and cached blocks
+   */
+  public static RocksStore create(Path folder, long memoryBytes) throws IOException {
+    Files.createDirectories(folder);
+    return start(folder, memoryBytes, Mode.CREATE);
+  }
+
+  /**
+   * Opens a store or a checkpoint. Never creates one.
+   *
+   * @throws DamagedDataException if its files are missing or corrupt
+   */
+  public static RocksStore open(Path folder, long memoryBytes) throws IOException {
+    return start(folder, memoryBytes, Mode.OPEN);
+  }
+
+  /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
+  public static byte[] readBasis(Path folder) throws IOException {
+    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, Mode.READ_ONLY)) {
+      return Namespace.basisOf(store);
+    } catch (StoreException e) {
+      throw asIoException(e);
+    }
+  }
+
+  /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
+  public synchronized void checkpoint(Path newFolder) throws IOException {
+    if (closed) {
+      throw new IOException("the store is closed");
+    }
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(newFolder.toString());
+    } catch (RocksDBException e) {
+      throw asIoException(failure("write a checkpoint", e));
+    }
+  }
+
+  @Override
+  public void write(List<Row> rows) {
+    try {
+      batch.clear();
+      for (Row row : rows) {
+        if (row.value() == null) {
+          batch.delete(row.key());
+        } else {
+          batch.put(row.key(), row.value());
+        }
+      }
+      db.write(unlogged, batch);
+    } catch (RocksDBException e) {
+      throw failure("write", e);
+    }
+  }
+
+  @Override
+  public StoreView view() {
+    return new RocksView(db);
+  }
+
+  @Override
+  public byte @Nullable [] getFlushed(byte[] key) {
+    try {
+      return db.get(flushedOnly, key);
+    } catch (RocksDBException e) {
+      throw failure("read", e);
+    }
+  }
+
+  @Override
+  public void requestFlush() {
+    try {
+      db.flush(inBackground);
+    } catch (RocksDBException e) {
+      throw failure("flush", e);
+    }
+  }
+
+  /** Cuts at the ends of files, so a store of a few files gives few ranges. */
+  @Override
+  public List<byte[]> splits(int ranges) {
+    List<LiveFileMetaData> files = new ArrayList<>(db.getLiveFilesMetaData());
+    files.sort(Comparator.comparing(LiveFileMetaData::largestKey, Arrays::compareUnsigned));
+    long total = files.stream().mapToLong(LiveFileMetaData::size).sum();
+    TreeSet<byte[]> splits = new TreeSet<>(Arrays::compareUnsigned);
+    long passed = 0;
+    for (LiveFileMetaData file : files) {
+      passed += file.size();
+      if (passed < total && passed * ranges >= total * (splits.size() + 1)) {
+        splits.add(file.largestKey());
+      }
+    }
+    return List.copyOf(splits);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      List.of(db, batch, unlogged, flushedOnly, inBackground).forEach(RocksObject::close);
+      settings.close();
+    }
+  }
+
+  static StoreException failure(String action, RocksDBException cause) {
+    Status status = cause.getStatus();
+    boolean damaged = status != null && status.getCode() == Status.Code.Corruption;
+    return new StoreException(
+        "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
+  }
+
+  private static RocksStore start(Path folder, long memoryBytes, Mode mode) throws IOException {
+    if (mode != Mode.CREATE && !Files.exists(folder.resolve("CURRENT"))) {
+      throw new DamagedDataException(folder + " holds no RocksDB store");
+    }
+    RocksSettings settings = new RocksSettings(memoryBytes);
+    Options options = settings.options;
+    options.setCreateIfMissing(mode == Mode.CREATE).setErrorIfExists(mode == Mode.CREATE);
+    try {
+      String path = folder.toString();
+      return new RocksStore(
+          settings,
+          mode == Mode.READ_ONLY
+              ? RocksDB.openReadOnly(options, path)
+              : RocksDB.open(options, path));
+    } catch (RocksDBException e) {
+      settings.close();
+      StoreException failure = failure("open " + folder, e);
+      if (String.valueOf(e.getMessage()).contains("No such file")) {
+        throw new DamagedDataException(String.valueOf(failure.getMessage()), e);
+      }
+      throw asIoException(failure);
+    }
+  }
+
+  private static IOException asIoException(StoreException e) {
+    String message = String.valueOf(e.getMessage());
+    return e.damaged() ? new DamagedDataException(message, e) : new IOException(message, e);
+  }
+}

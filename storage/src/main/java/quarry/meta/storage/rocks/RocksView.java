@@ -1,0 +1,42 @@
+package quarry.meta.storage.rocks;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreView;
+
+/** A RocksDB snapshot. */
+final class RocksView implements StoreView {
+  private final RocksDB db;
+  private final Snapshot snapshot;
+  private final ReadOptions options;
+
+  RocksView(RocksDB db) {
+    this.db = db;
+    this.snapshot = db.getSnapshot();
+    this.options = new ReadOptions().setSnapshot(snapshot);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return db.get(options, key);
+    } catch (RocksDBException e) {
+      throw RocksStore.failure("read", e);
+    }
+  }
+
+  @Override
+  public Cursor cursor(byte[] from, byte[] to) {
+    return new RocksCursor(db, snapshot, from, to);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    db.releaseSnapshot(snapshot);
+  }
+}
