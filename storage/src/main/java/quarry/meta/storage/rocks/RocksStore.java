@@ -90,6 +90,15 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
+  /** Reads every block of a checkpoint or a closed store against its checksum. */
+  public static void verify(Path folder) throws IOException {
+    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, Mode.READ_ONLY)) {
+      store.db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw asIoException(failure("verify " + folder, e));
+    }
+  }
+
   /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
   public synchronized void checkpoint(Path newFolder) throws IOException {
     if (closed) {
@@ -199,7 +208,8 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
-  private static IOException asIoException(StoreException e) {
+  /** Keeps the difference between damage and any other failure. */
+  public static IOException asIoException(StoreException e) {
     String message = String.valueOf(e.getMessage());
     return e.damaged() ? new DamagedDataException(message, e) : new IOException(message, e);
   }

@@ -1,0 +1,149 @@
+package quarry.meta.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.storage.format.Identity;
+
+/**
+ * A locked data folder: its identity, and its parts, each of which is either whole or absent. A
+ * damaged part is moved to {@code damaged/}, where it replaces only an earlier part of its kind.
+ * Files that are not ours are never touched.
+ */
+final class DataFolder implements AutoCloseable {
+  static final String LOG = "log";
+  static final String STATE = "state";
+  static final String VOTER = "voter";
+  private static final String IDENTITY = "identity";
+  private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
+  private static final StoredFile<Identity> FORMAT = new StoredFile<>("QDIR", Identity.parser());
+
+  /**
+   * Closing a second channel on the lock file would drop this process's lock, so none is opened.
+   */
+  private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
+
+  /** Makes a part at a path. */
+  interface Creator {
+    void create(Path path) throws IOException;
+  }
+
+  private final Disk disk;
+  private final Path root;
+  private final Identity identity;
+  private final FileChannel lock;
+
+  DataFolder(Disk disk, StorageOptions options) throws IOException {
+    if (!Files.isDirectory(options.folder())) {
+      disk.createFolder(options.folder());
+    }
+    this.disk = disk;
+    this.root = options.folder().toRealPath();
+    this.identity =
+        Identity.newBuilder()
+            .setClusterId(options.clusterId())
+            .setNodeId(options.nodeId())
+            .setVoter(options.voter())
+            .build();
+    this.lock = lock(root);
+  }
+
+  private static FileChannel lock(Path root) throws IOException {
+    if (LOCKED_HERE.add(root)) {
+      boolean locked = false;
+      try {
+        FileChannel channel = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+        locked = channel.tryLock() != null;
+        if (locked) {
+          return channel;
+        }
+        channel.close();
+      } finally {
+        if (!locked) {
+          LOCKED_HERE.remove(root);
+        }
+      }
+    }
+    throw new UnusableFolderException(root + " is in use by another quarry-meta process");
+  }
+
+  Path path(String part) {
+    return root.resolve(part);
+  }
+
+  void requireEmpty() throws IOException {
+    if (PARTS.stream().anyMatch(part -> Files.exists(path(part)))) {
+      throw new UnusableFolderException(root + " already holds a replica");
+    }
+  }
+
+  void writeIdentity() throws IOException {
+    FORMAT.write(disk, path(IDENTITY), identity);
+  }
+
+  /** Refuses another node's folder. One with no readable identity is cleared and claimed. */
+  void claim() throws IOException {
+    try {
+      Identity found = FORMAT.read(path(IDENTITY));
+      if (!found.equals(identity)) {
+        throw new UnusableFolderException(
+            "%s belongs to %s, not to %s".formatted(root, describe(found), describe(identity)));
+      }
+    } catch (DamagedDataException e) {
+      for (String part : PARTS) {
+        setAside(part, e);
+      }
+      writeIdentity();
+    }
+  }
+
+  /** Builds a part under another name, then renames it, so that half of one is never seen. */
+  void create(String part, Creator creator) throws IOException {
+    Path unfinished = path(part + ".new");
+    Disk.deleteTree(unfinished);
+    creator.create(unfinished);
+    disk.rename(unfinished, path(part));
+  }
+
+  void setAside(String part, DamagedDataException cause) throws IOException {
+    if (Files.notExists(path(part))) {
+      return;
+    }
+    Path aside = path("damaged").resolve(part);
+    LOGGER.error(
+        "Damaged data: {}. Moving {} to {}; this node will copy what it lacks from its peers.",
+        cause.getMessage(),
+        path(part),
+        aside);
+    disk.createFolder(path("damaged"));
+    Disk.deleteTree(aside);
+    disk.rename(path(part), aside);
+  }
+
+  private static String describe(Identity identity) {
+    return "%s %s of cluster %s"
+        .formatted(
+            identity.getVoter() ? "voter" : "listener",
+            identity.getNodeId(),
+            identity.getClusterId());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock.isOpen()) {
+      lock.close();
+      LOCKED_HERE.remove(root);
+    }
+  }
+}

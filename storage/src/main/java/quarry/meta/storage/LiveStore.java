@@ -1,0 +1,80 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.snapshot.LiveState;
+import quarry.meta.storage.snapshot.StateFolder;
+
+/** The RocksDB store that the state folder's pointer names, kept open across installs. */
+final class LiveStore implements LiveState, AutoCloseable {
+  private final StateFolder folder;
+  private final long memoryBytes;
+  private final Consumer<RocksStore> onInstalled;
+  private final long openedAt;
+  private volatile RocksStore store;
+
+  static void create(Disk disk, Path root, StorageOptions options) throws IOException {
+    RocksStore.create(StateFolder.create(disk, root), options.storeMemoryBytes()).close();
+    disk.syncFolder(root);
+  }
+
+  LiveStore(Disk disk, Path root, StorageOptions options, Consumer<RocksStore> onInstalled)
+      throws IOException {
+    this.folder = new StateFolder(disk, root);
+    this.memoryBytes = options.storeMemoryBytes();
+    this.onInstalled = onInstalled;
+    this.store = RocksStore.open(folder.live(), memoryBytes);
+    try {
+      this.openedAt = Basis.parseFrom(Namespace.basisOf(store)).getPosition().getIndex();
+    } catch (StoreException e) {
+      store.close();
+      throw RocksStore.asIoException(e);
+    }
+  }
+
+  StateFolder folder() {
+    return folder;
+  }
+
+  RocksStore store() {
+    return store;
+  }
+
+  /** The index at which the store stood when it was first opened. */
+  long openedAt() {
+    return openedAt;
+  }
+
+  @Override
+  public void checkpoint(Path target) throws IOException {
+    store.checkpoint(target);
+  }
+
+  @Override
+  public void verify(Path checkpoint) throws IOException {
+    RocksStore.verify(checkpoint);
+  }
+
+  @Override
+  public Basis basisOf(Path checkpoint) throws IOException {
+    return Basis.parseFrom(RocksStore.readBasis(checkpoint));
+  }
+
+  @Override
+  public void switchTo(Path next) throws IOException {
+    RocksStore old = store;
+    store = RocksStore.open(next, memoryBytes);
+    onInstalled.accept(store);
+    old.close();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

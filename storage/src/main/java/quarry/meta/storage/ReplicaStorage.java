@@ -1,0 +1,195 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.snapshot.FileSnapshots;
+import quarry.meta.storage.state.FileVoterStore;
+import quarry.meta.storage.state.StartMark;
+
+/**
+ * Everything that one replica keeps on disk. Opening never gives up on damage: the damaged part is
+ * set aside and starts empty, a voter that thereby lost something is reported as {@code LOST}, and
+ * consensus fetches the rest from peers. After a failure, close this and open it again.
+ */
+public final class ReplicaStorage implements AutoCloseable {
+  /**
+   * What storage needs from the node.
+   *
+   * @param core runs completions, in order; must not block
+   * @param onInstalled called on a background thread with the store of an installed checkpoint;
+   *     before it returns, the node must have stopped using the previous store
+   * @param onFailure called on any thread after a failed write, sync or read. The part that failed
+   *     completes nothing more, and the node must stop
+   */
+  public record Host(
+      Executor core, Consumer<RocksStore> onInstalled, Consumer<Throwable> onFailure) {}
+
+  private interface Opener<T> {
+    T open() throws IOException;
+  }
+
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final DataFolder folder;
+  private final @Nullable FileVoterStore voterStore;
+  private final LiveStore state;
+  private final FileLog log;
+  private final FileSnapshots snapshots;
+
+  /** Creates the empty folder of a new cluster's voter. A listener needs no such step. */
+  public static void format(StorageOptions options) throws IOException {
+    format(options, new Disk());
+  }
+
+  static void format(StorageOptions options, Disk disk) throws IOException {
+    try (DataFolder folder = new DataFolder(disk, options);
+        StartMark mark = openMark(options)) {
+      folder.requireEmpty();
+      if (mark.found() != null) {
+        throw new UnusableFolderException(
+            options.nodeId()
+                + " has run before. Start it on the empty folder, and it will catch up");
+      }
+      folder.create(DataFolder.STATE, path -> LiveStore.create(disk, path, options));
+      folder.create(DataFolder.LOG, path -> FileLog.create(disk, path));
+      FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark);
+      folder.writeIdentity();
+    }
+  }
+
+  /**
+   * Opens a folder, which may be missing, empty or damaged.
+   *
+   * @throws UnusableFolderException if trying again later cannot help
+   */
+  public ReplicaStorage(StorageOptions options, Host host) throws IOException {
+    this(options, host, new Disk());
+  }
+
+  ReplicaStorage(StorageOptions options, Host host, Disk disk) throws IOException {
+    try {
+      this.folder = keep(new DataFolder(disk, options));
+      folder.claim();
+      StartMark mark = options.voter() ? keep(openMark(options)) : null;
+      this.voterStore = mark == null ? null : openVoter(disk, mark, host);
+      this.state = openState(disk, options, host);
+      this.log = openLog(disk, options, host, mark == null ? counter -> {} : mark::logIsDurable);
+      if (voterStore != null) {
+        voterStore.judge(log.recoveredCounter());
+      }
+      this.snapshots =
+          keep(new FileSnapshots(disk, state.folder(), state, host.core(), host.onFailure()));
+    } catch (IOException | RuntimeException e) {
+      try {
+        close();
+      } catch (IOException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      throw e;
+    }
+  }
+
+  public FileLog log() {
+    return log;
+  }
+
+  public VoterStore voterStore() {
+    return Objects.requireNonNull(voterStore, "a listener has no voter state");
+  }
+
+  public Snapshots snapshots() {
+    return snapshots;
+  }
+
+  /** The live store, until {@link Host#onInstalled} passes another. */
+  public RocksStore store() {
+    return state.store();
+  }
+
+  /**
+   * Durably notes that the live store is damaged or has failed its audit, so that the next opening
+   * sets it aside. Any thread.
+   */
+  public void condemnStore(String reason) throws IOException {
+    state.folder().condemn(reason);
+  }
+
+  private static StartMark openMark(StorageOptions options) throws IOException {
+    return new StartMark(
+        options.markFolder(), StorageOptions.markName(options.clusterId(), options.nodeId()));
+  }
+
+  private FileVoterStore openVoter(Disk disk, StartMark mark, Host host) throws IOException {
+    var file = folder.path(DataFolder.VOTER);
+    return openPart(
+        DataFolder.VOTER,
+        () -> new FileVoterStore(disk, file, mark, host.core(), host.onFailure()),
+        path -> FileVoterStore.createLost(disk, path));
+  }
+
+  /** A lost store is no loss while the log reaches back to the start; opening the log will tell. */
+  private LiveStore openState(Disk disk, StorageOptions options, Host host) throws IOException {
+    return openPart(
+        DataFolder.STATE,
+        () -> new LiveStore(disk, folder.path(DataFolder.STATE), options, host.onInstalled()),
+        path -> LiveStore.create(disk, path, options));
+  }
+
+  private FileLog openLog(Disk disk, StorageOptions options, Host host, LongConsumer onDurable)
+      throws IOException {
+    FileLog.Host logHost = new FileLog.Host(disk, host.core(), onDurable, host.onFailure());
+    return openPart(
+        DataFolder.LOG,
+        () -> new FileLog(folder.path(DataFolder.LOG), state.openedAt(), options.log(), logHost),
+        path -> {
+          if (voterStore != null) {
+            voterStore.recordLoss();
+          }
+          FileLog.create(disk, path);
+        });
+  }
+
+  private <T extends AutoCloseable> T openPart(
+      String part, Opener<T> opener, DataFolder.Creator creator) throws IOException {
+    try {
+      return keep(opener.open());
+    } catch (DamagedDataException damage) {
+      folder.setAside(part, damage);
+      folder.create(part, creator);
+      return keep(opener.open());
+    }
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    opened.push(part);
+    return part;
+  }
+
+  /**
+   * Finishes the work already queued, then closes everything, the store included, and unlocks the
+   * folder. Nothing may be using the store by then.
+   */
+  @Override
+  public void close() throws IOException {
+    IOException failure = null;
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        failure = failure != null ? failure : new IOException("cannot close the data folder", e);
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+}

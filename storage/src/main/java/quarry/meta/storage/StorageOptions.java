@@ -1,0 +1,30 @@
+package quarry.meta.storage;
+
+import java.nio.file.Path;
+import quarry.meta.storage.log.LogOptions;
+
+/**
+ * Whose data folder to open, and with what sizes.
+ *
+ * @param storeMemoryBytes RocksDB's budget for its cache and write buffers
+ * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
+ */
+public record StorageOptions(
+    Path folder,
+    String clusterId,
+    String nodeId,
+    boolean voter,
+    LogOptions log,
+    long storeMemoryBytes,
+    Path markFolder) {
+
+  /** The usual place for start marks: this user's folder on tmpfs. */
+  public static Path defaultMarkFolder() {
+    return Path.of("/dev/shm", "quarry-meta-" + System.getProperty("user.name"));
+  }
+
+  /** The name of a voter's mark within the mark folder. */
+  public static String markName(String clusterId, String nodeId) {
+    return clusterId.replaceAll("[^\\w.-]", "_") + "." + nodeId + ".mark";
+  }
+}

@@ -1,0 +1,264 @@
+package quarry.meta.storage.log;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.Worker;
+import quarry.meta.storage.format.SegmentStart;
+
+/**
+ * The log on disk. Changes come from the core thread; queries and {@link #read} may come from any.
+ * It syncs only when asked and when a segment is full, so a listener, which need not ask, pays no
+ * sync per entry and still recovers a prefix of what it had.
+ */
+public final class FileLog implements Log, AutoCloseable {
+  /** Disk reads that may wait on behalf of other threads. The core's are bounded by its peers. */
+  private static final int MAX_WAITING_READS = 256;
+
+  private final Path folder;
+  private final LogOptions options;
+  private final Executor core;
+  private final SegmentSupply supply;
+  private final LogWriter writer;
+  private final Worker reader;
+  private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READS);
+  private final long recoveredCounter;
+
+  // Guarded by this.
+  private final LogIndex index;
+  private final LogTail tail;
+  private long rewrites;
+
+  /**
+   * What a log needs from its host.
+   *
+   * @param core runs completions
+   * @param onDurable told the log's write counter after each sync, before its completions run
+   * @param onFailure told of a failed write, sync or read, on any thread
+   */
+  public record Host(
+      Disk disk, Executor core, LongConsumer onDurable, Consumer<Throwable> onFailure) {}
+
+  /** Creates an empty log. */
+  public static void create(Disk disk, Path folder) throws IOException {
+    Position base = Position.getDefaultInstance();
+    disk.createFolder(folder);
+    // A failure in the background can only cost the spare segment, which opening discards.
+    Consumer<Throwable> ignore = failure -> {};
+    try (var supply = new SegmentSupply(disk, folder, new LogOptions(1, 0, false), 1, ignore)) {
+      new LogWriter(disk, supply, start(base, true, 0), Runnable::run, counter -> {}, ignore)
+          .close();
+    }
+  }
+
+  /**
+   * Opens a log, repairing a torn tail. Throws {@link DamagedDataException} on other damage.
+   *
+   * @param stateIndex where the state machine stands; the log may not have lost entries after it
+   */
+  public FileLog(Path folder, long stateIndex, LogOptions options, Host host) throws IOException {
+    this.folder = folder;
+    this.options = options;
+    this.core = host.core();
+    this.tail = new LogTail(options.tailBytes());
+    this.index = LogRecovery.recover(host.disk(), folder, stateIndex);
+    Segment newest = index.newest();
+    this.recoveredCounter = SegmentFile.counter(newest.sequence(), newest.end());
+    this.supply =
+        new SegmentSupply(host.disk(), folder, options, newest.sequence() + 1, host.onFailure());
+    SegmentStart start = begin(index, index.last(), false);
+    try {
+      this.writer =
+          new LogWriter(host.disk(), supply, start, core, host.onDurable(), host.onFailure());
+    } catch (IOException e) {
+      supply.close();
+      throw e;
+    }
+    this.reader = new Worker("log-reader", host.onFailure());
+    writer.deleteBefore(index.oldestSequence());
+  }
+
+  /** The write counter found on disk at start, to be compared with the start mark. */
+  public long recoveredCounter() {
+    return recoveredCounter;
+  }
+
+  @Override
+  public synchronized Position base() {
+    return index.base();
+  }
+
+  @Override
+  public synchronized Position last() {
+    return index.last();
+  }
+
+  @Override
+  public synchronized Position positionAt(long entryIndex) {
+    return index.positionAt(entryIndex);
+  }
+
+  @Override
+  public synchronized List<Entry> membershipEntries() {
+    return index.membershipEntries();
+  }
+
+  @Override
+  public void append(Entry entry) {
+    writer.reserve(entry);
+    synchronized (this) {
+      if (entry.getIndex() != index.last().getIndex() + 1) {
+        throw new IllegalArgumentException(
+            "entry " + entry.getIndex() + " does not follow " + index.last().getIndex());
+      }
+      int bytes = SegmentFormat.recordBytes(entry);
+      Segment newest = index.newest();
+      if (newest.count() > 0 && newest.end() + bytes > options.segmentBytes()) {
+        writer.begin(begin(index, index.last(), false));
+      }
+      index.add(entry, bytes);
+      tail.add(entry);
+      writer.append(entry);
+    }
+  }
+
+  @Override
+  public synchronized void truncateAfter(long entryIndex) {
+    if (entryIndex < index.last().getIndex()) {
+      writer.begin(begin(index, index.positionAt(entryIndex), false));
+      tail.dropAfter(entryIndex);
+      rewrites++;
+    }
+  }
+
+  @Override
+  public synchronized void reset(Position base) {
+    writer.begin(begin(index, base, true));
+    writer.deleteBefore(index.oldestSequence());
+    tail.clear();
+    rewrites++;
+  }
+
+  @Override
+  public synchronized void compact(long upToIndex, long keepBytes) {
+    if (index.compact(upToIndex, keepBytes)) {
+      writer.deleteBefore(index.oldestSequence());
+    }
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    writer.sync(done);
+  }
+
+  @Override
+  public synchronized @Nullable List<Entry> recent(long from, long to, int maxBytes) {
+    return index.holds(from) ? tail.get(from, to, maxBytes) : null;
+  }
+
+  @Override
+  public synchronized void fetch(long from, long to, int maxBytes, Consumer<List<Entry>> done) {
+    long asked = rewrites;
+    readDisk(
+        from,
+        to,
+        maxBytes,
+        entries -> core.execute(() -> done.accept(unlessRewritten(asked, entries))));
+  }
+
+  /**
+   * Reads committed entries for any thread, from memory or disk, without blocking. The result is as
+   * for {@link #fetch}, and may arrive on the reader thread, which must not be kept. It fails with
+   * {@link RejectedExecutionException} when too many reads wait.
+   */
+  public synchronized CompletableFuture<List<Entry>> read(long from, long to, int maxBytes) {
+    List<Entry> recent = recent(from, to, maxBytes);
+    if (recent != null) {
+      return CompletableFuture.completedFuture(recent);
+    }
+    if (!waitingReads.tryAcquire()) {
+      return CompletableFuture.failedFuture(new RejectedExecutionException("too many log reads"));
+    }
+    CompletableFuture<List<Entry>> result = new CompletableFuture<>();
+    readDisk(
+        from,
+        to,
+        maxBytes,
+        entries -> {
+          waitingReads.release();
+          result.complete(entries);
+        });
+    return result;
+  }
+
+  private synchronized List<Entry> unlessRewritten(long asked, List<Entry> entries) {
+    boolean valid = asked == rewrites && !entries.isEmpty();
+    return valid && index.holds(entries.getFirst().getIndex()) ? entries : List.of();
+  }
+
+  private void readDisk(long from, long to, int maxBytes, Consumer<List<Entry>> done) {
+    if (!index.holds(from)) {
+      done.accept(List.of());
+      return;
+    }
+    LogIndex.Range range = index.locate(from, to, maxBytes);
+    Runnable read = () -> reader.submit(() -> done.accept(readRange(range)));
+    if (SegmentFile.counter(range.sequence(), range.to()) <= writer.writtenCounter()) {
+      read.run();
+    } else {
+      writer.afterWrite(read);
+    }
+  }
+
+  private List<Entry> readRange(LogIndex.Range range) throws IOException {
+    try {
+      return SegmentFile.in(folder, range.sequence()).read(range.from(), range.to());
+    } catch (NoSuchFileException e) {
+      synchronized (this) {
+        if (range.sequence() < index.oldestSequence()) {
+          return List.of();
+        }
+      }
+      throw new DamagedDataException(e.getFile() + " is missing", e);
+    }
+  }
+
+  /** Adds a segment to the index, and returns the record that must begin its file. */
+  private static SegmentStart begin(LogIndex index, Position base, boolean reset) {
+    Segment previous = index.newest();
+    SegmentStart start = start(base, reset, previous.end());
+    int firstOffset = SegmentFormat.HEADER_BYTES + SegmentFormat.recordBytes(start);
+    index.begin(new Segment(previous.sequence() + 1, base, firstOffset), reset);
+    return start;
+  }
+
+  private static SegmentStart start(Position base, boolean reset, int previousEnd) {
+    return SegmentStart.newBuilder()
+        .setIndex(base.getIndex())
+        .setTerm(base.getTerm())
+        .setHash(base.getHash())
+        .setReset(reset)
+        .setPreviousEnd(previousEnd)
+        .build();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    reader.close();
+    supply.close();
+  }
+}

@@ -1,0 +1,120 @@
+package quarry.meta.storage.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * Which entry lies where, for the whole log. Recovery and the running log build it by the same
+ * calls. Each segment's base is the last position of the one before. Not thread-safe.
+ */
+final class LogIndex {
+  /** Consecutive records in one segment. */
+  record Range(long sequence, int from, int to) {}
+
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<Entry> membershipEntries = new ArrayList<>();
+  private long resetSequence;
+
+  /** Whether the base was set by a reset, rather than by dropping segments. */
+  boolean startsAtReset() {
+    return oldestSequence() == resetSequence;
+  }
+
+  Position base() {
+    return segments.getFirst().base();
+  }
+
+  Position last() {
+    return newest().last();
+  }
+
+  Segment newest() {
+    return segments.getLast();
+  }
+
+  long oldestSequence() {
+    return segments.getFirst().sequence();
+  }
+
+  List<Entry> membershipEntries() {
+    return List.copyOf(membershipEntries);
+  }
+
+  /** Whether the entry at an index is held. */
+  boolean holds(long index) {
+    return index > base().getIndex() && index <= last().getIndex();
+  }
+
+  Position positionAt(long index) {
+    if (index == base().getIndex()) {
+      return base();
+    }
+    return index == last().getIndex() ? last() : segmentOf(index).positionAt(index);
+  }
+
+  /** Adds a segment. It voids the entries after its base or, on a reset, every earlier segment. */
+  void begin(Segment segment, boolean reset) {
+    long baseIndex = segment.base().getIndex();
+    if (reset) {
+      resetSequence = segment.sequence();
+    }
+    if (reset || (!segments.isEmpty() && baseIndex < base().getIndex())) {
+      segments.clear();
+    }
+    for (Segment earlier : segments.reversed()) {
+      if (earlier.last().getIndex() <= baseIndex) {
+        break;
+      }
+      earlier.voidAfter(segment.base());
+    }
+    segments.add(segment);
+    membershipEntries.removeIf(entry -> !holds(entry.getIndex()));
+  }
+
+  void add(Entry entry, int recordBytes) {
+    newest().add(entry, recordBytes);
+    if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+      membershipEntries.add(entry);
+    }
+  }
+
+  /** Forgets whole segments, as {@code Log.compact} allows. Returns whether there were any. */
+  boolean compact(long upToIndex, long keepBytes) {
+    long kept = segments.stream().mapToLong(Segment::retainedBytes).sum();
+    int before = segments.size();
+    while (segments.size() > 1
+        && segments.getFirst().last().getIndex() <= upToIndex
+        && kept - segments.getFirst().retainedBytes() >= keepBytes) {
+      kept -= segments.removeFirst().retainedBytes();
+    }
+    membershipEntries.removeIf(entry -> !holds(entry.getIndex()));
+    return segments.size() < before;
+  }
+
+  /** Finds at least the entry {@code from}, and as many more as fit, within one segment. */
+  Range locate(long from, long to, int maxBytes) {
+    Segment segment = segmentOf(from);
+    long limit = Math.min(to, segment.last().getIndex());
+    int start = segment.offsetOf(from);
+    long last = from;
+    while (last < limit && segment.offsetOf(last + 2) - start <= maxBytes) {
+      last++;
+    }
+    return new Range(segment.sequence(), start, segment.offsetOf(last + 1));
+  }
+
+  private Segment segmentOf(long index) {
+    if (!holds(index)) {
+      throw new IllegalArgumentException(
+          "entry %d is not in (%d, %d]".formatted(index, base().getIndex(), last().getIndex()));
+    }
+    // Nearly every look-up is close to the end.
+    int i = segments.size() - 1;
+    while (segments.get(i).base().getIndex() >= index) {
+      i--;
+    }
+    return segments.get(i);
+  }
+}

@@ -1,0 +1,32 @@
+package quarry.meta.storage.log;
+
+/**
+ * The log's sizes.
+ *
+ * @param segmentBytes a new segment begins rather than pass this size
+ * @param tailBytes how much of the newest entries stays in memory
+ * @param preallocate whether segments are filled with zeros beforehand, which makes each sync
+ *     cheaper and doubles the bytes written; right for a voter, wasted on a listener
+ */
+public record LogOptions(int segmentBytes, int tailBytes, boolean preallocate) {
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
+
+  /** Small enough to check whole in a small heap, and to fill or delete without a long stall. */
+  private static final int MAX_SEGMENT_BYTES = 16 << 20;
+
+  /** Space is freed a segment at a time, so this many make retention accurate to an eighth. */
+  private static final int SEGMENTS_RETAINED = 8;
+
+  public LogOptions {
+    if (segmentBytes <= 0 || segmentBytes > MAX_SEGMENT_BYTES || tailBytes < 0) {
+      throw new IllegalArgumentException("bad log sizes: " + segmentBytes + ", " + tailBytes);
+    }
+  }
+
+  /** Chooses a segment size to suit a retention. */
+  public static LogOptions forRetention(long retentionBytes, int tailBytes, boolean voter) {
+    int segmentBytes =
+        Math.clamp(retentionBytes / SEGMENTS_RETAINED, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    return new LogOptions(segmentBytes, tailBytes, voter);
+  }
+}

@@ -1,0 +1,103 @@
+package quarry.meta.storage.log;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.format.SegmentStart;
+
+/**
+ * Checks every record of a log at start and rebuilds its index. A segment is begun only once the
+ * one before is durable, so only the newest can be torn; any other fault is damage, and then no
+ * file is changed.
+ */
+final class LogRecovery {
+  /** A full segment and one entry are far below this; a longer file is not ours. */
+  private static final int MAX_FILE_BYTES = 128 << 20;
+
+  private final LogIndex index = new LogIndex();
+  private final List<Path> unused = new ArrayList<>();
+  private boolean begun;
+  private int newestDurableOffset;
+
+  private LogRecovery() {}
+
+  /** Returns the index of a log, all of which is then durable. */
+  static LogIndex recover(Disk disk, Path folder, long stateIndex) throws IOException {
+    List<SegmentFile> files = Files.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
+    LogRecovery recovery = new LogRecovery();
+    for (SegmentFile file : files) {
+      recovery.scan(file);
+    }
+    if (!recovery.begun) {
+      throw new DamagedDataException(folder + " holds no log segment");
+    }
+    long baseIndex = recovery.index.base().getIndex();
+    // Only a reset, made for a checkpoint on its way, may leave a gap after the state.
+    if (baseIndex > stateIndex && !recovery.index.startsAtReset()) {
+      throw new DamagedDataException(
+          "%s starts after entry %d, but the state is only at %d"
+              .formatted(folder, baseIndex, stateIndex));
+    }
+    recovery.repair(disk, folder);
+    return recovery.index;
+  }
+
+  private void scan(SegmentFile file) throws IOException {
+    long size = Files.size(file.path());
+    if (size > MAX_FILE_BYTES) {
+      throw file.damagedAt(MAX_FILE_BYTES);
+    }
+    SegmentScan scan = new SegmentScan(file, Disk.read(file.path(), 0, (int) size));
+    SegmentStart start = scan.start();
+    if (start == null) {
+      if (!begun) {
+        throw file.damagedAt(scan.end());
+      }
+      unused.add(file.path());
+      return;
+    }
+    Position base = Segment.position(start.getIndex(), start.getTerm(), start.getHash());
+    if (begun && !follows(file, start, base)) {
+      throw new DamagedDataException("the log is damaged or missing just before " + file.path());
+    }
+    index.begin(new Segment(file.sequence(), base, scan.end()), start.getReset());
+    scan.entries(base.getIndex() + 1, index::add);
+    begun = true;
+    newestDurableOffset = scan.durableOffset();
+  }
+
+  private boolean follows(SegmentFile file, SegmentStart start, Position base) {
+    // A truncation may reach back into segments that have since been deleted.
+    boolean reset = start.getReset() || base.getIndex() < index.base().getIndex();
+    return file.sequence() == index.newest().sequence() + 1
+        && start.getPreviousEnd() == index.newest().end()
+        && (reset
+            || (base.getIndex() <= index.last().getIndex()
+                && index.positionAt(base.getIndex()).equals(base)));
+  }
+
+  private void repair(Disk disk, Path folder) throws IOException {
+    Path newest = SegmentFile.in(folder, index.newest().sequence()).path();
+    int end = index.newest().end();
+    try (FileChannel channel = FileChannel.open(newest, WRITE)) {
+      // After a failed sync the kernel keeps the pages but calls them clean, so a second sync
+      // would succeed without storing them. Writing them again makes it store them.
+      int from = newestDurableOffset;
+      Disk.write(channel, Disk.read(newest, from, end - from), from);
+      channel.truncate(end);
+      disk.sync(newest, channel);
+    }
+    for (Path file : unused) {
+      Files.delete(file);
+    }
+    disk.syncFolder(folder);
+  }
+}

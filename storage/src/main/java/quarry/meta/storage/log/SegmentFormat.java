@@ -1,0 +1,107 @@
+package quarry.meta.storage.log;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.format.SegmentHeader;
+
+/**
+ * The bytes of one segment: a fixed-size header, then records, each framed as
+ *
+ * <pre>body length | durable offset | CRC32C of the body | CRC32C of the frame</pre>
+ *
+ * <p>The durable offset says how much of the file had been synced when the record was written. A
+ * bad record is therefore provably damage, not a torn write, if any later record says that it had
+ * been synced. The frame's checksum also covers the record's offset and the segment's random salt,
+ * so that neither a misplaced block nor a payload can pass for a record.
+ *
+ * <p>The first record is a {@code SegmentStart}, and the others are entries. A clean stop adds an
+ * empty record, only to vouch for the last sync.
+ */
+record SegmentFormat(long salt) {
+  static final int HEADER_BYTES = 30;
+  static final int FRAME_BYTES = 16;
+
+  private static final StoredFile<SegmentHeader> HEADER =
+      new StoredFile<>("QLOG", SegmentHeader.parser());
+
+  /** A record that passed its checksums. */
+  record Frame(ByteBuffer body, int durableOffset) {
+    int bytes() {
+      return FRAME_BYTES + body.limit();
+    }
+
+    <M> M parse(Parser<M> parser, Path file) throws DamagedDataException {
+      try {
+        return parser.parseFrom(body.duplicate());
+      } catch (InvalidProtocolBufferException e) {
+        throw new DamagedDataException(file + " holds a record that cannot be parsed", e);
+      }
+    }
+  }
+
+  static int recordBytes(MessageLite body) {
+    return FRAME_BYTES + body.getSerializedSize();
+  }
+
+  /** The sequence and the salt must not be zero, which protobuf would leave out. */
+  ByteBuffer header(long sequence) {
+    return HEADER.encode(SegmentHeader.newBuilder().setSequence(sequence).setSalt(salt).build());
+  }
+
+  static SegmentFormat fromHeader(ByteBuffer segment, long sequence, Path file) throws IOException {
+    ByteBuffer bytes = segment.slice(0, Math.min(segment.limit(), HEADER_BYTES));
+    SegmentHeader header = HEADER.decode(bytes, "the header of " + file);
+    if (header.getSequence() != sequence) {
+      throw new DamagedDataException(file + " holds segment " + header.getSequence());
+    }
+    return new SegmentFormat(header.getSalt());
+  }
+
+  /** Adds a record to a buffer that has room for it. */
+  void put(ByteBuffer out, MessageLite body, int fileOffset, int durableOffset) throws IOException {
+    int at = out.position();
+    int length = body.getSerializedSize();
+    CodedOutputStream encoder = CodedOutputStream.newInstance(out.slice(at + FRAME_BYTES, length));
+    body.writeTo(encoder);
+    encoder.flush();
+    int bodyChecksum = StoredFile.checksum(out.slice(at + FRAME_BYTES, length));
+    out.putInt(length).putInt(durableOffset).putInt(bodyChecksum);
+    out.putInt(frameChecksum(out, at, fileOffset)).position(at + FRAME_BYTES + length);
+  }
+
+  /** Returns the record at a place in a buffer, or null if there is no whole, valid one. */
+  @Nullable Frame get(ByteBuffer in, int at, int fileOffset) {
+    int room = in.limit() - at - FRAME_BYTES;
+    if (room < 0) {
+      return null;
+    }
+    int length = in.getInt(at);
+    int durableOffset = in.getInt(at + 4);
+    if (durableOffset < HEADER_BYTES || durableOffset > fileOffset || length < 0 || length > room) {
+      return null;
+    }
+    ByteBuffer body = in.slice(at + FRAME_BYTES, length);
+    boolean valid =
+        in.getInt(at + 12) == frameChecksum(in, at, fileOffset)
+            && in.getInt(at + 8) == StoredFile.checksum(body.duplicate());
+    return valid ? new Frame(body, durableOffset) : null;
+  }
+
+  private int frameChecksum(ByteBuffer bytes, int at, int fileOffset) {
+    ByteBuffer covered = ByteBuffer.allocate(24);
+    covered
+        .putLong(salt)
+        .putInt(fileOffset)
+        .putLong(bytes.getLong(at))
+        .putInt(bytes.getInt(at + 8));
+    return StoredFile.checksum(covered.flip());
+  }
+}

@@ -1,0 +1,125 @@
+package quarry.meta.storage.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.Worker;
+
+/**
+ * Creates and deletes segment files on a thread of its own. The next segment is filled with zeros,
+ * named and synced before it is needed, so the writer's syncs change no file-system metadata and
+ * wait for no journal commit.
+ */
+final class SegmentSupply implements AutoCloseable {
+  /** A segment with a durable header and no records. */
+  record Blank(SegmentFile file, SegmentFormat format) {}
+
+  /** Zeros are synced in pieces, so that a log sync never queues behind many of them. */
+  private static final int FILL_BYTES = 1 << 20;
+
+  private final SecureRandom random = new SecureRandom();
+  private final Disk disk;
+  private final Path folder;
+  private final int fillToBytes;
+  private final Worker worker;
+  private volatile boolean closed;
+
+  // Guarded by this.
+  private long nextSequence;
+  private @Nullable Blank spare;
+  private boolean preparing;
+
+  SegmentSupply(
+      Disk disk,
+      Path folder,
+      LogOptions options,
+      long nextSequence,
+      Consumer<Throwable> onFailure) {
+    this.disk = disk;
+    this.folder = folder;
+    this.fillToBytes = options.preallocate() ? options.segmentBytes() : 0;
+    this.nextSequence = nextSequence;
+    this.worker = new Worker("log-files", onFailure);
+  }
+
+  /** Returns the next segment: the spare, or a bare file rather than wait for one. */
+  synchronized Blank take() throws IOException {
+    Blank blank = spare != null ? spare : publish(create("bare.tmp", 0));
+    spare = null;
+    if (!preparing) {
+      preparing = true;
+      worker.submit(this::prepare);
+    }
+    return blank;
+  }
+
+  /** Frees the unused end of a segment that is finished and durable. */
+  void trim(SegmentFile file, int end) {
+    worker.submit(
+        () -> {
+          try (FileChannel channel = FileChannel.open(file.path(), WRITE)) {
+            channel.truncate(end);
+          }
+        });
+  }
+
+  /** Deletes oldest first, and durably one by one, so that a crash leaves no gap. */
+  void deleteBefore(long sequence) {
+    worker.submit(
+        () -> {
+          for (SegmentFile file : SegmentFile.list(folder)) {
+            if (file.sequence() < sequence) {
+              Files.delete(file.path());
+              disk.syncFolder(folder);
+            }
+          }
+        });
+  }
+
+  private void prepare() throws IOException {
+    Path filled = create("spare.tmp", fillToBytes);
+    synchronized (this) {
+      spare = publish(filled);
+      preparing = false;
+    }
+  }
+
+  private Path create(String name, int bytes) throws IOException {
+    Path path = folder.resolve(name);
+    try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, FILL_BYTES));
+      for (int at = 0; at < bytes && !closed; at += FILL_BYTES) {
+        Disk.write(channel, zeros.clear(), at);
+        disk.sync(path, channel);
+      }
+    }
+    return path;
+  }
+
+  private Blank publish(Path temporary) throws IOException {
+    SegmentFile file = SegmentFile.in(folder, nextSequence++);
+    SegmentFormat format = new SegmentFormat(random.nextLong() | 1);
+    try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
+      Disk.write(channel, format.header(file.sequence()), 0);
+      disk.sync(temporary, channel);
+    }
+    disk.rename(temporary, file.path());
+    return new Blank(file, format);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    worker.close();
+  }
+}

@@ -1,0 +1,20 @@
+package quarry.meta.storage.snapshot;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import quarry.meta.consensus.wire.Basis;
+
+/** What copying a checkpoint needs from the store. Called on background threads. */
+public interface LiveState {
+  /** Makes a checkpoint in a new folder. Never runs at the same time as {@link #switchTo}. */
+  void checkpoint(Path target) throws IOException;
+
+  /** Checks a checkpoint against the store's own checksums, and changes nothing. */
+  void verify(Path checkpoint) throws IOException;
+
+  /** Reads where a checkpoint stands, and changes nothing. */
+  Basis basisOf(Path checkpoint) throws IOException;
+
+  /** Serves from another folder. On return the old one is closed. */
+  void switchTo(Path folder) throws IOException;
+}

@@ -1,0 +1,44 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Small helpers for storage tests. */
+public final class Calls {
+  private Calls() {}
+
+  /** Makes an asynchronous call and waits for its result. */
+  public static <T> T result(Consumer<Consumer<T>> call) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    call.accept(future::complete);
+    return await(future);
+  }
+
+  public static void finish(Consumer<Runnable> call) {
+    Calls.<Boolean>result(done -> call.accept(() -> done.accept(true)));
+  }
+
+  public static <T> T await(CompletableFuture<T> future) {
+    return future.orTimeout(60, TimeUnit.SECONDS).join();
+  }
+
+  public static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= (byte) (1 << offset % 8);
+    Files.write(file, bytes);
+  }
+
+  public static void copyTree(Path from, Path to) throws IOException {
+    Disk.deleteTree(to);
+    Files.copy(from, to);
+    if (Files.isDirectory(from)) {
+      for (Path child : Disk.list(from)) {
+        copyTree(child, to.resolve(child.getFileName()));
+      }
+    }
+  }
+}

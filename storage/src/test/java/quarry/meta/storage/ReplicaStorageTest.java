@@ -1,0 +1,191 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.VoterState;
+import quarry.meta.storage.log.Logs;
+
+/** What a voter concludes about its disk after each thing that can happen to it. */
+class ReplicaStorageTest {
+  private static final ReplicaStorage.Host HOST =
+      new ReplicaStorage.Host(Runnable::run, store -> {}, failure -> {});
+
+  @TempDir Path temp;
+
+  private Path data() {
+    return temp.resolve("data");
+  }
+
+  private StorageOptions options(String cluster, String node) {
+    return new StorageOptions(
+        data(), cluster, node, true, Logs.TINY, 16 << 20, temp.resolve("marks"));
+  }
+
+  private ReplicaStorage open(Disk disk) throws IOException {
+    return new ReplicaStorage(options("c", "v1"), HOST, disk);
+  }
+
+  private ReplicaStorage open() throws IOException {
+    return open(CrashDisk.withoutSyncs());
+  }
+
+  private VoterStore.Disk verdict() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      return storage.voterStore().disk();
+    }
+  }
+
+  private static void save(ReplicaStorage storage, String startId, long term) {
+    var state = VoterState.newBuilder().setStartId(ByteString.copyFromUtf8(startId)).setTerm(term);
+    Calls.finish(done -> storage.voterStore().save(state.build(), done));
+  }
+
+  @BeforeEach
+  void runOnce() throws IOException {
+    ReplicaStorage.format(options("c", "v1"), CrashDisk.withoutSyncs());
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+      save(storage, "first", 3);
+      Logs.fill(storage.log(), 60);
+    }
+  }
+
+  @Test
+  void aProcessRestartKeepsItsStanding() throws IOException {
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.CURRENT);
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+      assertThat(storage.voterStore().initial().getTerm()).isEqualTo(3);
+      assertThat(storage.log().last().getIndex()).isEqualTo(60);
+    }
+  }
+
+  @Test
+  void afterAMachineRestartTheDiskIsUnprovenUntilANewStartIsSaved() throws IOException {
+    Disk.deleteTree(temp.resolve("marks"));
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.UNPROVEN);
+      Logs.fill(storage.log(), 1);
+    }
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.UNPROVEN);
+      save(storage, "second", 3);
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "truncate", "vote", "start"})
+  void aCopyOlderByOneWriteIsLostEvenAfterTheMarkIsGone(String write) throws IOException {
+    Calls.copyTree(data(), temp.resolve("copy"));
+    try (ReplicaStorage storage = open()) {
+      switch (write) {
+        case "append" -> Logs.fill(storage.log(), 1);
+        case "truncate" -> storage.log().truncateAfter(10);
+        default -> save(storage, write.equals("vote") ? "first" : "second", 4);
+      }
+      Calls.finish(storage.log()::sync);
+    }
+    // Only the part that was written goes back in time.
+    String part = List.of("append", "truncate").contains(write) ? "log" : "voter";
+    Calls.copyTree(temp.resolve("copy").resolve(part), data().resolve(part));
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+    Disk.deleteTree(temp.resolve("marks"));
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+  }
+
+  @Test
+  void anEmptiedFolderIsLostAndCannotBeFormattedAgain() throws IOException {
+    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1")))
+        .hasMessageContaining("already holds a replica");
+    Disk.deleteTree(data());
+    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1")))
+        .hasMessageContaining("has run before");
+    Disk.deleteTree(temp.resolve("marks"));
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "voter", "log/0000000002.log"})
+  void damageIsSetAsideAndTheDiskIsLostWhereverTheRepairIsInterrupted(String file)
+      throws IOException {
+    Calls.flipBit(data().resolve(file), 12);
+    Calls.copyTree(data(), temp.resolve("copy"));
+    for (int syncs = 0; ; syncs++) {
+      Disk.deleteTree(temp.resolve("marks"));
+      Calls.copyTree(temp.resolve("copy"), data());
+      FailingDisk disk = new FailingDisk(syncs).only(Thread.currentThread().getName());
+      try {
+        open(disk).close();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Input/output error");
+      }
+      assertThat(verdict()).as("interrupted at sync %d", syncs).isEqualTo(VoterStore.Disk.LOST);
+      assertThat(data().resolve("damaged").resolve(file))
+          .hasSameBinaryContentAs(temp.resolve("copy").resolve(file));
+      if (!disk.hasFailed()) {
+        return;
+      }
+    }
+  }
+
+  @Test
+  void aDamagedStoreIsRebuiltFromALogThatReachesBackToTheStart() throws IOException {
+    Files.delete(data().resolve("state/rocksdb-1/CURRENT"));
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+      assertThat(storage.log().last().getIndex()).isEqualTo(60);
+    }
+    assertThat(data().resolve("damaged/state/rocksdb-1")).isDirectory();
+  }
+
+  @Test
+  void aCondemnedStoreBehindACompactedLogLeavesAnEmptyLostReplica() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.log().compact(50, 0);
+      storage.condemnStore("the audit failed");
+    }
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
+      assertThat(storage.voterStore().initial().getTerm()).isEqualTo(3);
+      assertThat(storage.log().last().getIndex()).isZero();
+    }
+    assertThat(data().resolve("damaged/state")).isDirectory();
+  }
+
+  @Test
+  void aFolderInUseOrOfAnotherNodeIsRefusedAndLeftAlone() throws IOException {
+    try (ReplicaStorage _ = open()) {
+      assertThatThrownBy(this::open).hasMessageContaining("in use");
+    }
+    for (StorageOptions other : List.of(options("d", "v1"), options("c", "v2"))) {
+      assertThatThrownBy(() -> new ReplicaStorage(other, HOST))
+          .isInstanceOf(UnusableFolderException.class)
+          .hasMessageContaining("belongs to voter v1 of cluster c");
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.CURRENT);
+  }
+
+  @Test
+  void aNewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
+    ByteBuffer identity = ByteBuffer.wrap(Files.readAllBytes(data().resolve("identity")));
+    int end = identity.limit() - 4;
+    identity.putInt(4, 2).putInt(end, StoredFile.checksum(identity.slice(0, end)));
+    Files.write(data().resolve("identity"), identity.array());
+    assertThatThrownBy(this::open).hasMessageContaining("format version 2");
+    assertThat(data().resolve("damaged")).doesNotExist();
+  }
+}

@@ -1,0 +1,182 @@
+package quarry.meta.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.storage.Calls;
+import quarry.meta.storage.CrashDisk;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.FailingDisk;
+
+class FileLogTest {
+  @TempDir Path folder;
+  private final Random random = new Random(1);
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  @Test
+  void oldEntriesLeaveMemoryAndAreReadFromDisk() throws IOException {
+    try (FileLog log = Logs.create(folder)) {
+      List<Entry> entries = Logs.fill(log, 100);
+      assertThat(log.recent(1, 100, 1 << 20)).isNull();
+      assertThat(log.recent(99, 100, 1 << 20)).isEqualTo(entries.subList(98, 100));
+      assertThat(log.recent(99, 100, 1)).containsExactly(entries.get(98));
+      assertThat(Calls.await(log.read(2, 4, 1 << 20))).isEqualTo(entries.subList(1, 4));
+      assertThat(Calls.await(log.read(2, 4, 1))).containsExactly(entries.get(1));
+      assertThat(Calls.await(log.read(101, 101, 1))).isEmpty();
+    }
+  }
+
+  @Test
+  void anEntryLargerThanASegmentAndTheWriteBufferIsKept() throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    try (FileLog log = Logs.create(folder)) {
+      for (int bytes : new int[] {10, 3 << 20, 10}) {
+        entries.add(Logs.after(log.last(), bytes, random));
+        log.append(entries.getLast());
+      }
+    }
+    try (FileLog log = Logs.open(folder)) {
+      assertThat(Logs.readAll(log)).isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void compactionKeepsWhatIsNeededAndWhatIsRetained() throws IOException {
+    try (FileLog log = Logs.create(folder)) {
+      Logs.fill(log, 200);
+      log.compact(50, 0);
+      assertThat(log.base().getIndex()).isBetween(1L, 50L);
+      log.compact(200, 20_000);
+      assertThat(log.base().getIndex()).isBetween(51L, 200L - 20_000 / 256);
+      assertThat(Calls.await(log.read(1, 1, 1))).isEmpty();
+    }
+    assertThat(SegmentFile.list(folder)).hasSizeLessThan(6);
+  }
+
+  @Test
+  void aFetchOvertakenByATruncationReturnsNothing() throws Exception {
+    var core = new LinkedBlockingQueue<Runnable>();
+    Disk disk = CrashDisk.withoutSyncs();
+    FileLog.create(disk, folder);
+    var host = new FileLog.Host(disk, core::add, counter -> {}, failure::complete);
+    try (FileLog log = new FileLog(folder, 0, Logs.TINY, host)) {
+      log.append(Logs.after(log.last(), 10, random));
+      CompletableFuture<List<Entry>> fetched = new CompletableFuture<>();
+      log.fetch(1, 1, 100, fetched::complete);
+      Runnable completion = core.take();
+      log.truncateAfter(0);
+      log.append(Logs.after(log.last(), 10, random));
+      completion.run();
+      assertThat(fetched).isCompletedWithValue(List.of());
+    }
+  }
+
+  @Test
+  void callsThatWaitDuringOneSyncShareTheNext() throws IOException {
+    AtomicInteger syncs = new AtomicInteger();
+    CompletableFuture<Boolean> entered = new CompletableFuture<>();
+    CompletableFuture<Boolean> resume = new CompletableFuture<>();
+    AtomicBoolean armed = new AtomicBoolean();
+    Disk disk =
+        new Disk() {
+          @Override
+          public void sync(Path file, FileChannel channel) {
+            if (armed.get() && file.toString().endsWith(".log")) {
+              syncs.incrementAndGet();
+              entered.complete(true);
+              Calls.await(resume);
+            }
+          }
+        };
+    FileLog.create(disk, folder);
+    try (FileLog log = Logs.open(folder, Logs.TINY, disk, failure::complete)) {
+      armed.set(true);
+      CountDownLatch acknowledged = new CountDownLatch(20);
+      for (int i = 0; i < 20; i++) {
+        log.append(Logs.after(log.last(), 10, random));
+        log.sync(acknowledged::countDown);
+        Calls.await(entered);
+      }
+      assertThat(acknowledged.getCount()).isEqualTo(20);
+      resume.complete(true);
+      Calls.finish(log::sync);
+      assertThat(acknowledged.getCount()).isZero();
+      assertThat(syncs).hasValue(2);
+    }
+  }
+
+  @Test
+  void afterAFailedSyncNothingIsAcknowledgedEvenIfTheNextWouldSucceed() throws IOException {
+    FailingDisk disk = new FailingDisk(Integer.MAX_VALUE);
+    FileLog.create(disk, folder);
+    AtomicInteger acknowledged = new AtomicInteger();
+    try (FileLog log = Logs.open(folder, Logs.TINY, disk.only("log-writer"), failure::complete)) {
+      disk.failAfter(0);
+      for (int i = 0; i < 2; i++) {
+        log.append(Logs.after(log.last(), 10, random));
+        log.sync(acknowledged::incrementAndGet);
+        assertThat(Calls.await(failure)).hasMessageContaining("Input/output error");
+      }
+    }
+    assertThat(acknowledged).hasValue(0);
+  }
+
+  @Test
+  void aFlippedBitAnywhereIsReportedOrHarmlessAndNeverCostsAnEntry(@TempDir Path copy)
+      throws IOException {
+    List<Entry> entries;
+    try (FileLog log = Logs.create(folder)) {
+      entries = Logs.fill(log, 35);
+    }
+    int reported = 0;
+    for (SegmentFile file : SegmentFile.list(folder)) {
+      for (int offset = 0; offset < Math.min(Files.size(file.path()), 1000); offset += 7) {
+        Calls.copyTree(folder, copy);
+        Calls.flipBit(copy.resolve(file.path().getFileName()), offset);
+        try (FileLog log = Logs.open(copy)) {
+          assertThat(Logs.readAll(log)).isEqualTo(entries);
+        } catch (DamagedDataException e) {
+          reported++;
+        }
+      }
+    }
+    assertThat(reported).isGreaterThan(200);
+  }
+
+  @Test
+  void aMissingSegmentIsDamage() throws IOException {
+    try (FileLog log = Logs.create(folder)) {
+      Logs.fill(log, 100);
+    }
+    Files.delete(SegmentFile.in(folder, 3).path());
+    assertThatThrownBy(() -> Logs.open(folder)).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void damageFoundByAReadIsReported() throws IOException {
+    FileLog.create(CrashDisk.withoutSyncs(), folder);
+    try (FileLog log = Logs.open(folder, Logs.TINY, CrashDisk.withoutSyncs(), failure::complete)) {
+      Logs.fill(log, 10);
+      Calls.flipBit(SegmentFile.in(folder, 2).path(), 100);
+      CompletableFuture<List<Entry>> read = log.read(1, 1, 1);
+      assertThat(Calls.await(failure)).isInstanceOf(DamagedDataException.class);
+      assertThat(read).isNotDone();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package quarry.meta.storage.log;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.Calls;
+import quarry.meta.storage.CrashDisk;
+import quarry.meta.storage.Disk;
+
+/** Makes and reads logs for tests. */
+public final class Logs {
+  /** Small enough that segments roll, and entries leave memory, all the time. */
+  public static final LogOptions TINY = new LogOptions(4096, 1000, true);
+
+  private Logs() {}
+
+  static FileLog open(Path folder) throws IOException {
+    return open(folder, TINY, CrashDisk.withoutSyncs(), Throwable::printStackTrace);
+  }
+
+  static FileLog open(Path folder, LogOptions options, Disk disk, Consumer<Throwable> onFailure)
+      throws IOException {
+    var host = new FileLog.Host(disk, Runnable::run, counter -> {}, onFailure);
+    return new FileLog(folder, Long.MAX_VALUE, options, host);
+  }
+
+  static FileLog create(Path folder) throws IOException {
+    FileLog.create(CrashDisk.withoutSyncs(), folder);
+    return open(folder);
+  }
+
+  public static Entry after(Position last, int payloadBytes, Random random) {
+    byte[] payload = new byte[payloadBytes];
+    random.nextBytes(payload);
+    return Entry.newBuilder()
+        .setIndex(last.getIndex() + 1)
+        .setTerm(last.getTerm() + (random.nextInt(10) == 0 ? 1 : 0))
+        .setKind(random.nextInt(10) == 0 ? Entry.Kind.MEMBERSHIP : Entry.Kind.DATA)
+        .setHash(random.nextLong())
+        .setPayload(ByteString.copyFrom(payload))
+        .build();
+  }
+
+  /** Appends entries of 100 bytes, and syncs after each. */
+  public static List<Entry> fill(Log log, int count) {
+    Random random = new Random(log.last().getHash());
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      entries.add(after(log.last(), 100, random));
+      log.append(entries.getLast());
+      Calls.finish(log::sync);
+    }
+    return entries;
+  }
+
+  static List<Entry> readAll(Log log) {
+    List<Entry> entries = new ArrayList<>();
+    long last = log.last().getIndex();
+    while (log.base().getIndex() + entries.size() < last) {
+      long from = log.base().getIndex() + entries.size() + 1;
+      if (!entries.addAll(Calls.<List<Entry>>result(done -> log.fetch(from, last, 2000, done)))) {
+        throw new AssertionError("entry " + from + " cannot be read");
+      }
+    }
+    return entries;
+  }
+
+  static Position positionOf(Entry entry) {
+    return Segment.position(entry.getIndex(), entry.getTerm(), entry.getHash());
+  }
+}
