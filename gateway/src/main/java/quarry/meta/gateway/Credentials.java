@@ -1,0 +1,57 @@
+package quarry.meta.gateway;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Says who a caller is and what it may do. It is asked on every request, so a revocation takes
+ * effect on open connections too. Called on event loops: it must be thread-safe and never block.
+ */
+public interface Credentials {
+  /** Accepts the requests that a caller may make. */
+  interface Rights extends Predicate<Request> {
+    Rights ALL = request -> true;
+  }
+
+  /** The secret half of an S3 key pair, and its holder's rights. */
+  record S3Key(String secret, Rights rights) {
+    @Override
+    public String toString() {
+      return "S3Key[secret hidden]";
+    }
+  }
+
+  /** Returns the key with this access key id, or null if there is none. */
+  @Nullable S3Key s3Key(String accessKey);
+
+  /** Returns the rights of a bearer token's holder, or null if the token is unknown. */
+  @Nullable Rights bearer(String token);
+
+  /**
+   * Returns the rights of a JSON caller on this machine that shows no token, or null if it needs
+   * one. Callers on other machines always need one.
+   */
+  @Nullable Rights loopbackRights();
+
+  /** For a local cluster: the JSON API is open on loopback, and one S3 key pair has all rights. */
+  static Credentials loopback(String s3AccessKey, String s3Secret) {
+    S3Key key = new S3Key(s3Secret, Rights.ALL);
+    return new Credentials() {
+      @Override
+      public @Nullable S3Key s3Key(String accessKey) {
+        return accessKey.equals(s3AccessKey) ? key : null;
+      }
+
+      @Override
+      public @Nullable Rights bearer(String token) {
+        return null;
+      }
+
+      @Override
+      public Rights loopbackRights() {
+        return Rights.ALL;
+      }
+    };
+  }
+}

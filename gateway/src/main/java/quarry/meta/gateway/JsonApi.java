@@ -1,0 +1,33 @@
+package quarry.meta.gateway;
+
+import io.netty.channel.ChannelPipeline;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import quarry.meta.gateway.http.FrontEnd;
+import quarry.meta.gateway.http.HttpConnection;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.json.JsonFrontEnd;
+import quarry.meta.gateway.monitoring.Monitoring;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.RequestHandler;
+
+/** A node's HTTP port: the JSON API, status, health, metrics and the status page. Thread-safe. */
+public final class JsonApi {
+  private final RequestHandler handler;
+  private final FrontEnd frontEnd;
+
+  /** The handler must forward writes to the leader. */
+  public JsonApi(RequestHandler handler, Credentials credentials, PrometheusRegistry metrics) {
+    this.handler = handler;
+    this.frontEnd = new JsonFrontEnd(credentials, new Monitoring(credentials, metrics).pages());
+  }
+
+  /** Serves a new connection. Add TLS to the pipeline first. */
+  public void install(ChannelPipeline pipeline) {
+    HttpConnection.install(pipeline, handler, frontEnd, Limits.REQUEST_BYTES, JsonApi::tooLarge);
+  }
+
+  private static Refusal tooLarge() {
+    return new Refusal(
+        413, "RequestTooLarge", "a body may have " + Limits.REQUEST_BYTES + " bytes");
+  }
+}

@@ -1,0 +1,48 @@
+package quarry.meta.gateway.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Ends a request with an error, which each front end writes in its own format. */
+public final class Refusal extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final int status;
+  private final String code;
+  private final String detail;
+
+  public Refusal(int status, String code, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.code = code;
+    this.detail = detail;
+  }
+
+  public static Refusal invalidArgument(String detail) {
+    return new Refusal(400, "InvalidArgument", detail);
+  }
+
+  public static Refusal accessDenied(String detail) {
+    return new Refusal(403, "AccessDenied", detail);
+  }
+
+  public static Refusal preconditionFailed() {
+    return new Refusal(412, "PreconditionFailed", "the condition does not hold");
+  }
+
+  public static Refusal notImplemented(String feature) {
+    return new Refusal(501, "NotImplemented", "quarry-meta does not support " + feature);
+  }
+
+  public HttpResponseStatus status() {
+    return HttpResponseStatus.valueOf(status);
+  }
+
+  public String code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return detail;
+  }
+}

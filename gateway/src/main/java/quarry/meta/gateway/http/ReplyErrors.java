@@ -1,0 +1,56 @@
+package quarry.meta.gateway.http;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** Gives each native error its HTTP status, its name, and words for when it came with none. */
+final class ReplyErrors {
+  private ReplyErrors() {}
+
+  static Refusal toRefusal(Request request, Reply reply) {
+    Refusal plain = describe(reply.getError(), request.hasWrite());
+    String message = reply.getMessage().isEmpty() ? plain.getMessage() : reply.getMessage();
+    if (reply.getError() == ErrorCode.NOT_LEADER) {
+      message += leaderHint(reply);
+    }
+    return new Refusal(plain.status().code(), plain.code(), message);
+  }
+
+  private static Refusal describe(ErrorCode error, boolean write) {
+    return switch (error) {
+      case NO_SUCH_KEY -> new Refusal(404, "NoSuchKey", "the key does not exist");
+      case NO_SUCH_BUCKET -> new Refusal(404, "NoSuchBucket", "the bucket does not exist");
+      case BUCKET_ALREADY_EXISTS -> new Refusal(409, "BucketAlreadyExists", "the bucket exists");
+      case BUCKET_NOT_EMPTY -> new Refusal(409, "BucketNotEmpty", "the bucket holds objects");
+      case PRECONDITION_FAILED -> Refusal.preconditionFailed();
+      case INVALID_BUCKET_NAME -> new Refusal(400, "InvalidBucketName", "not an S3 bucket name");
+      case KEY_TOO_LONG -> new Refusal(400, "KeyTooLongError", "the key is too long");
+      case INVALID_ARGUMENT -> Refusal.invalidArgument("the request is not valid");
+      case UNAVAILABLE, NOT_LEADER -> new Refusal(503, "Unavailable", "nothing was done; retry");
+      case OUTCOME_UNKNOWN, SESSION_EXPIRED -> outcomeUnknown();
+      case PIN_LOST -> new Refusal(410, "PinLost", "this node does not hold the pin");
+      case CURSOR_COMPACTED -> new Refusal(410, "CursorCompacted", "the changes have left the log");
+      case CURSOR_AHEAD -> new Refusal(409, "CursorAhead", "the index is not committed");
+      case WRONG_CLUSTER -> new Refusal(409, "WrongCluster", "this is another cluster");
+      case ACCESS_DENIED -> Refusal.accessDenied("the operation is not allowed");
+      case OK, INTERNAL, UNRECOGNIZED ->
+          write ? outcomeUnknown() : new Refusal(500, "InternalError", "the node failed");
+    };
+  }
+
+  private static Refusal outcomeUnknown() {
+    return new Refusal(504, "OutcomeUnknown", "the write may or may not have happened");
+  }
+
+  private static String leaderHint(Reply reply) {
+    try {
+      String leader = NodeAddress.parseFrom(reply.getBody()).getId();
+      return leader.isEmpty() ? "; no leader is known" : "; the leader is " + leader;
+    } catch (InvalidProtocolBufferException e) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package quarry.meta.gateway.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** Builds responses whose length is stated, so that the connection can be kept. */
+public final class Responses {
+  private Responses() {}
+
+  public static FullHttpResponse empty(HttpResponseStatus status) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.EMPTY_BUFFER);
+    response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, 0);
+    return response;
+  }
+
+  public static FullHttpResponse of(HttpResponseStatus status, CharSequence type, byte[] body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, type)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    return response;
+  }
+}

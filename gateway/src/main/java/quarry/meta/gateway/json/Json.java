@@ -1,0 +1,106 @@
+package quarry.meta.gateway.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Responses;
+import quarry.meta.gateway.http.Utf8;
+
+/** Reads and writes whole JSON bodies. Thread-safe. */
+public final class Json {
+  /** The deepest request, user metadata in a batch, has four levels. */
+  private static final int MAX_DEPTH = 8;
+
+  /** A thousand for each operation of a full batch. Bounds the tree that a body can become. */
+  private static final int MAX_TOKENS = 1_000_000;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_DEPTH)
+                          .maxTokenCount(MAX_TOKENS)
+                          .build())
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** Writes the fields of an object that is already open. */
+  public interface Content {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  private Json() {}
+
+  static JsonNode parse(byte[] body) {
+    try {
+      return MAPPER.readTree(Utf8.decode(body, body.length, "the body"));
+    } catch (JsonProcessingException e) {
+      throw Refusal.invalidArgument("the body is not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Returns a response that is one JSON object on one line. */
+  public static FullHttpResponse response(HttpResponseStatus status, Content content) {
+    ByteArrayBuilder bytes = new ByteArrayBuilder();
+    try (JsonGenerator out = MAPPER.getFactory().createGenerator(bytes)) {
+      out.writeStartObject();
+      content.write(out);
+      out.writeEndObject();
+      out.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Responses.of(status, HttpHeaderValues.APPLICATION_JSON, bytes.toByteArray());
+  }
+
+  /**
+   * Writes a message's fields under their camel-case names, leaving out empty text and absent
+   * messages. Protobuf's own printer does not fit, because it quotes 64-bit numbers.
+   */
+  public static void writeFields(JsonGenerator out, Message message) throws IOException {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      Object value = message.getField(field);
+      if (field.hasPresence() ? message.hasField(field) : !value.equals("")) {
+        out.writeFieldName(field.getJsonName());
+        writeValue(out, value);
+      }
+    }
+  }
+
+  private static void writeValue(JsonGenerator out, Object value) throws IOException {
+    switch (value) {
+      case Message message -> {
+        out.writeStartObject();
+        writeFields(out, message);
+        out.writeEndObject();
+      }
+      case List<?> list -> {
+        out.writeStartArray();
+        for (Object element : list) {
+          writeValue(out, element);
+        }
+        out.writeEndArray();
+      }
+      case Boolean flag -> out.writeBoolean(flag);
+      case Number number -> out.writeNumber(number.toString());
+      default -> out.writeString(value.toString());
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package quarry.meta.gateway.json;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import quarry.meta.gateway.Credentials;
+import quarry.meta.gateway.http.Exchange;
+import quarry.meta.gateway.http.FrontEnd;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.wire.Request;
+
+/** Serves {@code POST /v1/<operation>}, and hands GETs to their pages. Thread-safe. */
+public final class JsonFrontEnd implements FrontEnd {
+  private static final String PREFIX = "/v1/";
+
+  private final Credentials credentials;
+  private final Map<String, Consumer<Exchange>> pages;
+
+  /** Each page, keyed by its path, checks credentials itself if it needs them. */
+  public JsonFrontEnd(Credentials credentials, Map<String, Consumer<Exchange>> pages) {
+    this.credentials = credentials;
+    this.pages = pages;
+  }
+
+  @Override
+  public void serve(Exchange exchange) {
+    HttpMethod method = exchange.head().method();
+    QueryStringDecoder uri = new QueryStringDecoder(exchange.head().uri());
+    String path = uri.rawPath();
+    Consumer<Exchange> page = pages.get(path);
+    if (page != null) {
+      require(method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD), "GET");
+      page.accept(exchange);
+      return;
+    }
+    Function<Fields, Request> reader =
+        Operations.reader(path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : "");
+    require(method.equals(HttpMethod.POST), "POST");
+    if (!uri.rawQuery().isEmpty()) {
+      throw Refusal.invalidArgument("fields belong in the body, not in the URL");
+    }
+    exchange.grant(BearerAuth.rights(exchange, credentials));
+    requireJson(exchange.head());
+    call(exchange, Fields.read(Json.parse(exchange.body()), reader));
+  }
+
+  private static void call(Exchange exchange, Request request) {
+    exchange.call(
+        request,
+        body ->
+            exchange.respond(
+                Json.response(
+                    HttpResponseStatus.OK,
+                    out -> {
+                      out.writeNumberField("index", exchange.index());
+                      new ReplyWriter(out).write(request, body);
+                    })));
+  }
+
+  private static void require(boolean rightMethod, String method) {
+    if (!rightMethod) {
+      throw new Refusal(405, "MethodNotAllowed", "this path takes " + method);
+    }
+  }
+
+  /** A browser cannot send this type to another origin unasked, so no web page can write here. */
+  private static void requireJson(HttpRequest request) {
+    CharSequence type = HttpUtil.getMimeType(request);
+    if (type == null
+        || !AsciiString.contentEqualsIgnoreCase(
+            AsciiString.trim(type), HttpHeaderValues.APPLICATION_JSON)) {
+      throw new Refusal(415, "UnsupportedMediaType", "send Content-Type: application/json");
+    }
+  }
+
+  @Override
+  public FullHttpResponse render(Refusal refusal, long index) {
+    FullHttpResponse response =
+        Json.response(
+            refusal.status(),
+            out -> {
+              out.writeStringField("error", refusal.code());
+              out.writeStringField("message", refusal.getMessage());
+              if (index != 0) {
+                out.writeNumberField("index", index);
+              }
+            });
+    if (refusal.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+}

@@ -1,0 +1,89 @@
+package quarry.meta.gateway.json;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ClosePin;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.ReadIndex;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatBucket;
+import quarry.meta.protocol.wire.Write;
+
+/** The operations under {@code /v1/}, and how each one's fields become a native request. */
+final class Operations {
+  private static final Map<String, BiConsumer<Fields, Request.Builder>> BY_NAME = new TreeMap<>();
+
+  static {
+    write("create-bucket", (in, out) -> out.setCreateBucket(CreateBucket.getDefaultInstance()));
+    write("delete-bucket", (in, out) -> out.setDeleteBucket(DeleteBucket.getDefaultInstance()));
+    write("put", (in, out) -> out.setPut(WriteRequests.put(in)));
+    write("delete", (in, out) -> out.setDelete(WriteRequests.delete(in)));
+    write("rename", (in, out) -> out.setRename(WriteRequests.rename(in)));
+    write("batch", (in, out) -> out.setBatch(WriteRequests.batch(in)));
+
+    read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));
+    read("stat-many", (in, out) -> out.setStatMany(ReadRequests.statMany(in)));
+    read("list", (in, out) -> out.setListObjects(ReadRequests.list(in)));
+    read("list-buckets", (in, out) -> out.setListBuckets(ReadRequests.listBuckets(in)));
+    read(
+        "stat-bucket",
+        (in, out) -> out.setStatBucket(StatBucket.newBuilder().setBucket(in.text("bucket"))));
+    read("read-index", (in, out) -> out.setReadIndex(ReadIndex.getDefaultInstance()));
+    read("open-pin", (in, out) -> out.setOpenPin(ReadRequests.openPin(in)));
+    read("close-pin", (in, out) -> out.setClosePin(ClosePin.newBuilder().setPinId(in.id("pin"))));
+    read("scan", (in, out) -> out.setScan(ReadRequests.scan(in)));
+    read("changes", (in, out) -> out.setReadChanges(ReadRequests.changes(in)));
+
+    admin(
+        "add-voter",
+        (in, out) ->
+            out.setAddVoter(
+                NodeAddress.newBuilder().setId(in.text("id")).setAddress(in.text("address"))));
+    admin("remove-voter", (in, out) -> out.setRemoveVoter(in.text("id")));
+    admin("transfer-leader", (in, out) -> out.setTransferLeader(in.textOrEmpty("id")));
+  }
+
+  private Operations() {}
+
+  /** Returns the reader of an operation's body, or refuses an unknown name. */
+  static Function<Fields, Request> reader(String name) {
+    BiConsumer<Fields, Request.Builder> operation = BY_NAME.get(name);
+    if (operation == null) {
+      throw new Refusal(404, "UnknownOperation", "POST /v1/ takes one of " + BY_NAME.keySet());
+    }
+    return in -> {
+      Request.Builder request = Request.newBuilder();
+      operation.accept(in, request);
+      return request.setClusterId(in.textOrEmpty("clusterId")).build();
+    };
+  }
+
+  private static void read(String name, BiConsumer<Fields, Request.Builder> operation) {
+    BY_NAME.put(
+        name,
+        (in, request) -> {
+          operation.accept(in, request);
+          request.setMinIndex(in.numberOrZero("minIndex"));
+          if (in.has("maxStalenessMs")) {
+            request.setMaxStalenessMs(in.boundOrZero("maxStalenessMs"));
+          }
+        });
+  }
+
+  private static void write(String name, BiConsumer<Fields, Write.Builder> operation) {
+    BY_NAME.put(
+        name,
+        (in, request) ->
+            operation.accept(in, request.getWriteBuilder().setBucket(in.text("bucket"))));
+  }
+
+  private static void admin(String name, BiConsumer<Fields, Admin.Builder> operation) {
+    BY_NAME.put(name, (in, request) -> operation.accept(in, request.getAdminBuilder()));
+  }
+}

@@ -1,0 +1,180 @@
+package quarry.meta.gateway.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import quarry.meta.gateway.http.Records;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.StatResults;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** Writes one successful reply's fields into an open JSON object. */
+final class ReplyWriter {
+  private interface Element<T> {
+    void write(T element) throws IOException;
+  }
+
+  private final JsonGenerator out;
+
+  ReplyWriter(JsonGenerator out) {
+    this.out = out;
+  }
+
+  void write(Request request, ByteString body) throws IOException {
+    switch (request.getOperationCase()) {
+      case STAT -> record("object", request.getStat().getKey(), ObjectRecord.parseFrom(body));
+      case STAT_MANY -> statMany(request.getStatMany().getKeysList(), StatResults.parseFrom(body));
+      case LIST_OBJECTS -> page(ObjectPage.parseFrom(body));
+      case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
+      case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
+      case OPEN_PIN -> pin(Pin.parseFrom(body));
+      case SCAN -> scan(ScanPage.parseFrom(body));
+      case READ_CHANGES -> changes(ChangePage.parseFrom(body));
+      case WRITE -> written(WriteResult.parseFrom(body));
+      default -> {} // The index says it all.
+    }
+  }
+
+  private void written(WriteResult result) throws IOException {
+    if (result.getVersion() != 0) {
+      out.writeNumberField("version", result.getVersion());
+      out.writeNumberField("modifiedMs", result.getModifiedMs());
+    }
+  }
+
+  private void statMany(List<ByteString> keys, StatResults results) throws IOException {
+    out.writeArrayFieldStart("objects");
+    for (int i = 0; i < keys.size(); i++) {
+      StatResult result = results.getResults(i);
+      if (result.hasRecord()) {
+        record(keys.get(i), result.getRecord());
+      } else {
+        out.writeNull();
+      }
+    }
+    out.writeEndArray();
+  }
+
+  private void page(ObjectPage page) throws IOException {
+    array("objects", page.getObjectsList(), object -> record(object.getKey(), object));
+    array("prefixes", page.getPrefixesList(), this::text);
+    if (!page.getContinuationToken().isEmpty()) {
+      out.writeStringField("continuationToken", page.getContinuationToken());
+    }
+  }
+
+  private void pin(Pin pin) throws IOException {
+    out.writeStringField("pin", HexFormat.of().toHexDigits(pin.getPinId()));
+    array("splits", pin.getSplitsList(), split -> out.writeBinary(split.toByteArray()));
+    out.writeNumberField("estimatedObjects", pin.getEstimatedObjects());
+  }
+
+  private void scan(ScanPage page) throws IOException {
+    array("buckets", page.getBucketsList(), this::bucketObjects);
+    binaryUnlessEmpty("next", page.getNext());
+  }
+
+  private void bucketObjects(BucketObjects bucket) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("bucket", bucket.getBucket());
+    array("objects", bucket.getObjectsList(), object -> record(object.getKey(), object));
+    out.writeEndObject();
+  }
+
+  private void changes(ChangePage page) throws IOException {
+    array("entries", page.getEntriesList(), this::entry);
+    out.writeNumberField("lastIndex", page.getLastIndex());
+  }
+
+  private void entry(ChangeEntry entry) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("index", entry.getIndex());
+    out.writeNumberField("timeMs", entry.getTimeMs());
+    array("changes", entry.getChangesList(), this::change);
+    out.writeEndObject();
+  }
+
+  private void change(Change change) throws IOException {
+    out.writeStartObject();
+    out.writeStringField(
+        "kind",
+        switch (change.getKind()) {
+          case OBJECT -> change.hasAfter() ? "put" : "delete";
+          case BUCKET_CREATED -> "create-bucket";
+          case BUCKET_DELETED -> "delete-bucket";
+          case UNRECOGNIZED -> throw new IOException("unknown change " + change.getKindValue());
+        });
+    out.writeStringField("bucket", change.getBucket());
+    if (change.getKind() == Change.Kind.OBJECT) {
+      out.writeFieldName("key");
+      text(change.getKey());
+    }
+    if (change.hasBefore()) {
+      record("before", change.getKey(), change.getBefore());
+    }
+    if (change.hasAfter()) {
+      record("after", change.getKey(), change.getAfter());
+    }
+    out.writeEndObject();
+  }
+
+  private void record(String name, ByteString key, ObjectRecord record) throws IOException {
+    out.writeFieldName(name);
+    record(key, record);
+  }
+
+  private void record(ByteString key, ObjectRecord record) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName("key");
+    text(key);
+    out.writeNumberField("size", record.getSize());
+    out.writeStringField("etag", record.getEtag());
+    out.writeStringField("storageClass", Records.storageClass(record));
+    out.writeNumberField("modifiedMs", record.getModifiedMs());
+    out.writeNumberField("version", record.getVersion());
+    binaryUnlessEmpty("location", record.getLocation());
+    if (record.getUserMetadataCount() > 0) {
+      out.writeObjectFieldStart("userMetadata");
+      for (MetadataEntry entry : record.getUserMetadataList()) {
+        out.writeStringField(entry.getName(), entry.getValue());
+      }
+      out.writeEndObject();
+    }
+    if (record.hasBody()) {
+      out.writeBinaryField("body", record.getBody().toByteArray());
+    }
+    out.writeEndObject();
+  }
+
+  private void text(ByteString utf8) throws IOException {
+    out.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
+  }
+
+  private void binaryUnlessEmpty(String name, ByteString bytes) throws IOException {
+    if (!bytes.isEmpty()) {
+      out.writeBinaryField(name, bytes.toByteArray());
+    }
+  }
+
+  private <T> void array(String name, List<T> elements, Element<T> writer) throws IOException {
+    out.writeArrayFieldStart(name);
+    for (T element : elements) {
+      writer.write(element);
+    }
+    out.writeEndArray();
+  }
+}

@@ -1,0 +1,69 @@
+package quarry.meta.gateway.json;
+
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Rename;
+
+/** Translates the fields of writes. Limits are the node's to check. */
+final class WriteRequests {
+  private WriteRequests() {}
+
+  static Put put(Fields in) {
+    Put.Builder put = Put.newBuilder().setRecord(record(in)).setIfAbsent(in.flag("ifAbsent"));
+    if (in.has("ifMatch")) {
+      put.setIfMatch(in.text("ifMatch"));
+    }
+    return put.setKeepModified(in.has("modifiedMs")).build();
+  }
+
+  private static ObjectRecord record(Fields in) {
+    ObjectRecord.Builder record =
+        ObjectRecord.newBuilder()
+            .setKey(in.utf8("key"))
+            .setSize(in.number("size"))
+            .setEtag(in.text("etag"))
+            .setStorageClass(in.textOrEmpty("storageClass"))
+            .setModifiedMs(in.numberOrZero("modifiedMs"))
+            .setLocation(in.base64OrEmpty("location"));
+    in.textMapOrEmpty("userMetadata")
+        .forEach(
+            (name, value) ->
+                record.addUserMetadata(MetadataEntry.newBuilder().setName(name).setValue(value)));
+    if (in.has("body")) {
+      record.setBody(in.base64OrEmpty("body"));
+    }
+    return record.build();
+  }
+
+  static Delete delete(Fields in) {
+    Delete.Builder delete = Delete.newBuilder().setKey(in.utf8("key"));
+    if (in.has("ifMatch")) {
+      delete.setIfMatch(in.text("ifMatch"));
+    }
+    return delete.build();
+  }
+
+  static Rename rename(Fields in) {
+    return Rename.newBuilder()
+        .setKey(in.utf8("key"))
+        .setTo(in.utf8("to"))
+        .setIfAbsent(in.flag("ifAbsent"))
+        .build();
+  }
+
+  static Batch batch(Fields in) {
+    return Batch.newBuilder().addAllOps(in.objects("ops", WriteRequests::batchOp)).build();
+  }
+
+  private static BatchOp batchOp(Fields in) {
+    return switch (in.text("op")) {
+      case "put" -> BatchOp.newBuilder().setPut(put(in)).build();
+      case "delete" -> BatchOp.newBuilder().setDelete(delete(in)).build();
+      default -> throw Fields.wrong(in.name("op"), "\"put\" or \"delete\"");
+    };
+  }
+}
