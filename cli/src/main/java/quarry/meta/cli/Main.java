@@ -1,0 +1,71 @@
+package quarry.meta.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Runs one subcommand. */
+@Command(
+    name = "quarry-meta",
+    description = "The replicated metadata service for the Quarry object store.",
+    version = "quarry-meta 0.1.0",
+    mixinStandardHelpOptions = true,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private Main() {}
+
+  /** The subcommands, in the order of the help. */
+  private static Map<String, Class<?>> commands() {
+    Map<String, Class<?>> commands = new LinkedHashMap<>();
+    // Running a cluster
+
+    // Buckets and objects
+
+    // Operating
+    return commands;
+  }
+
+  public static void main(String[] args) {
+    // Keys are UTF-8 whatever the locale.
+    PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+    System.exit(run(out, err, args));
+  }
+
+  /** Runs a command in this process, and returns its exit code. */
+  public static int run(PrintWriter out, PrintWriter err, String... args) {
+    if (Arrays.stream(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+      err.println("quarry-meta: an argument is not valid in this locale; try LC_ALL=C.UTF-8");
+      err.flush();
+      return ExitCode.BAD_INPUT;
+    }
+    CommandLine line = new CommandLine(new Main());
+    Map<String, Class<?>> commands = commands();
+    // Reading the annotations of every command would double a short one's run time.
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      line.addSubcommand(args[0], commands.get(args[0]));
+    } else {
+      commands.forEach(line::addSubcommand);
+    }
+    int code =
+        line.setOut(out)
+            .setErr(err)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(Failures::reportUsage)
+            .setExecutionExceptionHandler(Failures::report)
+            .execute(args);
+    out.flush();
+    err.flush();
+    return code;
+  }
+}

@@ -1,0 +1,51 @@
+package quarry.meta.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import quarry.meta.client.Receipt;
+
+/** The {@code --json} option, and printing in the form that it selects. */
+final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(names = "--json", description = "Print JSON, one object a line.")
+  private boolean json;
+
+  static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+
+  boolean isJson() {
+    return json;
+  }
+
+  PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  /** Prints one result. It is flushed by {@link #isOpen}, or when the command ends. */
+  void print(Supplier<String> text, Supplier<ObjectNode> asJson) {
+    out().append(json ? asJson.get().toString() : text.get()).append('\n');
+  }
+
+  /** Prints what a write did, such as "Created logs". */
+  void printReceipt(String done, Receipt receipt) {
+    print(
+        () -> done + " at index " + receipt.index(), () -> object().put("index", receipt.index()));
+  }
+
+  /** Flushes, and tells whether the output still has a reader; {@code | head} may have left. */
+  boolean isOpen() {
+    return !out().checkError();
+  }
+}
