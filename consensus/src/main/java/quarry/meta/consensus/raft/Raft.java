@@ -106,6 +106,10 @@ public final class Raft {
     return role instanceof Leader;
   }
 
+  public boolean isCampaigning() {
+    return canvass() != null;
+  }
+
   /** It may be ahead of this voter's own disk, but not of its log. */
   public long commitIndex() {
     return log.commitIndex();

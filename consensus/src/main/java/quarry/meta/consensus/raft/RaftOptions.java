@@ -3,6 +3,7 @@ package quarry.meta.consensus.raft;
 import java.time.Duration;
 import java.util.List;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Membership;
 
 /**
  * A voter's settings.
@@ -48,6 +49,11 @@ public record RaftOptions(
         DEFAULT_HEARTBEAT_NANOS,
         DEFAULT_MAX_APPEND_BYTES,
         DEFAULT_MAX_IN_FLIGHT_BYTES);
+  }
+
+  /** The membership of an empty log. */
+  public Membership startupMembership() {
+    return Members.of(startupVoters);
   }
 
   /** The silence after which the first follower campaigns. */

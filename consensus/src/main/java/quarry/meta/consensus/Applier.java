@@ -1,0 +1,137 @@
+package quarry.meta.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+
+/**
+ * Feeds committed entries to the state machine, a few bounded batches at a time, and compacts the
+ * log behind what the state machine has flushed.
+ */
+final class Applier {
+  /** One batch being applied and two ready, so that the state machine never waits for the next. */
+  private static final int MAX_OUTSTANDING = 3;
+
+  private static final long COMPACTION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Each flush makes a small file, so even a tiny retention must not cause a stream of them. */
+  private static final long MIN_FLUSH_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final ReplicaSettings settings;
+  private final Log log;
+  private final StateMachine stateMachine;
+  private Basis submitted;
+  private Basis applied;
+  private int outstanding;
+  private boolean fetching;
+  private long bytesSinceFlush;
+  private long nextCompactionNanos;
+  private long nextFlushNanos;
+
+  Applier(ReplicaSettings settings, Host host) {
+    this.settings = settings;
+    this.log = host.log();
+    this.stateMachine = host.stateMachine();
+    this.submitted = stateMachine.basis();
+    this.applied = submitted;
+    this.nextCompactionNanos = host.clock().nanos();
+    this.nextFlushNanos = nextCompactionNanos;
+    joinLogToState();
+  }
+
+  /** Goes on from the checkpoint that has just been installed. */
+  void restart() {
+    submitted = stateMachine.basis();
+    applied = submitted;
+    joinLogToState();
+  }
+
+  /** What readers can see. */
+  Basis applied() {
+    return applied;
+  }
+
+  boolean needsSnapshot() {
+    return submitted.getPosition().getIndex() < log.base().getIndex();
+  }
+
+  boolean isIdle() {
+    return outstanding == 0 && !fetching;
+  }
+
+  /** Has no deadline: the log grows only while something else makes the host poll. */
+  void poll(long now, long commitIndex) {
+    if (needsSnapshot()) {
+      return;
+    }
+    while (!fetching && outstanding < MAX_OUTSTANDING && nextIndex() <= commitIndex) {
+      List<Entry> entries = log.recent(nextIndex(), commitIndex, settings.batchBytes());
+      if (entries == null) {
+        fetching = true;
+        log.fetch(nextIndex(), commitIndex, settings.batchBytes(), this::onFetched);
+      } else {
+        submit(entries);
+      }
+    }
+    if (now >= nextCompactionNanos) {
+      nextCompactionNanos = now + COMPACTION_INTERVAL_NANOS;
+      compact(now);
+    }
+  }
+
+  /**
+   * The state holds only committed entries, so a log that ends before it, or disagrees with it, has
+   * nothing worth keeping. A log that agrees keeps its suffix.
+   */
+  private void joinLogToState() {
+    if (!needsSnapshot() && !Chain.holds(log, applied.getPosition())) {
+      log.reset(applied.getPosition());
+    }
+  }
+
+  private long nextIndex() {
+    return submitted.getPosition().getIndex() + 1;
+  }
+
+  private void onFetched(List<Entry> entries) {
+    fetching = false;
+    if (!entries.isEmpty() && !needsSnapshot()) {
+      submit(entries);
+    }
+  }
+
+  private void submit(List<Entry> entries) {
+    Basis.Builder next = submitted.toBuilder().setPosition(Chain.positionOf(entries.getLast()));
+    for (Entry entry : entries) {
+      bytesSinceFlush += entry.getSerializedSize();
+      if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+        next.setMembership(Chain.membershipOf(entry));
+      }
+    }
+    Basis after = next.build();
+    submitted = after;
+    outstanding++;
+    stateMachine.apply(
+        entries,
+        after,
+        () -> {
+          outstanding--;
+          applied = after;
+        });
+  }
+
+  private void compact(long now) {
+    long upTo = Math.min(stateMachine.flushedIndex(), applied.getPosition().getIndex());
+    if (upTo > log.base().getIndex()) {
+      log.compact(upTo, settings.logRetentionBytes());
+    }
+    if (bytesSinceFlush > settings.logRetentionBytes() && now >= nextFlushNanos) {
+      bytesSinceFlush = 0;
+      nextFlushNanos = now + MIN_FLUSH_INTERVAL_NANOS;
+      stateMachine.requestFlush();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.relay.RelayTree;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.PeerMessage;
+
+/**
+ * A replica that never votes or leads. It is fed through the relay tree, and its log holds only
+ * committed entries. No voter ever waits for it.
+ */
+public final class ListenerReplica implements Replica {
+  private final Host host;
+  private final Applier applier;
+  private final ReplicaParts parts;
+
+  /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
+  private boolean asksVoters;
+
+  /** Starts from whatever the log and the state machine hold, which may be nothing. */
+  public ListenerReplica(ReplicaSettings settings, Host host) {
+    this.host = host;
+    this.applier = new Applier(settings, host);
+    this.parts =
+        new ReplicaParts(
+            settings, host, applier, new KnownVoters(), new ListenerProgress(), () -> null);
+  }
+
+  @Override
+  public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
+    parts.onMessage(from, fromVoter, message);
+  }
+
+  @Override
+  public void onDisconnected(Peer peer) {
+    parts.tree().onDisconnected(peer);
+  }
+
+  @Override
+  public void requestCheck() {
+    parts.checks().request();
+  }
+
+  @Override
+  public long poll() {
+    RelayTree tree = parts.tree();
+    ReadChecks checks = parts.checks();
+    if (tree.parent() != null) {
+      asksVoters = tree.isParentVoter();
+    }
+    checks.route(tree.parent(), asksVoters);
+    checks.send(host.clock().nanos());
+    tree.learnCommitted(checks.newestAnswer());
+    return parts.poll();
+  }
+
+  @Override
+  public ReadGate gate() {
+    return parts.checks().gate();
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return parts.status();
+  }
+
+  @Override
+  public List<NodeInfo> directory() {
+    return parts.tree().directory();
+  }
+
+  private final class ListenerProgress implements Progress {
+    @Override
+    public NodeInfo.Role role() {
+      return NodeInfo.Role.LISTENER;
+    }
+
+    @Override
+    public long commitIndex() {
+      return host.log().last().getIndex();
+    }
+
+    @Override
+    public long appliedIndex() {
+      return applier.applied().getPosition().getIndex();
+    }
+
+    @Override
+    public boolean needsSnapshot() {
+      return applier.needsSnapshot();
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.catchup.SnapshotReceiver;
+import quarry.meta.consensus.catchup.SnapshotSource;
+import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.check.Witness;
+import quarry.meta.consensus.relay.RelayTree;
+import quarry.meta.consensus.wire.CatchUpMessage;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * What voters and listeners share: applying, checking, relaying and catching up, wired together.
+ */
+final class ReplicaParts {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaParts.class);
+
+  private final ReplicaSettings settings;
+  private final Host host;
+  private final Progress progress;
+  private final KnownVoters voters;
+  private final Applier applier;
+  private final ReadChecks checks;
+  private final RelayTree tree;
+  private final SnapshotSource source;
+
+  /** Present from when the replica finds that it needs a checkpoint until one is installed. */
+  private @Nullable SnapshotReceiver receiver;
+
+  private long snapshotBytesReceived;
+  private long snapshotsInstalled;
+
+  ReplicaParts(
+      ReplicaSettings settings,
+      Host host,
+      Applier applier,
+      KnownVoters voters,
+      Progress progress,
+      Witness witness) {
+    this.settings = settings;
+    this.host = host;
+    this.applier = applier;
+    this.voters = voters;
+    this.progress = progress;
+    this.checks = new ReadChecks(settings, host, voters, witness);
+    this.source = new SnapshotSource(settings, host, progress, voters);
+    this.tree = new RelayTree(settings, host, progress, voters, new TreeOwner());
+  }
+
+  ReadChecks checks() {
+    return checks;
+  }
+
+  RelayTree tree() {
+    return tree;
+  }
+
+  /** Takes any message but Raft's. */
+  void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
+    switch (message.getKindCase()) {
+      case CHECK -> checks.onMessage(from, fromVoter, message.getCheck());
+      case RELAY -> tree.onMessage(from, fromVoter, message.getRelay());
+      case CATCH_UP -> onCatchUp(from, fromVoter, message.getCatchUp());
+      case RAFT, KIND_NOT_SET -> {}
+    }
+  }
+
+  /** What reads wait for comes first. Returns when to poll again. */
+  long poll() {
+    long now = host.clock().nanos();
+    applier.poll(now, progress.commitIndex());
+    checks.confirm(progress.appliedIndex());
+    long treeAt = tree.poll(now);
+    checks.answerChildren();
+    if (receiver == null && applier.needsSnapshot()) {
+      receiver = new SnapshotReceiver(settings, host, progress, new CatchUpOwner());
+    }
+    long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
+    return Math.min(Math.min(treeAt, checks.deadline(now)), Math.min(receiverAt, source.poll(now)));
+  }
+
+  /**
+   * Drops the log, to spool what follows a committed entry. Nothing is lost: a log that lacks the
+   * entry either ends before it, or continues on a branch that can never commit.
+   */
+  void restartLogAt(Position committed) {
+    Log log = host.log();
+    if (committed.getIndex() > progress.commitIndex()
+        && committed.getIndex() > log.base().getIndex()
+        && !Chain.holds(log, committed)) {
+      LOG.info(
+          "{} is behind the others' logs at {}, and goes on from {} with a checkpoint",
+          settings.self().id(),
+          log.last().getIndex(),
+          committed.getIndex());
+      log.reset(committed);
+      tree.onLogRestarted();
+    }
+  }
+
+  ReplicaStatus status() {
+    return new ReplicaStatus(
+        tree.self(),
+        voters.view().getTerm(),
+        voters.leader(),
+        voters.peers(),
+        progress.commitIndex(),
+        host.log().base().getIndex(),
+        tree.children().stream().map(Peer::id).toList(),
+        new ReplicaStatus.Counters(
+            checks.gate().ticket() - 1,
+            tree.parentChanges(),
+            tree.relayedBytes(),
+            source.bytesSent(),
+            snapshotBytesReceived,
+            snapshotsInstalled));
+  }
+
+  private void onCatchUp(Peer from, boolean fromVoter, CatchUpMessage message) {
+    SnapshotReceiver trusting = fromVoter || !progress.isVoter() ? receiver : null;
+    switch (message.getKindCase()) {
+      case REQUEST -> source.onRequest(from, fromVoter, message.getRequest());
+      case CHUNK_REQUEST -> source.onChunkRequest(from, message.getChunkRequest());
+      case FINISHED -> source.onFinished(from, message.getFinished());
+      default -> {
+        if (trusting != null) {
+          trusting.onMessage(from, message);
+        }
+      }
+    }
+  }
+
+  private final class TreeOwner implements RelayTree.Owner {
+    @Override
+    public NodeInfo.Builder describe() {
+      return NodeInfo.newBuilder()
+          .setId(settings.self().id())
+          .setAddress(settings.self().address())
+          .setRole(progress.role())
+          .setAppliedIndex(progress.appliedIndex())
+          .setServing(checks.gate().isServing())
+          .setCatchingUp(progress.needsSnapshot())
+          .setOffersSnapshot(source.isOffering())
+          .addAllSnapshotReceivers(source.unfinishedReceivers());
+    }
+
+    @Override
+    public long newestKnownCommitIndex() {
+      return checks.newestAnswer().getIndex();
+    }
+
+    @Override
+    public void restartLogAt(Position committed) {
+      ReplicaParts.this.restartLogAt(committed);
+    }
+  }
+
+  private final class CatchUpOwner implements SnapshotReceiver.Owner {
+    @Override
+    public List<NodeInfo> directory() {
+      return tree.directory();
+    }
+
+    @Override
+    public boolean mayInstall() {
+      return applier.isIdle();
+    }
+
+    @Override
+    public long spooledIndex() {
+      return tree.spooledIndex();
+    }
+
+    @Override
+    public void received(int bytes) {
+      snapshotBytesReceived += bytes;
+    }
+
+    @Override
+    public void installed() {
+      Position lastBefore = host.log().last();
+      receiver = null;
+      snapshotsInstalled++;
+      applier.restart();
+      if (!host.log().last().equals(lastBefore)) {
+        tree.onLogRestarted();
+      }
+      if (progress.isVoter() && !applier.needsSnapshot()) {
+        tree.leaveParent();
+      }
+      tree.reportSoon();
+      LOG.info("{} installed the checkpoint at {}", settings.self().id(), progress.appliedIndex());
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package quarry.meta.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.check.Witness;
+import quarry.meta.consensus.raft.Raft;
+import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * A replica that takes part in Raft. It also answers checks, feeds listeners and serves reads.
+ *
+ * <p>While it needs a checkpoint its part in Raft is suspended: it spools committed entries from
+ * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
+ */
+public final class VoterReplica implements Replica {
+  private static final Verdict CATCHING_UP =
+      new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is catching up");
+
+  private final Host host;
+  private final VoterStore store;
+  private final RaftOptions options;
+  private final Applier applier;
+  private final KnownVoters voters = new KnownVoters();
+  private final Proposals proposals;
+  private final ReplicaParts parts;
+
+  /** Present while the voter takes part in Raft. */
+  private @Nullable Raft raft;
+
+  /** Keeps the term and the vote while the voter catches up. */
+  private @Nullable Raft suspended;
+
+  private boolean syncingToJoin;
+  private @Nullable RaftView published;
+
+  private record RaftView(long term, @Nullable Peer leader, Membership membership) {}
+
+  /** Starts from whatever the disk holds. It joins Raft in a poll, once its log is durable. */
+  public VoterReplica(ReplicaSettings settings, Host host, VoterStore store, RaftOptions options) {
+    this.host = host;
+    this.store = store;
+    this.options = options;
+    this.applier = new Applier(settings, host);
+    this.proposals = new Proposals(host.events());
+    this.parts =
+        new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::testify);
+    voters.learn(0, "", options.startupMembership());
+  }
+
+  /**
+   * Appends a payload to the log. Returns false if the epoch is over; no later proposal of that
+   * epoch is then taken either, and {@link ReplicaEvents#notLeading} has come or will.
+   *
+   * @param onCommitted takes the entry's index, in order of proposal, from inside {@link #poll}
+   */
+  public boolean propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+    return raft != null && proposals.propose(raft, epoch, payload, onCommitted);
+  }
+
+  public Verdict addVoter(Peer peer) {
+    return raft == null ? CATCHING_UP : raft.addVoter(peer);
+  }
+
+  public Verdict removeVoter(String id) {
+    return raft == null ? CATCHING_UP : raft.removeVoter(id);
+  }
+
+  /** Hands over to the given voter, or with null to the one that is furthest along. */
+  public Verdict transferLeadership(@Nullable String id) {
+    return raft == null ? CATCHING_UP : raft.transferLeadership(id);
+  }
+
+  /** Null while the voter takes no part in Raft. */
+  public @Nullable RaftStatus raftStatus() {
+    return raft == null ? null : raft.status();
+  }
+
+  @Override
+  public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
+    if (raft != null && fromVoter) {
+      if (message.hasRaft()) {
+        raft.onMessage(from, message.getRaft());
+      } else if (message.getCatchUp().hasRequest()) {
+        // Without a leader, the voter that is catching up may be alone in knowing of this commit.
+        learnCommitted(raft, message.getCatchUp().getRequest().getAtLeast());
+      }
+    }
+    parts.onMessage(from, fromVoter, message);
+  }
+
+  @Override
+  public void onDisconnected(Peer peer) {
+    if (raft != null) {
+      raft.onDisconnected(peer);
+    }
+    parts.tree().onDisconnected(peer);
+  }
+
+  @Override
+  public void requestCheck() {
+    parts.checks().request();
+  }
+
+  @Override
+  public long poll() {
+    long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);
+    if (raft == null && !syncingToJoin && !applier.needsSnapshot()) {
+      syncingToJoin = true;
+      host.log().sync(this::joinRaft);
+    }
+    ReadChecks checks = parts.checks();
+    checks.route(null, true);
+    checks.send(host.clock().nanos());
+    if (raft != null) {
+      learnCommitted(raft, checks.newestAnswer());
+    }
+    return Math.min(raftAt, parts.poll());
+  }
+
+  @Override
+  public ReadGate gate() {
+    return parts.checks().gate();
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return parts.status();
+  }
+
+  @Override
+  public List<NodeInfo> directory() {
+    return parts.tree().directory();
+  }
+
+  private long pollRaft(Raft active) {
+    long deadline = active.poll();
+    proposals.poll(active, applier.applied().getPosition().equals(host.log().last()));
+    publish(new RaftView(active.term(), active.leader(), active.membership()));
+    Position committed = active.snapshotNeeded();
+    if (committed != null) {
+      parts.restartLogAt(committed);
+      if (applier.needsSnapshot()) {
+        active.suspend();
+        suspended = active;
+        raft = null;
+      }
+    }
+    return deadline;
+  }
+
+  private void publish(RaftView view) {
+    if (!view.equals(published)) {
+      published = view;
+      voters.learn(view.term(), view.leader() == null ? "" : view.leader().id(), view.membership());
+      parts.tree().reportSoon();
+    }
+  }
+
+  private void joinRaft() {
+    syncingToJoin = false;
+    Basis basis = applier.applied();
+    if (suspended == null) {
+      raft =
+          new Raft(
+              options, host.clock(), host.random(), host.transport(), host.log(), store, basis);
+    } else {
+      suspended.resume(basis);
+      raft = suspended;
+      suspended = null;
+    }
+  }
+
+  private static void learnCommitted(Raft active, Position commit) {
+    if (commit.getIndex() > active.commitIndex()) {
+      active.learnCommitted(commit.getIndex(), commit.getHash());
+    }
+  }
+
+  private Witness.@Nullable Testimony testify() {
+    if (raft == null) {
+      return null;
+    }
+    Witness.Leadership leadership =
+        raft.hasCommittedInTerm()
+            ? new Witness.Leadership(host.log().positionAt(raft.commitIndex()), raft.membership())
+            : null;
+    return new Witness.Testimony(raft.term(), raft.standing(), leadership);
+  }
+
+  private final class VoterProgress implements Progress {
+    @Override
+    public NodeInfo.Role role() {
+      if (raft != null && raft.isLeader()) {
+        return NodeInfo.Role.LEADER;
+      }
+      return raft != null && raft.isCampaigning()
+          ? NodeInfo.Role.CANDIDATE
+          : NodeInfo.Role.FOLLOWER;
+    }
+
+    @Override
+    public long commitIndex() {
+      return raft == null ? appliedIndex() : raft.commitIndex();
+    }
+
+    @Override
+    public long appliedIndex() {
+      return applier.applied().getPosition().getIndex();
+    }
+
+    @Override
+    public boolean needsSnapshot() {
+      return applier.needsSnapshot();
+    }
+  }
+}

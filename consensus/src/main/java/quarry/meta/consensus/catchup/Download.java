@@ -1,0 +1,140 @@
+package quarry.meta.consensus.catchup;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.Chunk;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.SnapshotManifest;
+
+/**
+ * Copies what is not yet staged of one checkpoint, through a window of chunks. They may arrive in
+ * any order, or not at all, and are written in order.
+ */
+final class Download {
+  /** Chunks asked for and not yet written: enough to fill a fast link, and a bound on memory. */
+  static final int WINDOW_CHUNKS = 8;
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,127}");
+
+  private static final class Slot {
+    final ChunkRequest range;
+    @Nullable ByteString data;
+
+    Slot(ChunkRequest range) {
+      this.range = range;
+    }
+  }
+
+  private final SnapshotManifest manifest;
+  private final Snapshots snapshots;
+  private final int chunkBytes;
+  private final Consumer<ChunkRequest> request;
+  private final Deque<Slot> window = new ArrayDeque<>();
+  private @Nullable List<Long> bytesHeld;
+  private int writing;
+  private int file;
+  private long offset;
+
+  Download(
+      SnapshotManifest manifest,
+      Snapshots snapshots,
+      int chunkBytes,
+      Consumer<ChunkRequest> request) {
+    this.manifest = manifest;
+    this.snapshots = snapshots;
+    this.chunkBytes = chunkBytes;
+    this.request = request;
+    snapshots.stage(manifest, held -> bytesHeld = held);
+  }
+
+  /** Whether the manifest can be staged without a file landing outside the staging folder. */
+  static boolean isWellFormed(SnapshotManifest manifest) {
+    Set<String> names = new HashSet<>();
+    return manifest.getFilesList().stream()
+        .allMatch(
+            f ->
+                f.getSize() >= 0
+                    && PLAIN_NAME.matcher(f.getName()).matches()
+                    && names.add(f.getName()));
+  }
+
+  SnapshotManifest manifest() {
+    return manifest;
+  }
+
+  /** Returns whether the chunk was one that was missing. */
+  boolean onChunk(Chunk chunk) {
+    for (Slot slot : window) {
+      if (slot.data == null
+          && slot.range.equals(chunk.getRange())
+          && chunk.getData().size() == slot.range.getLength()) {
+        slot.data = chunk.getData();
+        writeInOrder();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Asks for as many further chunks as the window has room for. */
+  void fillWindow() {
+    List<Long> held = bytesHeld;
+    while (held != null
+        && file < manifest.getFilesCount()
+        && window.size() + writing < WINDOW_CHUNKS) {
+      offset = Math.max(offset, held.get(file));
+      int length = (int) Math.min(chunkBytes, manifest.getFiles(file).getSize() - offset);
+      if (length > 0) {
+        ChunkRequest range =
+            ChunkRequest.newBuilder()
+                .setSnapshotId(manifest.getId())
+                .setFile(file)
+                .setOffset(offset)
+                .setLength(length)
+                .build();
+        window.addLast(new Slot(range));
+        request.accept(range);
+        offset += length;
+      } else {
+        file++;
+        offset = 0;
+      }
+    }
+  }
+
+  void requestMissingAgain() {
+    window.stream().filter(slot -> slot.data == null).forEach(slot -> request.accept(slot.range));
+  }
+
+  /** Whether it is the source, rather than the local disk, that the download waits for. */
+  boolean awaitsChunks() {
+    return !window.isEmpty();
+  }
+
+  boolean isComplete() {
+    return bytesHeld != null
+        && file == manifest.getFilesCount()
+        && window.isEmpty()
+        && writing == 0;
+  }
+
+  private void writeInOrder() {
+    while (!window.isEmpty()) {
+      Slot first = window.getFirst();
+      if (first.data == null) {
+        return;
+      }
+      window.removeFirst();
+      writing++;
+      snapshots.write(first.range.getFile(), first.range.getOffset(), first.data, () -> writing--);
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package quarry.meta.consensus.catchup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Progress;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.wire.CatchUpMessage;
+import quarry.meta.consensus.wire.Chunk;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.SnapshotDelay;
+import quarry.meta.consensus.wire.SnapshotFile;
+import quarry.meta.consensus.wire.SnapshotFinished;
+import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.SnapshotRequest;
+
+/**
+ * One catch-up: finds a source, downloads a checkpoint that includes the log's base, and installs
+ * it, starting again for as long as that fails. Used on the core thread.
+ */
+public final class SnapshotReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  /** Without progress for this long, requests are repeated. */
+  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Each try opens a connection, and a thousand nodes may be trying. */
+  private static final long PICK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * Another source has other files, so a source that fails is waited for as long as the transfer
+   * had run, within these bounds.
+   */
+  private static final long MIN_PATIENCE_NANOS = SECONDS.toNanos(1);
+
+  private static final long MAX_PATIENCE_NANOS = SECONDS.toNanos(20);
+
+  /** A source that answers but sends nothing for this long is given up. */
+  private static final long STALL_NANOS = SECONDS.toNanos(120);
+
+  /** With no transfer for this long, the spool is cut back to the log's retention. */
+  private static final long SPOOL_HOLD_NANOS = SECONDS.toNanos(30);
+
+  /** The replica that is catching up. */
+  public interface Owner {
+    List<NodeInfo> directory();
+
+    /** Whether no apply is outstanding. */
+    boolean mayInstall();
+
+    /** The newest entry of the spool that is known to be committed. */
+    long spooledIndex();
+
+    void received(int bytes);
+
+    /** The state machine now stands at the checkpoint. This receiver's work is over. */
+    void installed();
+  }
+
+  private final ReplicaSettings settings;
+  private final Host host;
+  private final Owner owner;
+  private final BulkLane lane;
+  private final SourcePicker picker;
+  private SourcePicker.@Nullable Choice source;
+  private @Nullable Download download;
+  private boolean installing;
+  private long chosenNanos;
+  private long heardNanos;
+  private long advancedNanos;
+  private long nextActionNanos;
+  private long spoolHeldNanos;
+
+  public SnapshotReceiver(ReplicaSettings settings, Host host, Progress progress, Owner owner) {
+    long now = host.clock().nanos();
+    this.settings = settings;
+    this.host = host;
+    this.owner = owner;
+    this.lane = new BulkLane(host.transport());
+    this.picker = new SourcePicker(settings.self().id(), progress, host.random(), now);
+    this.nextActionNanos = now;
+    this.spoolHeldNanos = now;
+  }
+
+  /** Takes a source's message. */
+  public void onMessage(Peer from, CatchUpMessage message) {
+    if (installing || source == null || !source.source().id().equals(from.id())) {
+      return;
+    }
+    switch (message.getKindCase()) {
+      case MANIFEST -> onManifest(from, message.getManifest());
+      case DELAY -> onDelay(message.getDelay());
+      case CHUNK -> onChunk(message.getChunk());
+      default -> {}
+    }
+  }
+
+  private void onManifest(Peer from, SnapshotManifest manifest) {
+    if (!Download.isWellFormed(manifest) || !joinsLog(manifest)) {
+      return;
+    }
+    heardNanos = host.clock().nanos();
+    if (download != null && download.manifest().getId() == manifest.getId()) {
+      download.requestMissingAgain();
+      return;
+    }
+    LOG.info(
+        "{} copies the checkpoint at {} from {}: {} bytes",
+        settings.self().id(),
+        manifest.getBasis().getPosition().getIndex(),
+        from.id(),
+        manifest.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum());
+    advancedNanos = heardNanos;
+    download =
+        new Download(
+            manifest,
+            host.snapshots(),
+            settings.batchBytes(),
+            range -> lane.send(from, CatchUpMessage.newBuilder().setChunkRequest(range)));
+  }
+
+  private void onDelay(SnapshotDelay delay) {
+    if (delay.getPreparing()) {
+      heardNanos = host.clock().nanos();
+    } else if (download == null) {
+      leaveSource(host.clock().nanos(), 0);
+    }
+  }
+
+  private void onChunk(Chunk chunk) {
+    if (download != null && download.onChunk(chunk)) {
+      heardNanos = host.clock().nanos();
+      advancedNanos = heardNanos;
+      nextActionNanos = heardNanos + REPEAT_NANOS;
+      owner.received(chunk.getData().size());
+    }
+  }
+
+  /** Returns when to poll again. */
+  public long poll(long now) {
+    if (installing) {
+      return Long.MAX_VALUE;
+    }
+    if (download != null && !joinsLog(download.manifest())) {
+      download = null;
+    }
+    Download current = download;
+    if (current != null) {
+      spoolHeldNanos = now;
+      current.fillWindow();
+      if (!current.awaitsChunks()) {
+        advancedNanos = now;
+      }
+      if (current.isComplete() && owner.mayInstall()) {
+        install(current.manifest());
+        return Long.MAX_VALUE;
+      }
+    }
+    if (now >= nextActionNanos) {
+      askAgain(now);
+    }
+    return nextActionNanos;
+  }
+
+  private boolean joinsLog(SnapshotManifest manifest) {
+    return manifest.getBasis().getPosition().getIndex() >= host.log().base().getIndex();
+  }
+
+  private void askAgain(long now) {
+    long patience =
+        download == null
+            ? MIN_PATIENCE_NANOS
+            : Math.clamp(advancedNanos - chosenNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
+    if (source != null && (now - heardNanos > patience || now - advancedNanos > STALL_NANOS)) {
+      leaveSource(now, 0);
+    }
+    if (source == null) {
+      trimSpool(now);
+      source = picker.pick(owner.directory(), host.log().base().getIndex(), now);
+      chosenNanos = now;
+      heardNanos = now;
+      advancedNanos = now;
+    }
+    nextActionNanos = now + (download == null ? PICK_INTERVAL_NANOS : REPEAT_NANOS);
+    if (source != null) {
+      SnapshotRequest.Builder request =
+          SnapshotRequest.newBuilder()
+              .setAtLeast(host.log().base())
+              .setLastResort(source.lastResort() || download != null);
+      lane.send(source.source(), CatchUpMessage.newBuilder().setRequest(request));
+    }
+  }
+
+  private void trimSpool(long now) {
+    if (now - spoolHeldNanos > SPOOL_HOLD_NANOS) {
+      spoolHeldNanos = now;
+      host.log().compact(owner.spooledIndex(), settings.logRetentionBytes());
+    }
+  }
+
+  private void install(SnapshotManifest manifest) {
+    installing = true;
+    sendFinished(0);
+    host.snapshots().install(intact -> onInstalled(manifest, intact));
+  }
+
+  private void onInstalled(SnapshotManifest manifest, boolean intact) {
+    installing = false;
+    if (intact) {
+      owner.installed();
+    } else {
+      LOG.warn("{} found its copy of a checkpoint damaged, and tries again", settings.self().id());
+      leaveSource(host.clock().nanos(), manifest.getId());
+    }
+  }
+
+  private void leaveSource(long now, long damagedSnapshotId) {
+    if (source != null) {
+      picker.failed(source.source(), now);
+    }
+    sendFinished(damagedSnapshotId);
+    source = null;
+    download = null;
+  }
+
+  private void sendFinished(long damagedSnapshotId) {
+    if (source != null) {
+      SnapshotFinished.Builder finished =
+          SnapshotFinished.newBuilder().setDamagedSnapshotId(damagedSnapshotId);
+      lane.send(source.source(), CatchUpMessage.newBuilder().setFinished(finished));
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package quarry.meta.consensus.catchup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Progress;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.wire.CatchUpMessage;
+import quarry.meta.consensus.wire.Chunk;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.SnapshotDelay;
+import quarry.meta.consensus.wire.SnapshotFinished;
+import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.SnapshotRequest;
+
+/**
+ * Sends checkpoints to a few receivers at a time, within one rate limit. Few places make a crowd
+ * fill fastest, because each receiver that finishes becomes a source. Used on the core thread.
+ */
+public final class SnapshotSource {
+  /** Voters may take places beyond those that listeners can, and their chunks go first. */
+  static final int MAX_PLACES = 4;
+
+  private static final int LISTENER_PLACES = 2;
+
+  /** Several times the interval at which a waiting receiver repeats its request. */
+  private static final long PLACE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The most that one read may ask for, whatever the receiver's settings. */
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** Time lost to a late poll is made up for, up to this much. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final class Place {
+    final Peer receiver;
+    final boolean voter;
+    final Deque<ChunkRequest> wanted = new ArrayDeque<>();
+    @Nullable SnapshotRequest unanswered;
+    int reading;
+    long heardNanos;
+
+    Place(Peer receiver, boolean voter) {
+      this.receiver = receiver;
+      this.voter = voter;
+    }
+  }
+
+  private final ReplicaSettings settings;
+  private final Host host;
+  private final Progress progress;
+  private final KnownVoters voters;
+  private final BulkLane lane;
+  private final Checkpoints checkpoints;
+
+  /** The one served longest ago comes first. */
+  private final LinkedHashMap<String, Place> places = new LinkedHashMap<>();
+
+  private long nextChunkNanos;
+  private long bytesSent;
+
+  public SnapshotSource(
+      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters) {
+    this.settings = settings;
+    this.host = host;
+    this.progress = progress;
+    this.voters = voters;
+    this.lane = new BulkLane(host.transport());
+    this.checkpoints = new Checkpoints(host);
+    this.nextChunkNanos = host.clock().nanos();
+  }
+
+  /** Whether a listener that asked now would get a place. */
+  public boolean isOffering() {
+    return places.size() < LISTENER_PLACES && isWilling(false) && progress.appliedIndex() > 0;
+  }
+
+  /** The receivers that could resume here. */
+  public List<String> unfinishedReceivers() {
+    return checkpoints.unfinishedReceivers();
+  }
+
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  public void onRequest(Peer from, boolean fromVoter, SnapshotRequest request) {
+    Place place = places.get(from.id());
+    if (place == null) {
+      boolean room = places.size() < (fromVoter ? MAX_PLACES : LISTENER_PLACES);
+      if (!room || !isWilling(request.getLastResort()) || !hasCommitted(request.getAtLeast())) {
+        delay(from, false);
+        return;
+      }
+      place = new Place(from, fromVoter);
+      places.put(from.id(), place);
+    }
+    place.heardNanos = host.clock().nanos();
+    place.unanswered = request;
+    answer(place, place.heardNanos);
+    if (place.unanswered != null) {
+      delay(from, true);
+    }
+  }
+
+  public void onChunkRequest(Peer from, ChunkRequest range) {
+    Place place = places.get(from.id());
+    if (place != null
+        && range.getLength() > 0
+        && range.getLength() <= MAX_CHUNK_BYTES
+        && place.wanted.size() + place.reading < 2 * Download.WINDOW_CHUNKS
+        && !place.wanted.contains(range)) {
+      place.heardNanos = host.clock().nanos();
+      place.wanted.addLast(range);
+    }
+  }
+
+  public void onFinished(Peer from, SnapshotFinished finished) {
+    places.remove(from.id());
+    checkpoints.finished(from.id());
+    if (finished.getDamagedSnapshotId() != 0) {
+      checkpoints.discard(finished.getDamagedSnapshotId());
+    }
+  }
+
+  /** Returns when the rate limit next lets a waiting chunk go. */
+  public long poll(long now) {
+    checkpoints.expire(now);
+    if (places.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    places.values().removeIf(place -> now - place.heardNanos > PLACE_TIMEOUT_NANOS);
+    List.copyOf(places.values()).forEach(place -> answer(place, now));
+    for (Place place = nextToServe(); place != null; place = nextToServe()) {
+      if (now < nextChunkNanos) {
+        return nextChunkNanos;
+      }
+      sendChunk(place, now);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private boolean isWilling(boolean lastResort) {
+    boolean spared = progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;
+    return !progress.needsSnapshot() && (lastResort || !spared);
+  }
+
+  private boolean hasCommitted(Position position) {
+    return position.getIndex() <= progress.commitIndex();
+  }
+
+  private void answer(Place place, long now) {
+    SnapshotRequest request = place.unanswered;
+    if (request == null) {
+      return;
+    }
+    if (progress.needsSnapshot() || !hasCommitted(request.getAtLeast())) {
+      place.unanswered = null;
+      places.remove(place.receiver.id());
+      delay(place.receiver, false);
+    } else if (request.getAtLeast().getIndex() <= progress.appliedIndex()) {
+      SnapshotManifest manifest =
+          checkpoints.assign(place.receiver.id(), request.getAtLeast().getIndex(), now);
+      if (manifest != null) {
+        place.unanswered = null;
+        lane.send(place.receiver, CatchUpMessage.newBuilder().setManifest(manifest));
+      }
+    }
+  }
+
+  private void delay(Peer receiver, boolean preparing) {
+    SnapshotDelay.Builder delay = SnapshotDelay.newBuilder().setPreparing(preparing);
+    lane.send(receiver, CatchUpMessage.newBuilder().setDelay(delay));
+  }
+
+  private @Nullable Place nextToServe() {
+    return places.values().stream()
+        .filter(place -> !place.wanted.isEmpty())
+        .min(Comparator.comparing(place -> !place.voter))
+        .orElse(null);
+  }
+
+  private void sendChunk(Place place, long now) {
+    ChunkRequest range = place.wanted.removeFirst();
+    places.putLast(place.receiver.id(), place);
+    if (!checkpoints.use(range, now)) {
+      return;
+    }
+    nextChunkNanos =
+        Math.max(nextChunkNanos, now - BURST_NANOS)
+            + SECONDS.toNanos(range.getLength()) / settings.snapshotBytesPerSecond();
+    place.reading++;
+    host.snapshots()
+        .read(
+            range,
+            data -> {
+              place.reading--;
+              bytesSent += data.size();
+              Chunk.Builder chunk = Chunk.newBuilder().setRange(range).setData(data);
+              lane.send(place.receiver, CatchUpMessage.newBuilder().setChunk(chunk));
+            });
+  }
+}

@@ -1,0 +1,90 @@
+package quarry.meta.consensus.check;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Decides when the next check starts.
+ *
+ * <p>A request that finds no check awaited starts one at once, so a lone caller waits one round
+ * trip. A request that arrives while one is awaited shows that the node is busy, and waits until a
+ * fraction of a round trip has passed since the last start. Checks therefore overlap, and their
+ * rate depends on the round trip, not on the reads.
+ */
+final class CheckPacer {
+  /** Bounds the load on the voters when the round trip is very short. */
+  static final long MIN_GAP_NANOS = MICROSECONDS.toNanos(500);
+
+  /** Bounds what pacing adds to a read's wait at each level of the tree. */
+  static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(4);
+
+  /** A check unanswered for this long may be lost. Its successor answers for it. */
+  static final long RETRY_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final int CHECKS_PER_ROUND_TRIP = 3;
+
+  /** With this many unanswered, more would not help, and only retries start. */
+  private static final int MAX_UNANSWERED = 12;
+
+  /** Each round trip measured counts for one part in this many of the estimate. */
+  private static final int SMOOTHING = 16;
+
+  private final long idleIntervalNanos;
+  private long lastStartNanos;
+  private long lastStartedId;
+  private long awaitedId;
+  private long answeredId;
+  private long roundTripNanos;
+  private boolean requested;
+  private boolean atOnce = true;
+
+  CheckPacer(long idleIntervalNanos) {
+    this.idleIntervalNanos = idleIntervalNanos;
+  }
+
+  /** A read, here or below, needs a check that has not started yet. */
+  void request() {
+    atOnce |= !isAwaited();
+    requested = true;
+  }
+
+  /** The checks in flight went to a node that will not answer them. */
+  void retryAtOnce() {
+    atOnce = true;
+  }
+
+  /** Whether a read is waiting for a check to start or to be answered. */
+  boolean isAwaited() {
+    return requested || answeredId < awaitedId;
+  }
+
+  long nextStartNanos(long now) {
+    if (atOnce) {
+      return now;
+    }
+    if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
+      long gap = roundTripNanos / CHECKS_PER_ROUND_TRIP;
+      return lastStartNanos + Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS);
+    }
+    return lastStartNanos + (isAwaited() ? RETRY_NANOS : idleIntervalNanos);
+  }
+
+  void started(CheckStart check) {
+    lastStartNanos = check.nanos();
+    lastStartedId = check.id();
+    if (requested) {
+      awaitedId = check.id();
+    }
+    requested = false;
+    atOnce = false;
+  }
+
+  void answered(CheckStart check, long now) {
+    answeredId = check.id();
+    if (check.id() <= awaitedId) {
+      // Capped, so that one election does not slow the checks that follow it.
+      long sample = Math.min(now - check.nanos(), MAX_GAP_NANOS * CHECKS_PER_ROUND_TRIP);
+      roundTripNanos += (sample - roundTripNanos) / SMOOTHING;
+    }
+  }
+}

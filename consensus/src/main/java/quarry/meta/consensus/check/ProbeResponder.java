@@ -1,0 +1,87 @@
+package quarry.meta.consensus.check;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.CheckMessage;
+import quarry.meta.consensus.wire.LeaderReport;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.ProbeReply;
+
+/**
+ * A voter's side of a check. It answers the newest probe of each asker, and on taking the lead
+ * answers them all again, so that checks parked by an election finish without waiting for a retry.
+ */
+final class ProbeResponder {
+  /** Far more than the voters and their children. The asker heard from longest ago is forgotten. */
+  private static final int MAX_ASKERS = 256;
+
+  /** An asker that is still waiting retries much sooner than this. */
+  private static final long PARKED_NANOS = MILLISECONDS.toNanos(500);
+
+  private record Asked(Peer asker, CheckMessage probe, long nanos) {}
+
+  private final Witness witness;
+  private final BiConsumer<Peer, CheckMessage> send;
+  private final LinkedHashMap<String, Asked> newest = new LinkedHashMap<>();
+  private final Map<String, Asked> unanswered = new LinkedHashMap<>();
+  private long ledTerm;
+  private Membership membership = Membership.getDefaultInstance();
+  private long membershipFingerprint;
+
+  ProbeResponder(Witness witness, BiConsumer<Peer, CheckMessage> send) {
+    this.witness = witness;
+    this.send = send;
+  }
+
+  void onProbe(Peer from, CheckMessage probe, long now) {
+    Asked asked = new Asked(from, probe, now);
+    newest.putLast(from.id(), asked);
+    if (newest.size() > MAX_ASKERS) {
+      newest.pollFirstEntry();
+    }
+    unanswered.put(from.id(), asked);
+  }
+
+  void poll(long now) {
+    Witness.Testimony testimony = witness.testify();
+    if (testimony != null) {
+      if (testimony.leadership() != null && testimony.term() != ledTerm) {
+        ledTerm = testimony.term();
+        newest.values().removeIf(asked -> now - asked.nanos() > PARKED_NANOS);
+        unanswered.putAll(newest);
+      }
+      unanswered.values().forEach(asked -> reply(asked, testimony));
+    }
+    unanswered.clear();
+  }
+
+  private void reply(Asked asked, Witness.Testimony testimony) {
+    ProbeReply.Builder reply =
+        ProbeReply.newBuilder().setTerm(testimony.term()).setStanding(testimony.standing());
+    Witness.Leadership leadership = testimony.leadership();
+    if (leadership != null) {
+      reply.setLeader(report(leadership, asked.probe().getProbe().getKnownMembership()));
+    }
+    send.accept(asked.asker(), asked.probe().toBuilder().setProbeReply(reply).build());
+  }
+
+  private LeaderReport report(Witness.Leadership leadership, long knownFingerprint) {
+    if (!leadership.membership().equals(membership)) {
+      membership = leadership.membership();
+      membershipFingerprint = Hashing.xxh3_64().hashBytesToLong(membership.toByteArray());
+    }
+    LeaderReport.Builder report =
+        LeaderReport.newBuilder()
+            .setCommit(leadership.commit())
+            .setMembershipFingerprint(membershipFingerprint);
+    if (knownFingerprint != membershipFingerprint) {
+      report.setMembership(membership);
+    }
+    return report.build();
+  }
+}

@@ -1,0 +1,227 @@
+package quarry.meta.consensus.check;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.wire.CheckMessage;
+import quarry.meta.consensus.wire.CheckRequest;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * A replica's checks, from start to confirmation. A check is <em>answered</em> when the entry that
+ * its reads must see is known, and <em>confirmed</em> when that entry is applied. Children are
+ * given answers, so they never wait for this node to apply. Used on the core thread.
+ */
+public final class ReadChecks {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadChecks.class);
+
+  /** Keeps an idle node's staleness at a small part of the default lag limit, even at depth. */
+  private static final long MAX_IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Bounds each of the two queues. A check that is dropped is covered by the next. */
+  private static final int MAX_QUEUED = 256;
+
+  private record Answered(CheckStart start, Position commit) {}
+
+  private final Peer self;
+  private final Host host;
+  private final long run;
+  private final long worryNanos;
+  private final ReadGate gate;
+  private final CheckPacer pacer;
+  private final QuorumGatherer gatherer;
+  private final ProbeResponder responder;
+  private final MergedChecks children = new MergedChecks();
+  private final Deque<CheckStart> unanswered = new ArrayDeque<>();
+  private final Deque<Answered> unconfirmed = new ArrayDeque<>();
+  private @Nullable Peer parent;
+  private boolean asksVoters;
+  private Position newestAnswer = Position.getDefaultInstance();
+  private long lastAnsweredNanos;
+  private boolean diverged;
+
+  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, Witness witness) {
+    long maxLagNanos = settings.maxLag().toNanos();
+    this.self = settings.self();
+    this.host = host;
+    this.run = host.random().nextLong();
+    this.worryNanos = maxLagNanos / 4;
+    this.lastAnsweredNanos = host.clock().nanos() - worryNanos;
+    this.gate = new ReadGate(host.clock(), settings.maxLag());
+    this.pacer = new CheckPacer(Math.min(MAX_IDLE_INTERVAL_NANOS, maxLagNanos / 10));
+    this.gatherer = new QuorumGatherer(voters);
+    this.responder = new ProbeResponder(witness, this::sendDirect);
+  }
+
+  public ReadGate gate() {
+    return gate;
+  }
+
+  /** The newest entry that a check has shown to be committed. */
+  public Position newestAnswer() {
+    return newestAnswer;
+  }
+
+  /** Asks for a check to start as soon as pacing allows. */
+  public void request() {
+    pacer.request();
+  }
+
+  /** Says whom to ask from now on: the voters themselves, or else the parent. */
+  public void route(@Nullable Peer newParent, boolean askVoters) {
+    if (askVoters != asksVoters || (!askVoters && !Objects.equals(newParent, parent))) {
+      pacer.retryAtOnce();
+    }
+    parent = newParent;
+    asksVoters = askVoters;
+  }
+
+  public void onMessage(Peer from, boolean fromVoter, CheckMessage message) {
+    boolean ours = message.getAskerRun() == run && message.getCheckId() < gate.ticket();
+    switch (message.getKindCase()) {
+      case PROBE -> responder.onProbe(from, message, host.clock().nanos());
+      case REQUEST -> onChildRequest(from, message);
+      case PROBE_REPLY -> {
+        if (ours && fromVoter) {
+          onProbeReply(from, message);
+        }
+      }
+      case ANSWER -> {
+        if (ours && parent != null && parent.id().equals(from.id())) {
+          onAnswered(message.getCheckId(), message.getAnswer().getCommit());
+        }
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Starts a check if one is due, and answers probes. */
+  public void send(long now) {
+    if (now >= pacer.nextStartNanos(now)) {
+      start(now);
+    }
+    responder.poll(now);
+  }
+
+  /** Releases the reads whose check names an entry that is applied. */
+  public void confirm(long appliedIndex) {
+    gate.applied(appliedIndex);
+    CheckStart newest = null;
+    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().commit().getIndex() <= appliedIndex) {
+      Answered check = unconfirmed.removeFirst();
+      if (agreesWithLog(check.commit())) {
+        newest = check.start();
+      }
+    }
+    if (newest != null) {
+      gate.confirm(newest);
+      host.events().readsAdvanced();
+    }
+  }
+
+  /** Call after feeding the children, so that an answer travels behind the entries it names. */
+  public void answerChildren() {
+    children.flush(this::sendInStream);
+  }
+
+  public long deadline(long now) {
+    return pacer.nextStartNanos(now);
+  }
+
+  private void start(long now) {
+    // Without a recent answer, hurry the parent; a top listener may be unable to reach the voters.
+    boolean worried = now - lastAnsweredNanos >= worryNanos;
+    boolean idle = !pacer.isAwaited() && !worried;
+    CheckStart check = gate.startCheck();
+    pacer.started(check);
+    if (unanswered.size() == MAX_QUEUED) {
+      unanswered.removeFirst();
+    }
+    unanswered.addLast(check);
+    CheckMessage.Builder message =
+        CheckMessage.newBuilder().setAskerRun(run).setCheckId(check.id());
+    if (asksVoters) {
+      CheckMessage probe = message.setProbe(gatherer.probe()).build();
+      gatherer.votersToAsk().forEach(voter -> sendDirect(voter, probe));
+    }
+    if (parent != null && (!asksVoters || worried)) {
+      sendInStream(parent, message.setRequest(CheckRequest.newBuilder().setIdle(idle)).build());
+    }
+    if (!gate.isServing()) {
+      host.events().readsAdvanced(); // So that parked reads are refused.
+    }
+  }
+
+  private void onChildRequest(Peer child, CheckMessage message) {
+    children.add(child, message, gate.ticket());
+    if (!message.getRequest().getIdle()) {
+      pacer.request();
+    }
+  }
+
+  private void onProbeReply(Peer voter, CheckMessage message) {
+    QuorumGatherer.Outcome outcome =
+        gatherer.onReply(voter.id(), message.getCheckId(), message.getProbeReply());
+    if (outcome != null) {
+      onAnswered(outcome.checkId(), outcome.commit());
+    }
+  }
+
+  private void onAnswered(long checkId, Position commit) {
+    CheckStart newest = null;
+    while (!unanswered.isEmpty() && unanswered.getFirst().id() <= checkId) {
+      newest = unanswered.removeFirst();
+    }
+    if (newest == null) {
+      return;
+    }
+    lastAnsweredNanos = host.clock().nanos();
+    pacer.answered(newest, lastAnsweredNanos);
+    if (unconfirmed.size() == MAX_QUEUED) {
+      unconfirmed.removeLast();
+    }
+    unconfirmed.addLast(new Answered(newest, commit));
+    children.onAnswered(newest.id(), commit);
+    if (commit.getIndex() > newestAnswer.getIndex()) {
+      newestAnswer = commit;
+    }
+  }
+
+  /** Histories fork only if an operator vouched for a disk that was old. Reads then stop. */
+  private boolean agreesWithLog(Position commit) {
+    Log log = host.log();
+    if (!diverged && commit.getIndex() >= log.base().getIndex() && !Chain.holds(log, commit)) {
+      diverged = true;
+      LOG.error(
+          "{} holds another entry {} than the leader, and refuses reads; empty its data folder",
+          self.id(),
+          commit.getIndex());
+    }
+    return !diverged;
+  }
+
+  private void sendDirect(Peer to, CheckMessage message) {
+    if (to.id().equals(self.id())) {
+      onMessage(self, true, message);
+    } else {
+      host.transport().send(to, Lane.CONTROL, PeerMessage.newBuilder().setCheck(message).build());
+    }
+  }
+
+  private void sendInStream(Peer to, CheckMessage message) {
+    host.transport().send(to, Lane.STREAM, PeerMessage.newBuilder().setCheck(message).build());
+  }
+}

@@ -1,0 +1,152 @@
+package quarry.meta.consensus.relay;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.NodeInfo;
+
+/**
+ * The nodes still to be asked in one round of a search for a parent, best first: those that seem to
+ * have a place, shallowest first, then a few others for their fresher news, then the seeds.
+ */
+final class Candidates {
+  /** After this many refusals at one depth, what is known of that depth is probably out of date. */
+  private static final int TRIES_PER_DEPTH = 3;
+
+  private static final int TRIES_WITHOUT_PLACE = 2;
+
+  private final TreeNode node;
+  private final Follow demand;
+  private final Predicate<String> avoided;
+  private final Map<String, NodeInfo> known = new LinkedHashMap<>();
+  private final Set<String> triedAddresses = new HashSet<>();
+  private final Map<Integer, Integer> triesByDepth = new HashMap<>();
+  private int triesWithoutPlace;
+
+  /**
+   * Starts a round.
+   *
+   * @param demand what the asker will send to each candidate
+   * @param avoided tells the ids that are not to be asked
+   */
+  Candidates(TreeNode node, Follow demand, Predicate<String> avoided, @Nullable Peer parent) {
+    this.node = node;
+    this.demand = demand;
+    this.avoided = avoided;
+    triedAddresses.add(node.settings().self().address());
+    if (parent != null) {
+      triedAddresses.add(parent.address());
+    }
+  }
+
+  /** Later news of a node replaces earlier. */
+  void learn(Collection<NodeInfo> nodes) {
+    nodes.forEach(info -> known.put(info.getId(), info));
+  }
+
+  @Nullable Peer next() {
+    for (Peer voter : node.voters().peers()) {
+      known.putIfAbsent(voter.id(), presumedFollower(voter));
+    }
+    List<NodeInfo> eligible = known.values().stream().filter(this::isEligible).toList();
+    int bestRank = eligible.stream().mapToInt(this::rank).min().orElse(0);
+    List<NodeInfo> best = eligible.stream().filter(info -> rank(info) == bestRank).toList();
+    if (best.isEmpty()) {
+      return isOptional() ? null : nextSeed();
+    }
+    NodeInfo chosen = roomierOfTwo(best);
+    triedAddresses.add(chosen.getAddress());
+    triesByDepth.merge(chosen.getDepth(), 1, Integer::sum);
+    triesWithoutPlace += hasPlace(chosen) ? 0 : 1;
+    return new Peer(chosen.getId(), chosen.getAddress());
+  }
+
+  /** Spreads children evenly, without sending a whole crowd to the one node that seems best. */
+  private NodeInfo roomierOfTwo(List<NodeInfo> nodes) {
+    RandomGenerator random = node.host().random();
+    NodeInfo one = nodes.get(random.nextInt(nodes.size()));
+    NodeInfo other = nodes.get(random.nextInt(nodes.size()));
+    return other.getVacancies() > one.getVacancies() ? other : one;
+  }
+
+  private @Nullable Peer nextSeed() {
+    for (Peer seed : node.settings().seeds()) {
+      if (triedAddresses.add(seed.address())) {
+        return seed;
+      }
+    }
+    return null;
+  }
+
+  private boolean isOptional() {
+    return demand.getBelowDepth() > 0;
+  }
+
+  private boolean isEligible(NodeInfo info) {
+    boolean voter = info.getRole() != NodeInfo.Role.LISTENER;
+    return !triedAddresses.contains(info.getAddress())
+        && !avoided.test(info.getId())
+        && (voter || (!node.progress().isVoter() && !info.getParentId().isEmpty()))
+        && (voter || triesByDepth.getOrDefault(info.getDepth(), 0) < TRIES_PER_DEPTH)
+        && (!isSparedLeader(info) || demand.getLastResort())
+        && (hasPlace(info) || (!isOptional() && triesWithoutPlace < TRIES_WITHOUT_PLACE))
+        && (!isOptional() || info.getDepth() + 1 < demand.getBelowDepth())
+        && !isAtOrBelowUnwanted(info);
+  }
+
+  private boolean isSparedLeader(NodeInfo info) {
+    return node.voters().peers().size() > 1
+        && info.getId().equals(node.voters().view().getLeaderId());
+  }
+
+  private boolean hasPlace(NodeInfo info) {
+    return info.getVacancies() > 0
+        || node.progress().isVoter()
+        || isSparedLeader(info)
+        || Children.displaces(demand.getSubtreeSize(), info.getSmallestSubtree());
+  }
+
+  private int rank(NodeInfo info) {
+    if (isSparedLeader(info)) {
+      return Integer.MAX_VALUE;
+    }
+    int byDepth = 2 * info.getDepth() + (info.getVacancies() > 0 ? 0 : 1);
+    return hasPlace(info) ? byDepth : Integer.MAX_VALUE / 2 + byDepth;
+  }
+
+  /** Walks up no further than the node's depth, since stale news may contain a loop. */
+  private boolean isAtOrBelowUnwanted(NodeInfo info) {
+    NodeInfo ancestor = info;
+    for (int steps = Math.min(info.getDepth(), known.size());
+        steps >= 0 && ancestor != null;
+        steps--) {
+      if (isUnwanted(ancestor.getId()) || isUnwanted(ancestor.getParentId())) {
+        return true;
+      }
+      ancestor = known.get(ancestor.getParentId());
+    }
+    return false;
+  }
+
+  private boolean isUnwanted(String id) {
+    return id.equals(node.id()) || (!id.isEmpty() && id.equals(demand.getLeavingId()));
+  }
+
+  private static NodeInfo presumedFollower(Peer voter) {
+    return NodeInfo.newBuilder()
+        .setId(voter.id())
+        .setAddress(voter.address())
+        .setRole(NodeInfo.Role.FOLLOWER)
+        .setVacancies(1)
+        .build();
+  }
+}

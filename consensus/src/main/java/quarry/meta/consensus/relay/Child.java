@@ -1,0 +1,40 @@
+package quarry.meta.consensus.relay;
+
+import java.util.List;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.NodeInfo;
+
+/** What a parent remembers of one child. Owned by {@link Children}. */
+final class Child {
+  final Peer peer;
+
+  /** A voter that is spooling. It takes no listener's place, and is not part of the subtree. */
+  final boolean voter;
+
+  ChildFeed feed;
+  Follow lastFollow;
+  long heardNanos;
+
+  /** Has been asked to find another parent, and no longer counts against the limit. */
+  boolean displaced;
+
+  /** The child first, then all below it, as last reported. */
+  List<NodeInfo> subtree;
+
+  Child(Peer peer, boolean voter, ChildFeed feed, Follow follow, NodeInfo presumed) {
+    this.peer = peer;
+    this.voter = voter;
+    this.feed = feed;
+    this.lastFollow = follow;
+    this.subtree = List.of(presumed);
+  }
+
+  boolean holdsPlace() {
+    return !voter && !displaced;
+  }
+
+  int subtreeSize() {
+    return Math.max(1, lastFollow.getSubtreeSize());
+  }
+}

@@ -1,0 +1,146 @@
+package quarry.meta.consensus.relay;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Feed;
+import quarry.meta.consensus.wire.FeedRefusal;
+import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RelayMessage;
+
+/**
+ * One subscription, at the parent: a cursor into the log and a window. Nothing is queued for the
+ * child, so a slow one is simply served from the disk, later.
+ */
+final class ChildFeed {
+  /** Unacknowledged batches while entries come from memory. */
+  private static final int LIVE_WINDOW_BATCHES = 8;
+
+  /** Smaller for a backlog, which would otherwise fill the link that the siblings' checks use. */
+  private static final int BACKLOG_WINDOW_BATCHES = 3;
+
+  /** How far past its commit index a voter sends, which bounds what the child holds in memory. */
+  private static final int MAX_UNCOMMITTED_ENTRIES = 256;
+
+  /** Counted for every message, so that the loss of one without entries shows too. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 32;
+
+  private final TreeNode node;
+  private final Peer child;
+  private final long subscription;
+  private final LongConsumer onSent;
+
+  /** Where the child subscribed, or the newest committed entry sent since. */
+  private Position anchor;
+
+  /** The last entry sent. Beyond the anchor it may be uncommitted, and so may be truncated. */
+  private Position sent;
+
+  private long sentBytes;
+  private long receivedBytes;
+  private boolean fetching;
+
+  ChildFeed(TreeNode node, Peer child, long subscription, Follow first, LongConsumer onSent) {
+    this.node = node;
+    this.child = child;
+    this.subscription = subscription;
+    this.onSent = onSent;
+    this.anchor = first.getLast();
+    this.sent = anchor;
+    this.sentBytes = first.getReceivedBytes();
+    this.receivedBytes = sentBytes;
+  }
+
+  /** Why entries after a position cannot be sent, or null if they can, now or once they arrive. */
+  static FeedRefusal.@Nullable Reason obstacle(TreeNode node, Position last) {
+    if (last.getIndex() < node.log().base().getIndex()) {
+      return FeedRefusal.Reason.BEHIND;
+    }
+    boolean committed = last.getIndex() <= node.progress().commitIndex();
+    return committed && !Chain.holds(node.log(), last) ? FeedRefusal.Reason.DIVERGED : null;
+  }
+
+  long subscription() {
+    return subscription;
+  }
+
+  long sentBytes() {
+    return sentBytes;
+  }
+
+  void acknowledge(long bytes) {
+    receivedBytes = Math.max(receivedBytes, Math.min(bytes, sentBytes));
+  }
+
+  /** Sends what the window allows. Returns why the feed cannot go on, or null. */
+  FeedRefusal.@Nullable Reason pump() {
+    Log log = node.log();
+    if (!Chain.holds(log, sent)) {
+      sent = anchor;
+      if (!Chain.holds(log, anchor)) {
+        return obstacle(node, anchor);
+      }
+    }
+    long commitIndex = node.progress().commitIndex();
+    long limit = Math.min(log.last().getIndex(), commitIndex + MAX_UNCOMMITTED_ENTRIES);
+    int batchBytes = node.settings().batchBytes();
+    while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
+      List<Entry> entries = log.recent(sent.getIndex() + 1, limit, batchBytes);
+      if (entries != null) {
+        send(entries);
+      } else if (hasRoom(BACKLOG_WINDOW_BATCHES)) {
+        fetching = true;
+        log.fetch(sent.getIndex() + 1, limit, batchBytes, this::onFetched);
+      } else {
+        break;
+      }
+    }
+    // While more entries are on their way, news of a commit rides with them.
+    if (anchor.getIndex() < sent.getIndex() && sent.getIndex() <= commitIndex) {
+      send(List.of());
+    }
+    return null;
+  }
+
+  private boolean hasRoom(int batches) {
+    return sentBytes - receivedBytes < (long) batches * node.settings().batchBytes();
+  }
+
+  private void onFetched(List<Entry> entries) {
+    fetching = false;
+    if (!entries.isEmpty()
+        && entries.getFirst().getIndex() == sent.getIndex() + 1
+        && Chain.holds(node.log(), sent)
+        && Chain.holds(node.log(), Chain.positionOf(entries.getLast()))) {
+      send(entries);
+    }
+  }
+
+  private void send(List<Entry> entries) {
+    long bytes = MESSAGE_OVERHEAD_BYTES;
+    for (Entry entry : entries) {
+      bytes += entry.getSerializedSize();
+    }
+    if (!entries.isEmpty()) {
+      sent = Chain.positionOf(entries.getLast());
+    }
+    Feed.Builder feed =
+        Feed.newBuilder()
+            .addAllEntries(entries)
+            .setSentBytesBefore(sentBytes)
+            .setSentBytes(sentBytes + bytes);
+    long committed = Math.min(node.progress().commitIndex(), sent.getIndex());
+    if (committed > anchor.getIndex() && committed >= node.log().base().getIndex()) {
+      anchor = node.log().positionAt(committed);
+      feed.setCommit(anchor);
+    }
+    sentBytes += bytes;
+    onSent.accept(bytes);
+    node.send(child, subscription, RelayMessage.newBuilder().setFeed(feed));
+  }
+}

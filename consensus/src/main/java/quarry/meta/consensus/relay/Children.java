@@ -1,0 +1,234 @@
+package quarry.meta.consensus.relay;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.FeedRefusal;
+import quarry.meta.consensus.wire.Feeding;
+import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.RelayMessage;
+
+/**
+ * The parent's side of the tree: admits children, feeds them and answers their pings. A full parent
+ * still takes a subtree much larger than its smallest, which then moves, so that a subtree cut
+ * loose by a failure does not end up hanging from a leaf.
+ */
+final class Children {
+  /** Many pings long, since dropping a child that has only paused gains nothing. */
+  private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
+
+  /** Bounds the children being fed, displaced ones included, as a multiple of the limit. */
+  private static final int OVERFLOW_FACTOR = 2;
+
+  private final TreeNode node;
+  private final Supplier<NodeInfo> self;
+  private final Map<String, Child> children = new LinkedHashMap<>();
+
+  /** From a voter down to this node, or empty while this node is cut off. */
+  private List<String> path = List.of();
+
+  private boolean handingOver;
+  private long relayedBytes;
+
+  Children(TreeNode node, Supplier<NodeInfo> self) {
+    this.node = node;
+    this.self = self;
+  }
+
+  /** Whether a subtree of one size may take the place of one of another. */
+  static boolean displaces(int size, int smallestSize) {
+    return smallestSize > 0 && size > 2 * smallestSize;
+  }
+
+  List<Peer> peers() {
+    return children.values().stream().map(child -> child.peer).toList();
+  }
+
+  boolean isEmpty() {
+    return children.isEmpty();
+  }
+
+  long relayedBytes() {
+    return relayedBytes;
+  }
+
+  /** Every listener below this node. */
+  Stream<NodeInfo> descendants() {
+    return listeners().flatMap(child -> child.subtree.stream());
+  }
+
+  int descendantCount() {
+    return listeners().mapToInt(Child::subtreeSize).sum();
+  }
+
+  int vacancies() {
+    long taken = children.values().stream().filter(Child::holdsPlace).count();
+    return isOpen() ? (int) Math.max(0, node.settings().maxChildren() - taken) : 0;
+  }
+
+  /** Zero if no child could be displaced. */
+  int smallestSubtree() {
+    return isOpen() ? smallest().map(Child::subtreeSize).orElse(0) : 0;
+  }
+
+  /** Returns whether the sender has just become a child. */
+  boolean onFollow(Peer from, boolean fromVoter, long subscription, Follow follow) {
+    Child child = children.get(from.id());
+    boolean newcomer = child == null;
+    if (child == null || child.feed.subscription() != subscription) {
+      FeedRefusal.Reason obstacle = obstacle(from, fromVoter, follow, newcomer);
+      if (obstacle != null) {
+        children.remove(from.id());
+        refuse(from, subscription, obstacle);
+        return false;
+      }
+      ChildFeed feed = new ChildFeed(node, from, subscription, follow, n -> relayedBytes += n);
+      child = child == null ? admit(from, fromVoter, feed, follow) : child;
+      child.feed = feed;
+    }
+    child.lastFollow = follow;
+    child.heardNanos = node.now();
+    child.feed.acknowledge(follow.getReceivedBytes());
+    sendFeeding(child);
+    return newcomer;
+  }
+
+  void onUnfollow(Peer from, long subscription) {
+    Child child = children.get(from.id());
+    if (child != null && child.feed.subscription() == subscription) {
+      children.remove(from.id());
+    }
+  }
+
+  void onSubtree(Peer from, List<NodeInfo> nodes) {
+    Child child = children.get(from.id());
+    if (child != null && !nodes.isEmpty()) {
+      child.subtree = nodes;
+    }
+  }
+
+  void onDisconnected(Peer peer) {
+    children.remove(peer.id());
+  }
+
+  /** Feeds every child, and tells them at once when the way to the voters or the role changes. */
+  void poll(long now, List<String> currentPath) {
+    boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
+    path = currentPath;
+    handingOver = node.isSparedLeader();
+    for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
+      Child child = all.next();
+      FeedRefusal.Reason obstacle = canFeed() ? child.feed.pump() : FeedRefusal.Reason.UNSUITABLE;
+      if (obstacle != null) {
+        all.remove();
+        refuse(child.peer, child.feed.subscription(), obstacle);
+      } else if (now - child.heardNanos > EXPIRY_NANOS) {
+        all.remove();
+      } else if (changed) {
+        sendFeeding(child);
+      }
+    }
+  }
+
+  /** A spooling listener's log is all committed, but a spooling voter's may not be. */
+  private boolean canFeed() {
+    return !(node.progress().isVoter() && node.progress().needsSnapshot());
+  }
+
+  private boolean isOpen() {
+    return !path.isEmpty() && !node.isSparedLeader();
+  }
+
+  private Stream<Child> listeners() {
+    return children.values().stream().filter(child -> !child.voter);
+  }
+
+  private Optional<Child> smallest() {
+    return children.values().stream()
+        .filter(Child::holdsPlace)
+        .min(Comparator.comparingInt(Child::subtreeSize));
+  }
+
+  private FeedRefusal.@Nullable Reason obstacle(
+      Peer from, boolean fromVoter, Follow follow, boolean newcomer) {
+    boolean suits =
+        canFeed()
+            && !path.contains(from.id())
+            && !path.contains(follow.getLeavingId())
+            && node.progress().commitIndex() >= follow.getMinCommitIndex()
+            && (follow.getBelowDepth() == 0 || path.size() < follow.getBelowDepth())
+            && (!newcomer || hasPlace(fromVoter, follow));
+    return suits ? ChildFeed.obstacle(node, follow.getLast()) : FeedRefusal.Reason.UNSUITABLE;
+  }
+
+  private boolean hasPlace(boolean forVoter, Follow follow) {
+    if (path.isEmpty() || (node.isSparedLeader() && !follow.getLastResort())) {
+      return false;
+    }
+    if (forVoter) {
+      return node.progress().isVoter();
+    }
+    return !isFull()
+        || (listeners().count() < (long) OVERFLOW_FACTOR * node.settings().maxChildren()
+            && displaces(follow.getSubtreeSize(), smallestSubtree()));
+  }
+
+  private boolean isFull() {
+    return children.values().stream().filter(Child::holdsPlace).count()
+        >= node.settings().maxChildren();
+  }
+
+  private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
+    if (!voter && isFull()) {
+      Child displaced = smallest().orElseThrow();
+      displaced.displaced = true;
+      sendFeeding(displaced);
+    }
+    NodeInfo presumed =
+        NodeInfo.newBuilder()
+            .setId(from.id())
+            .setAddress(from.address())
+            .setParentId(node.id())
+            .setDepth(path.size())
+            .setVacancies(1)
+            .build();
+    Child child = new Child(from, voter, feed, follow, presumed);
+    children.put(from.id(), child);
+    return child;
+  }
+
+  private void sendFeeding(Child child) {
+    Feeding.Builder feeding =
+        Feeding.newBuilder()
+            .setFollowSentNanos(child.lastFollow.getSentNanos())
+            .setSentBytes(child.feed.sentBytes())
+            .addAllPath(path)
+            .setCommitIndex(node.progress().commitIndex())
+            .setMove(child.displaced || handingOver)
+            .setVoters(node.voters().view());
+    node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));
+  }
+
+  private void refuse(Peer asker, long subscription, FeedRefusal.Reason reason) {
+    FeedRefusal.Builder refusal =
+        FeedRefusal.newBuilder()
+            .setReason(reason)
+            .setVoters(node.voters().view())
+            .addNodes(self.get());
+    if (reason != FeedRefusal.Reason.UNSUITABLE) {
+      refusal.setCommit(node.log().positionAt(node.progress().commitIndex()));
+    }
+    listeners().forEach(child -> refusal.addNodes(child.subtree.getFirst()));
+    node.send(asker, subscription, RelayMessage.newBuilder().setRefusal(refusal));
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.meta.consensus.relay;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * Puts relayed entries into the log. An entry is held in memory until it, or a later one, is named
+ * as committed by the parent or by a check, so the log never needs truncating.
+ */
+final class Intake {
+  /** Nothing waits for these syncs. They only show that the disk keeps up. */
+  private static final int SYNC_EVERY_BATCHES = 32;
+
+  private static final int MAX_UNSYNCED_BATCHES = 128;
+
+  private final Log log;
+  private final long batchBytes;
+
+  /** Chained to the log's last entry, and not known to be committed. */
+  private final List<Entry> held = new ArrayList<>();
+
+  private long committedIndex;
+  private long appendedBytes;
+  private long syncedBytes;
+  private boolean syncing;
+
+  Intake(Log log, int batchBytes) {
+    this.log = log;
+    this.batchBytes = batchBytes;
+  }
+
+  /** Returns false if an entry does not follow those before it, and so the feed must restart. */
+  boolean hold(List<Entry> entries) {
+    long lastIndex = log.last().getIndex();
+    for (Entry entry : entries) {
+      long place = entry.getIndex() - lastIndex - 1;
+      if (place > held.size() || (place >= 0 && !holdAt((int) place, entry))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes word that an entry is committed, which means nothing unless that very entry is here. */
+  void commit(Position commit) {
+    long count = commit.getIndex() - log.last().getIndex();
+    if (count > 0
+        && count <= held.size()
+        && held.get((int) count - 1).getHash() == commit.getHash()) {
+      List<Entry> committed = held.subList(0, (int) count);
+      for (Entry entry : committed) {
+        log.append(entry);
+        appendedBytes += entry.getSerializedSize();
+      }
+      committed.clear();
+      syncIfDue();
+    }
+    if (commit.getIndex() > committedIndex && Chain.holds(log, commit)) {
+      committedIndex = commit.getIndex();
+    }
+  }
+
+  /** The newest entry in the log that has been named as committed, or else the log's base. */
+  long committedIndex() {
+    return Math.clamp(committedIndex, log.base().getIndex(), log.last().getIndex());
+  }
+
+  /** Whether the disk is so far behind that the parent should stop sending. */
+  boolean isBackedUp() {
+    return appendedBytes - syncedBytes > MAX_UNSYNCED_BATCHES * batchBytes;
+  }
+
+  /** The log has been changed by someone else, so held entries may no longer follow it. */
+  void forget() {
+    held.clear();
+  }
+
+  private boolean holdAt(int place, Entry entry) {
+    if (place < held.size() && held.get(place).getHash() == entry.getHash()) {
+      return true;
+    }
+    if (!Chain.follows(place == 0 ? log.last() : Chain.positionOf(held.get(place - 1)), entry)) {
+      return false;
+    }
+    held.subList(place, held.size()).clear();
+    held.add(entry);
+    return true;
+  }
+
+  private void syncIfDue() {
+    if (!syncing && appendedBytes - syncedBytes >= SYNC_EVERY_BATCHES * batchBytes) {
+      long covered = appendedBytes;
+      syncing = true;
+      log.sync(
+          () -> {
+            syncing = false;
+            syncedBytes = covered;
+            syncIfDue();
+          });
+    }
+  }
+}

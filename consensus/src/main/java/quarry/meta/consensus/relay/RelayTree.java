@@ -1,0 +1,181 @@
+package quarry.meta.consensus.relay;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Progress;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RelayMessage;
+
+/**
+ * A node's place in the tree. Every node may have children. A listener has a parent, and so does a
+ * voter while it spools the log during catch-up. Used on the core thread.
+ */
+public final class RelayTree {
+  /** The replica that the tree belongs to. */
+  public interface Owner {
+    /** What the directory says of the replica, less its place in the tree. */
+    NodeInfo.Builder describe();
+
+    /** From the newest check, which may know more than the parent does. */
+    long newestKnownCommitIndex();
+
+    /** No node can continue this log, so it must go on from a committed entry further ahead. */
+    void restartLogAt(Position committed);
+  }
+
+  private final TreeNode node;
+  private final Owner owner;
+  private final Children children;
+  private final Directory directory;
+  private final Uplink uplink;
+  private final List<String> rootPath;
+
+  public RelayTree(
+      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Owner owner) {
+    this.node = new TreeNode(settings, host, progress, voters);
+    this.owner = owner;
+    this.rootPath = List.of(node.id());
+    this.children = new Children(node, this::self);
+    this.directory = new Directory(node, children, this::self);
+    Children below = children;
+    this.uplink = new Uplink(node, owner, directory::all, () -> 1 + below.descendantCount());
+  }
+
+  public @Nullable Peer parent() {
+    ParentLink link = uplink.parent();
+    return link == null ? null : link.peer();
+  }
+
+  public boolean isParentVoter() {
+    ParentLink link = uplink.parent();
+    return link != null && link.isVoter();
+  }
+
+  public List<Peer> children() {
+    return children.peers();
+  }
+
+  public List<NodeInfo> directory() {
+    return directory.all();
+  }
+
+  public long parentChanges() {
+    return uplink.parentChanges();
+  }
+
+  public long relayedBytes() {
+    return children.relayedBytes();
+  }
+
+  /** The newest entry in the log that a parent or a check has named as committed. */
+  public long spooledIndex() {
+    return uplink.intake().committedIndex();
+  }
+
+  public NodeInfo self() {
+    Peer parent = parent();
+    NodeInfo.Builder info = owner.describe();
+    if (parent != null && !node.progress().isVoter()) {
+      info.setParentId(parent.id()).setDepth(Math.max(1, path().size() - 1));
+    }
+    return info.setVacancies(children.vacancies())
+        .setSmallestSubtree(children.smallestSubtree())
+        .build();
+  }
+
+  /** Logs the held entries up to one that a check has shown to be committed. */
+  public void learnCommitted(Position commit) {
+    uplink.intake().commit(commit);
+  }
+
+  public void onLogRestarted() {
+    uplink.onLogRestarted();
+  }
+
+  /** For a voter that has caught up. */
+  public void leaveParent() {
+    uplink.stop();
+    directory.forgetParent();
+  }
+
+  /** Has the directory show a change in the replica's own state without the usual wait. */
+  public void reportSoon() {
+    directory.reportSoon();
+  }
+
+  public void onMessage(Peer from, boolean fromVoter, RelayMessage message) {
+    long subscription = message.getSubscription();
+    switch (message.getKindCase()) {
+      case FOLLOW -> {
+        if (children.onFollow(from, fromVoter, subscription, message.getFollow())) {
+          directory.sendTo(from);
+        }
+      }
+      case UNFOLLOW -> children.onUnfollow(from, subscription);
+      case SUBTREE -> {
+        if (!fromVoter) {
+          children.onSubtree(from, message.getSubtree().getNodesList());
+        } else if (node.progress().isVoter()) {
+          directory.onVoterReport(from, message.getSubtree());
+        }
+      }
+      default -> {
+        if (fromVoter || !node.progress().isVoter()) {
+          onMessageFromAbove(from, fromVoter, message);
+        }
+      }
+    }
+  }
+
+  public void onDisconnected(Peer peer) {
+    children.onDisconnected(peer);
+    uplink.onDisconnected(peer);
+  }
+
+  /** Returns when to poll again. */
+  public long poll(long now) {
+    long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
+    children.poll(now, path());
+    return Math.min(uplinkAt, directory.poll(now, parent()));
+  }
+
+  private void onMessageFromAbove(Peer from, boolean fromVoter, RelayMessage message) {
+    long subscription = message.getSubscription();
+    Peer parent = parent();
+    switch (message.getKindCase()) {
+      case FEED -> uplink.onFeed(from, subscription, message.getFeed());
+      case REFUSAL -> uplink.onRefusal(from, subscription, message.getRefusal());
+      case FEEDING -> {
+        uplink.onFeeding(from, fromVoter, subscription, message.getFeeding());
+        if (!Objects.equals(parent, parent())) {
+          directory.reportSoon();
+        }
+      }
+      case DIRECTORY -> {
+        if (parent != null && parent.id().equals(from.id())) {
+          directory.onParentDirectory(message.getDirectory());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private boolean needsParent() {
+    return !node.progress().isVoter() || node.progress().needsSnapshot();
+  }
+
+  /** From a voter down to this node, or empty if nobody should join below it now. */
+  private List<String> path() {
+    if (node.progress().isVoter()) {
+      return node.progress().needsSnapshot() ? List.of() : rootPath;
+    }
+    ParentLink link = uplink.parent();
+    return link == null ? List.of() : link.ownPath();
+  }
+}

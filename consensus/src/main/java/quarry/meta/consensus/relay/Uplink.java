@@ -1,0 +1,253 @@
+package quarry.meta.consensus.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Feed;
+import quarry.meta.consensus.wire.FeedRefusal;
+import quarry.meta.consensus.wire.Feeding;
+import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.RelayMessage;
+import quarry.meta.consensus.wire.Unfollow;
+
+/**
+ * The child's side of the tree. It keeps a parent that is slow, or that has asked it to move, until
+ * another has accepted it.
+ *
+ * <p>A node refuses any asker on its own path from the voters. Two moves at the same moment can
+ * still close a loop; the paths then passed down reveal it, and the first to see itself leaves.
+ */
+final class Uplink {
+  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+
+  /** A parent silent for this long is dropped even though no other has been found. */
+  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** How long a parent that is cut off has to find a new place for its whole subtree. */
+  private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(600);
+
+  /** Pings make polls frequent, so a longer gap between two means that this node was paused. */
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(80);
+
+  /** Why another parent is wanted. */
+  private enum Motive {
+    NONE,
+    /** There is no parent, or it has no way to the voters, or it has asked. */
+    UNWANTED,
+    SLOW,
+    SHALLOWER
+  }
+
+  private final TreeNode node;
+  private final RelayTree.Owner owner;
+  private final IntSupplier subtreeSize;
+  private final Intake intake;
+  private final ParentJudge judge = new ParentJudge();
+  private final ParentSearch search;
+  private final Rebalancer rebalancer;
+  private @Nullable ParentLink parent;
+  private Motive motive = Motive.NONE;
+  private long lastPollNanos;
+  private long parentChanges;
+
+  Uplink(
+      TreeNode node,
+      RelayTree.Owner owner,
+      Supplier<List<NodeInfo>> directory,
+      IntSupplier subtreeSize) {
+    this.node = node;
+    this.owner = owner;
+    this.subtreeSize = subtreeSize;
+    this.lastPollNanos = node.now();
+    this.intake = new Intake(node.log(), node.settings().batchBytes());
+    this.rebalancer = new Rebalancer(node.host().random(), directory, lastPollNanos);
+    this.search =
+        new ParentSearch(node, () -> withoutShunned(directory.get()), owner::restartLogAt);
+  }
+
+  @Nullable ParentLink parent() {
+    return parent;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  long parentChanges() {
+    return parentChanges;
+  }
+
+  /** The log has been restarted at another position. */
+  void onLogRestarted() {
+    intake.forget();
+    if (parent != null) {
+      parent.resubscribe();
+    }
+  }
+
+  /** For a voter that goes back to being fed by the leader. */
+  void stop() {
+    leaveParent();
+    search.stop();
+    intake.forget();
+    motive = Motive.NONE;
+  }
+
+  void onFeeding(Peer from, boolean fromVoter, long subscription, Feeding feeding) {
+    if (search.isTrial(subscription) && !feeding.getPathList().contains(node.id())) {
+      adopt(new ParentLink(node, from, fromVoter, subscription));
+    }
+    ParentLink link = parent;
+    if (link == null || !link.peer().id().equals(from.id())) {
+      unfollow(from, subscription);
+    } else if (feeding.getPathList().contains(node.id())) {
+      LOG.info("{} finds itself above its parent {}, and leaves it", node.id(), from.id());
+      leaveParent();
+    } else if (link.subscription() == subscription) {
+      node.voters().learn(feeding.getVoters());
+      link.onFeeding(feeding);
+    }
+  }
+
+  void onFeed(Peer from, long subscription, Feed feed) {
+    ParentLink link = linkFor(from, subscription);
+    if (link != null && link.onFeed(feed)) {
+      if (!intake.hold(feed.getEntriesList())) {
+        link.resubscribe();
+      }
+      intake.commit(feed.getCommit());
+    }
+  }
+
+  void onRefusal(Peer from, long subscription, FeedRefusal refusal) {
+    boolean fromParent = linkFor(from, subscription) != null;
+    if (fromParent) {
+      leaveParent();
+    }
+    if (fromParent || search.isTrial(subscription)) {
+      node.voters().learn(refusal.getVoters());
+      search.onRefusal(subscription, refusal);
+    }
+  }
+
+  void onDisconnected(Peer peer) {
+    if (parent != null && parent.peer().address().equals(peer.address())) {
+      search.avoid(parent.peer());
+      parent = null;
+    }
+    search.onDisconnected(peer);
+  }
+
+  long poll(long now) {
+    if (parent != null && now - lastPollNanos > PAUSE_NANOS) {
+      parent.forgivePings();
+      judge.startAfresh(now);
+    }
+    lastPollNanos = now;
+    if (parent != null && parent.silenceNanos(now) > MAX_SILENCE_NANOS) {
+      search.avoid(parent.peer());
+      leaveParent();
+    }
+    Motive current = motive(now);
+    if (current != motive) {
+      motive = current;
+      search.stop();
+    }
+    ParentLink link = parent;
+    long pingAt =
+        link == null ? Long.MAX_VALUE : link.poll(now, !intake.isBackedUp(), this::follow);
+    return motive == Motive.NONE
+        ? pingAt
+        : Math.min(pingAt, search.poll(now, this::demand, link == null ? null : link.peer()));
+  }
+
+  private Motive motive(long now) {
+    ParentLink link = parent;
+    if (link == null || link.isAskedToMove() || link.cutOffNanos(now) > CUT_OFF_NANOS) {
+      return Motive.UNWANTED;
+    }
+    long known = Math.max(link.commitIndex(), owner.newestKnownCommitIndex());
+    if (judge.isSlow(link, now, known, node.log().last().getIndex())) {
+      return Motive.SLOW;
+    }
+    boolean climbing =
+        motive == Motive.SHALLOWER
+            ? search.failedRounds() == 0
+            : rebalancer.shouldTry(link.ownPath().size() - 1, now);
+    return climbing ? Motive.SHALLOWER : Motive.NONE;
+  }
+
+  private Follow.Builder follow() {
+    return Follow.newBuilder().setLast(node.log().last()).setSubtreeSize(subtreeSize.getAsInt());
+  }
+
+  /**
+   * A node that has a parent moves only to one that is up to date, and cures what it complains of.
+   */
+  private Follow.Builder demand() {
+    Follow.Builder follow = follow();
+    ParentLink link = parent;
+    if (link != null) {
+      follow.setMinCommitIndex(judge.overdueIndex());
+      if (motive == Motive.SLOW) {
+        follow.setLeavingId(link.peer().id());
+      } else if (motive == Motive.SHALLOWER) {
+        follow.setBelowDepth(Math.max(1, link.ownPath().size() - 1));
+      }
+    }
+    return follow;
+  }
+
+  private List<NodeInfo> withoutShunned(List<NodeInfo> nodes) {
+    return motive != Motive.SHALLOWER
+        ? nodes
+        : nodes.stream()
+            .map(
+                n ->
+                    rebalancer.isShunned(n.getId())
+                        ? n.toBuilder().clearVacancies().clearSmallestSubtree().build()
+                        : n)
+            .toList();
+  }
+
+  private @Nullable ParentLink linkFor(Peer from, long subscription) {
+    ParentLink link = parent;
+    return link != null && link.subscription() == subscription && link.peer().id().equals(from.id())
+        ? link
+        : null;
+  }
+
+  private void adopt(ParentLink link) {
+    long now = node.now();
+    if (parent != null && motive == Motive.SLOW) {
+      judge.leftSlowParent(now);
+      rebalancer.shun(parent.peer(), now);
+    }
+    LOG.info("{} is now fed by {} ({})", node.id(), link.peer().id(), motive);
+    leaveParent();
+    parent = link;
+    parentChanges++;
+    motive = Motive.NONE;
+    search.stop();
+    judge.startAfresh(now);
+  }
+
+  private void leaveParent() {
+    if (parent != null) {
+      unfollow(parent.peer(), parent.subscription());
+      parent = null;
+    }
+  }
+
+  private void unfollow(Peer peer, long subscription) {
+    node.send(
+        peer, subscription, RelayMessage.newBuilder().setUnfollow(Unfollow.getDefaultInstance()));
+  }
+}
