@@ -1,5 +1,7 @@
 package quarry.meta.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -28,7 +30,7 @@ public final class Changes {
     byte[] key = effect.key().bytes();
     return Change.newBuilder()
         .setKind(effect.after() == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED)
-        .setBucketBytes(ByteString.copyFrom(key, 1, key.length - 1))
+        .setBucket(new String(key, 1, key.length - 1, UTF_8))
         .build();
   }
 
@@ -37,7 +39,7 @@ public final class Changes {
     int name = Keys.nameOffset(key, key.length);
     Change.Builder change =
         Change.newBuilder()
-            .setBucketBytes(ByteString.copyFrom(key, 1, name - 2))
+            .setBucket(new String(key, 1, name - 2, UTF_8))
             .setKey(ByteString.copyFrom(key, name, key.length - name));
     if (effect.before() != null) {
       change.setBefore(Records.decode(effect.before()));

@@ -1,0 +1,196 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Random writes and reads against {@link Model}, with the steps of the pipeline in random order,
+ * tiny caches, crashes and retries.
+ */
+class NamespaceModelTest {
+  @Property(tries = 400)
+  void agreesWithASortedMap(@ForAll long seed) {
+    new Scenario(new Random(seed)).run();
+  }
+
+  private record Sent(Request request, CompletableFuture<Reply> reply) {}
+
+  private static final class Scenario {
+    private final Random random;
+    private final RandomRequests requests;
+    private final TestNode node;
+    private final long session;
+    private final Deque<Sent> unanswered = new ArrayDeque<>();
+    private final Model model = new Model();
+    private final TreeMap<Long, Model> modelByIndex = new TreeMap<>(Map.of(0L, new Model()));
+    private long sequence;
+
+    Scenario(Random random) {
+      this.random = random;
+      requests = new RandomRequests(random);
+      WriteLimits limits =
+          new WriteLimits(
+              9999,
+              1 << 20,
+              1 + random.nextInt(400),
+              1 + random.nextInt(3),
+              9,
+              999,
+              999,
+              Duration.ofDays(1));
+      node = new TestNode(limits, 1L << random.nextInt(21));
+      session = node.openSession();
+    }
+
+    void run() {
+      for (int step = 0; step < 600; step++) {
+        step();
+        checkAnswers();
+      }
+      node.settle();
+      checkAnswers();
+      assertThat(unanswered).isEmpty();
+      assertThat(mirror()).isEqualTo(model.objects);
+      assertThat(node.namespace.totals().objects()).isEqualTo(model.objects.size());
+      assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+    }
+
+    private void step() {
+      switch (random.nextInt(12)) {
+        case 0, 1 -> send();
+        case 2, 3 -> runAny(node.reads);
+        case 4, 5 -> runAny(node.completions);
+        case 6, 7 -> node.commitOne();
+        case 8 -> node.apply(1 + random.nextInt(3));
+        case 9 -> checkStat(requests.key());
+        case 10 -> IntStream.range(0, 5).forEach(_ -> checkList(requests.list()));
+        default -> flushOrCrash();
+      }
+    }
+
+    private void send() {
+      sequence++;
+      Request request =
+          Requests.request(requests.write(), session, sequence, sequence - unanswered.size());
+      unanswered.add(new Sent(request, node.submit(request)));
+    }
+
+    private void runAny(List<Runnable> tasks) {
+      if (!tasks.isEmpty()) {
+        tasks.remove(random.nextInt(tasks.size())).run();
+        node.pipeline.poll();
+      }
+    }
+
+    private void flushOrCrash() {
+      if (random.nextInt(10) != 0) {
+        node.namespace.requestFlush();
+        return;
+      }
+      node.crashAndLead(random.nextInt(3));
+      List<Sent> lost = List.copyOf(unanswered);
+      unanswered.clear();
+      lost.forEach(sent -> unanswered.add(new Sent(sent.request, node.submit(sent.request))));
+      node.settle();
+    }
+
+    private void checkAnswers() {
+      while (!unanswered.isEmpty() && unanswered.getFirst().reply.isDone()) {
+        Sent sent = unanswered.removeFirst();
+        Reply reply = sent.reply.join();
+        assertThat(reply.getError()).isEqualTo(model.write(sent.request.getWrite()));
+        assertThat(reply.getIndex()).isGreaterThanOrEqualTo(modelByIndex.lastKey());
+        modelByIndex.put(reply.getIndex(), model.copy());
+      }
+    }
+
+    private Model modelFor(Reply reply) {
+      assertThat(reply.getIndex()).isEqualTo(node.namespace.appliedIndex());
+      Model expected = modelByIndex.floorEntry(reply.getIndex()).getValue();
+      assertThat(reply.getError() != ErrorCode.NO_SUCH_BUCKET).isEqualTo(expected.exists);
+      return expected;
+    }
+
+    private void checkStat(String key) {
+      Reply reply = node.read(Requests.stat(key));
+      String etag =
+          reply.getError() == ErrorCode.OK
+              ? Requests.body(reply, ObjectRecord.parser()).getEtag()
+              : null;
+      assertThat(etag).isEqualTo(modelFor(reply).objects.get(key));
+    }
+
+    private void checkList(ListObjects.Builder list) {
+      Model expected = modelFor(node.read(Requests.list(list)));
+      Deque<String> entries =
+          new ArrayDeque<>(
+              expected
+                  .list(
+                      list.getPrefix().toStringUtf8(),
+                      list.getDelimiter().toStringUtf8(),
+                      list.getStartAfter().toStringUtf8())
+                  .values());
+      for (boolean more = expected.exists; more; more = !entries.isEmpty()) {
+        ObjectPage page = node.list(list);
+        List<String> next =
+            Stream.generate(entries::removeFirst)
+                .limit(Math.min(list.getMaxKeys(), entries.size()))
+                .toList();
+        assertThat(describe(page)).containsExactlyInAnyOrderElementsOf(next);
+        assertThat(page.getContinuationToken().isEmpty()).isEqualTo(entries.isEmpty());
+        list.setContinuationToken(page.getContinuationToken());
+      }
+    }
+
+    private static List<String> describe(ObjectPage page) {
+      List<String> entries = new ArrayList<>(Requests.names(page));
+      for (int i = 0; i < page.getObjectsCount(); i++) {
+        entries.set(i, entries.get(i) + "=" + page.getObjects(i).getEtag());
+      }
+      return entries;
+    }
+
+    /** Replays the change stream, checking each old record against the mirror's own. */
+    private Map<String, String> mirror() {
+      Map<String, ObjectRecord> records = new HashMap<>();
+      node.log.stream()
+          .flatMap(
+              logged -> Changes.decode(logged.index(), logged.bytes()).getChangesList().stream())
+          .filter(change -> change.getKind() == Change.Kind.OBJECT)
+          .forEach(
+              change -> {
+                String key = change.getKey().toStringUtf8();
+                assertThat(records.remove(key))
+                    .isEqualTo(change.hasBefore() ? change.getBefore() : null);
+                if (change.hasAfter()) {
+                  records.put(key, change.getAfter().toBuilder().clearBody().build());
+                }
+              });
+      return records.entrySet().stream()
+          .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getEtag()));
+    }
+  }
+}

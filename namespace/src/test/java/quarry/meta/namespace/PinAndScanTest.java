@@ -1,0 +1,161 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.body;
+import static quarry.meta.namespace.Requests.listOf;
+import static quarry.meta.namespace.Requests.put;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.ClosePin;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.ScanPage;
+
+class PinAndScanTest {
+  private final TestNode node = TestNode.with("a", "b", "c");
+
+  @Test
+  void aPinnedListingIgnoresLaterWrites() {
+    long index = node.namespace.appliedIndex();
+    ListObjects.Builder pinned = listOf("", "").setPinId(pin(0).getPinId());
+    node.write(Requests.delete("b"));
+    node.list(listOf("", ""));
+
+    assertThat(Requests.names(node.list(pinned))).containsExactly("a", "b", "c");
+    assertThat(node.read(Requests.list(pinned)).getIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void aPinnedTokenDoesNotWorkWithoutItsPin() {
+    ObjectPage first = node.list(listOf("", "").setMaxKeys(1).setPinId(pin(0).getPinId()));
+    Request next = Requests.list(listOf("", "").setContinuationToken(first.getContinuationToken()));
+    assertThat(node.read(next).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void aPinLivesWhileItIsUsedButNotForever() {
+    long id = pin(0).getPinId();
+    while (node.nanos <= Pins.MAX_AGE.toNanos()) {
+      assertThat(use(id)).isEqualTo(ErrorCode.OK);
+      node.nanos += Pins.DEFAULT_LEASE.toNanos();
+    }
+    assertThat(use(id)).isEqualTo(ErrorCode.PIN_LOST);
+  }
+
+  @Test
+  void aPinIsLostToACloseOrARestart() {
+    long closed = pin(0).getPinId();
+    long open = pin(0).getPinId();
+    node.read(Request.newBuilder().setClosePin(ClosePin.newBuilder().setPinId(closed)).build());
+    assertThat(use(closed)).isEqualTo(ErrorCode.PIN_LOST);
+
+    node.crashAndLead(0);
+
+    assertThat(use(open)).isEqualTo(ErrorCode.PIN_LOST);
+  }
+
+  @Test
+  void pinsAreBoundedAndIdleOnesMakeRoom() {
+    long first = pin(0).getPinId();
+    IntStream.range(1, Pins.MAX_PINS).forEach(_ -> pin(0));
+    assertThat(node.read(openPin(0)).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    node.nanos += Pins.DEFAULT_LEASE.toNanos() + 1;
+
+    assertThat(use(first)).isEqualTo(ErrorCode.PIN_LOST);
+    assertThat(use(pin(0).getPinId())).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void splitRangesCoverEveryObjectOnceInOrder() {
+    List<String> expected = new ArrayList<>(List.of("bucket a", "bucket b", "bucket c"));
+    node.write(Requests.createBucket().setBucket("bucket-2"));
+    for (int i = 1000; i < 2000; i++) {
+      node.write(put("key" + i, "e".repeat(50)).setBucket("bucket-2"));
+      expected.add("bucket-2 key" + i);
+    }
+    Pin pin = pin(3);
+    node.write(put("later", "e"));
+    List<ByteString> bounds = new ArrayList<>(pin.getSplitsList());
+    bounds.addFirst(ByteString.EMPTY);
+    bounds.addLast(ByteString.EMPTY);
+
+    assertThat(pin.getSplitsCount()).isEqualTo(2);
+    assertThat(pin.getEstimatedObjects()).isEqualTo(expected.size());
+    for (int maxBytes : List.of(1, 300, 0)) {
+      Scan.Builder scan = Scan.newBuilder().setPinId(pin.getPinId()).setMaxBytes(maxBytes);
+      List<String> seen = new ArrayList<>();
+      IntStream.range(0, 3)
+          .forEach(i -> scan(scan.setFrom(bounds.get(i)).setTo(bounds.get(i + 1)), seen));
+      assertThat(seen).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void theAuditFindsALostAChangedAndAnExtraRow() {
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+    byte[] record = Records.encode(ObjectRecord.getDefaultInstance(), 1, 1);
+    for (Row damage : List.of(row("b", null), row("b", record), row("z", record))) {
+      TestNode damaged = TestNode.with("a", "b", "c");
+      damaged.store.write(List.of(damage));
+      damaged.write(put("d", "e"));
+      assertThat(damaged.audit()).isEqualTo(Audit.Verdict.DIFFERS);
+    }
+  }
+
+  @Test
+  void aClosedNamespaceRefusesReadsAndLeavesAuditsUnchecked() {
+    node.stat("a");
+    Audit audit = node.namespace.startAudit();
+
+    node.namespace.close();
+
+    assertThat(node.read(Requests.stat("a")).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(audit.step(100)).isEqualTo(Audit.Verdict.UNCHECKED);
+  }
+
+  private static Row row(String key, byte @Nullable [] value) {
+    return new Row(Keys.object(Requests.utf8(Requests.BUCKET), Requests.utf8(key)), value);
+  }
+
+  private void scan(Scan.Builder scan, List<String> seen) {
+    do {
+      ScanPage page =
+          body(node.read(Request.newBuilder().setScan(scan).build()), ScanPage.parser());
+      for (BucketObjects bucket : page.getBucketsList()) {
+        bucket
+            .getObjectsList()
+            .forEach(o -> seen.add(bucket.getBucket() + " " + o.getKey().toStringUtf8()));
+      }
+      scan.setFrom(page.getNext());
+    } while (!scan.getFrom().isEmpty());
+  }
+
+  private ErrorCode use(long pinId) {
+    return node.read(Requests.list(listOf("", "").setPinId(pinId))).getError();
+  }
+
+  private Pin pin(int ranges) {
+    return body(node.read(openPin(ranges)), Pin.parser());
+  }
+
+  private static Request openPin(int ranges) {
+    return Request.newBuilder().setOpenPin(OpenPin.newBuilder().setRanges(ranges)).build();
+  }
+}

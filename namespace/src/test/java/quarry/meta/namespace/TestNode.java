@@ -1,0 +1,181 @@
+package quarry.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** A leader whose reads, commits and applies each happen only when a test says so. */
+final class TestNode implements PipelineHost {
+  private record Proposal(ByteString payload, LongConsumer onCommitted) {}
+
+  final List<Runnable> reads = new ArrayList<>();
+  final List<Runnable> completions = new ArrayList<>();
+  final List<LoggedPayload> log = new ArrayList<>();
+  long nanos;
+  long wallMillis = 1_000;
+  MemoryStore store = new MemoryStore();
+  Namespace namespace;
+  WritePipeline pipeline;
+
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private final WriteLimits limits;
+  private final NamespaceOptions options;
+  private long epoch;
+
+  TestNode(WriteLimits limits, long cacheBytes) {
+    this.limits = limits;
+    options = new NamespaceOptions("cluster", cacheBytes, () -> nanos, new Random(1)::nextLong);
+    namespace = new Namespace(store, options);
+    pipeline = new WritePipeline(namespace, this, limits);
+    pipeline.lead(epoch);
+  }
+
+  /** Returns a node whose bucket holds the keys. */
+  static TestNode with(String... keys) {
+    TestNode node = new TestNode(WriteLimits.DEFAULT, 1 << 20);
+    node.write(Requests.createBucket());
+    for (String key : keys) {
+      node.write(Requests.put(key, "etag"));
+    }
+    return node;
+  }
+
+  CompletableFuture<Reply> submit(Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    pipeline.submit(request, answer -> assertThat(reply.complete(answer)).as("once").isTrue());
+    pipeline.poll();
+    return reply;
+  }
+
+  Reply write(Write.Builder write) {
+    return write(Requests.request(write));
+  }
+
+  Reply write(Request request) {
+    CompletableFuture<Reply> reply = submit(request);
+    settle();
+    assertThat(reply).isDone();
+    return reply.join();
+  }
+
+  long openSession() {
+    return Requests.body(write(Requests.openSession()), WriteResult.parser()).getSession();
+  }
+
+  /** Reads as the server does: from the cache if it can. */
+  Reply read(Request request) {
+    Reply cached = namespace.readCached(request);
+    return cached == null ? namespace.read(request) : cached;
+  }
+
+  ObjectRecord stat(String key) {
+    return Requests.body(read(Requests.stat(key)), ObjectRecord.parser());
+  }
+
+  ObjectPage list(ListObjects.Builder list) {
+    return Requests.body(read(Requests.list(list)), ObjectPage.parser());
+  }
+
+  void settle() {
+    do {
+      finishReads();
+    } while (commitOne());
+    apply(log.size());
+  }
+
+  void finishReads() {
+    for (List<Runnable> tasks : List.of(reads, completions)) {
+      while (!tasks.isEmpty()) {
+        tasks.removeFirst().run();
+      }
+    }
+    pipeline.poll();
+  }
+
+  boolean commitOne() {
+    Proposal proposal = proposals.poll();
+    if (proposal != null) {
+      log.add(new LoggedPayload(log.size() + 1, proposal.payload));
+      proposal.onCommitted.accept(log.size());
+      pipeline.poll();
+    }
+    return proposal != null;
+  }
+
+  /** Applies up to {@code entries} more committed entries in one step. */
+  void apply(int entries) {
+    int from = (int) namespace.appliedIndex();
+    int to = Math.min(log.size(), from + entries);
+    namespace.apply(log.subList(from, to), to, ("basis " + to).getBytes(UTF_8));
+    pipeline.poll();
+  }
+
+  /** Restarts from what was flushed, and leads again. Some proposals commit without its knowing. */
+  void crashAndLead(int survivingProposals) {
+    pipeline.stepDown();
+    proposals.stream()
+        .limit(survivingProposals)
+        .forEach(proposal -> log.add(new LoggedPayload(log.size() + 1, proposal.payload)));
+    proposals.clear();
+    namespace.close();
+    store = store.crash();
+    namespace = new Namespace(store, options);
+    pipeline = new WritePipeline(namespace, this, limits);
+    apply(log.size());
+    pipeline.lead(++epoch);
+  }
+
+  Audit.Verdict audit() {
+    try (Audit audit = namespace.startAudit()) {
+      Audit.Verdict verdict;
+      do {
+        verdict = audit.step(3);
+      } while (verdict == Audit.Verdict.RUNNING);
+      return verdict;
+    }
+  }
+
+  @Override
+  public void runRead(Runnable task) {
+    reads.add(task);
+  }
+
+  @Override
+  public void runOnPipeline(Runnable task) {
+    completions.add(task);
+  }
+
+  @Override
+  public void propose(long proposalEpoch, ByteString payload, LongConsumer onCommitted) {
+    assertThat(proposalEpoch).isEqualTo(epoch);
+    proposals.add(new Proposal(payload, onCommitted));
+  }
+
+  @Override
+  public long wallMillis() {
+    return wallMillis;
+  }
+
+  @Override
+  public long nanoTime() {
+    return nanos;
+  }
+}

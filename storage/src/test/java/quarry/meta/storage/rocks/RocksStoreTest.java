@@ -1,0 +1,166 @@
+package quarry.meta.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.DamagedDataException;
+
+class RocksStoreTest {
+  private static final long MEMORY = RocksStore.SMALL_MEMORY_BYTES;
+
+  @TempDir Path folder;
+
+  @Test
+  void oldAndNewViewsAgreeWithTheMemoryStore() throws IOException {
+    Random random = new Random(1);
+    MemoryStore model = new MemoryStore();
+    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+      for (int round = 0; round < 200; round++) {
+        try (StoreView old = store.view()) {
+          StoreView oldModel = model.view();
+          List<Row> rows =
+              Stream.generate(() -> randomRow(random)).limit(random.nextInt(200)).toList();
+          store.write(rows);
+          model.write(rows);
+          if (round % 20 == 0) {
+            store.requestFlush();
+          }
+          try (StoreView current = store.view()) {
+            compare(current, model.view(), random);
+            compare(old, oldModel, random);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aCheckpointHoldsUnflushedWritesAndIsReadWithoutChange() throws IOException {
+    Path checkpoint = folder.resolve("checkpoint");
+    RocksStore store = RocksStore.create(folder.resolve("live"), MEMORY);
+    try (Namespace namespace = namespace(store)) {
+      namespace.apply(List.of(), 7, new byte[] {7});
+      assertThat(namespace.flushedIndex()).isZero();
+      store.checkpoint(checkpoint);
+      namespace.apply(List.of(), 8, new byte[] {8});
+      assertThat(namespace.flushedIndex()).isEqualTo(7);
+    }
+    List<Path> files = files(checkpoint);
+
+    assertThat(RocksStore.readBasis(checkpoint)).containsExactly(7);
+    assertThat(files(checkpoint)).isEqualTo(files);
+    try (Namespace copy = namespace(RocksStore.open(checkpoint, MEMORY))) {
+      assertThat(copy.appliedIndex()).isEqualTo(7);
+    }
+    assertThatThrownBy(() -> store.checkpoint(folder.resolve("late")))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aMissingStoreOrTableIsDamage() throws IOException {
+    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY))
+        .isInstanceOf(DamagedDataException.class);
+    Files.delete(writeOneTable());
+    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY))
+        .isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void aFlippedBitIsAnErrorAndNeverAnAnswer() throws IOException {
+    Path table = writeOneTable();
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[20] ^= 1;
+    Files.write(table, bytes);
+
+    try (RocksStore store = RocksStore.open(folder, MEMORY);
+        StoreView view = store.view();
+        Cursor cursor = view.cursor(new byte[0], new byte[] {9})) {
+      for (Runnable read : List.<Runnable>of(() -> view.get(new byte[] {1}), cursor::next)) {
+        assertThatThrownBy(read::run)
+            .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.damaged()).isTrue());
+      }
+    }
+  }
+
+  private Path writeOneTable() throws IOException {
+    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+      byte[] value = new byte[100];
+      new Random(1).nextBytes(value);
+      store.write(List.of(new Row(new byte[] {1}, value)));
+    }
+    return files(folder).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static void compare(StoreView actual, StoreView expected, Random random) {
+    for (int i = 0; i < 10; i++) {
+      byte[] from = randomKey(random);
+      byte[] to = randomKey(random);
+      assertThat(actual.get(from)).isEqualTo(expected.get(from));
+      long seed = random.nextLong();
+      assertThat(walk(actual, from, to, seed)).isEqualTo(walk(expected, from, to, seed));
+    }
+  }
+
+  private static List<String> walk(StoreView view, byte[] from, byte[] to, long seed) {
+    Random random = new Random(seed);
+    List<String> rows = new ArrayList<>();
+    try (Cursor cursor = view.cursor(from, to)) {
+      boolean more = cursor.next();
+      while (more) {
+        byte[] key = cursor.copyKey();
+        byte[] value = Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength());
+        rows.add(Arrays.toString(key) + Arrays.hashCode(value));
+        more =
+            random.nextInt(4) == 0
+                ? cursor.seek(Keys.afterPrefix(key, 1 + random.nextInt(key.length)))
+                : cursor.next();
+      }
+    }
+    return rows;
+  }
+
+  private static Row randomRow(Random random) {
+    byte[] value = new byte[1 + random.nextInt(random.nextInt(50) == 0 ? 30_000 : 50)];
+    random.nextBytes(value);
+    return new Row(randomKey(random), random.nextBoolean() ? value : null);
+  }
+
+  private static byte[] randomKey(Random random) {
+    byte[] key = new byte[1 + random.nextInt(4)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (random.nextInt(6) * 50);
+    }
+    return key;
+  }
+
+  private static Namespace namespace(RocksStore store) {
+    return new Namespace(store, new NamespaceOptions("cluster", 0, () -> 0, () -> 1));
+  }
+
+  private static List<Path> files(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+}
