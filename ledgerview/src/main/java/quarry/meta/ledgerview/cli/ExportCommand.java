@@ -1,0 +1,61 @@
+package quarry.meta.ledgerview.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quarry.meta.ledgerview.audit.Cut;
+import quarry.meta.ledgerview.audit.Export;
+import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.view.View;
+
+/** Writes a billing cut. */
+@Command(
+    name = "export",
+    description = {
+      "Write the views at one index, which covers every write acknowledged before now.",
+      "The inventory is left out unless --views names it."
+    },
+    mixinStandardHelpOptions = true)
+final class ExportCommand implements Callable<Integer> {
+  @Mixin private DatabaseOption database;
+  @Mixin private SourceOptions cluster;
+  @Mixin private ViewOptions viewOptions;
+  @Mixin private Output output;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "A new or empty folder, for a file per view and manifest.json.")
+  private Path folder;
+
+  @Option(names = "--format", defaultValue = "csv", description = "csv (the default) or json.")
+  private String format;
+
+  @Override
+  public Integer call() throws IOException {
+    ExportFormat chosen =
+        switch (format.toLowerCase(Locale.ROOT)) {
+          case "csv" -> ExportFormat.CSV;
+          case "json" -> ExportFormat.JSON;
+          default -> throw new IllegalArgumentException("--format must be csv or json");
+        };
+    try (ClientSource source = cluster.connect();
+        DatabaseSnapshot snapshot = database.snapshot()) {
+      List<View> views = viewOptions.storedTotals(snapshot);
+      SourceReader reader = new SourceReader(source);
+      Cut cut = new Cut(snapshot, views, reader, reader.freshIndex());
+      output.print(
+          Export.write(cut, views, chosen, folder),
+          "Wrote %d views at index %d to %s".formatted(views.size(), cut.index(), folder));
+    }
+    return 0;
+  }
+}

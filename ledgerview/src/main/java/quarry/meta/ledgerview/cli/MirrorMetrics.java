@@ -1,0 +1,82 @@
+package quarry.meta.ledgerview.cli;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToDoubleFunction;
+import quarry.meta.ledgerview.mirror.ViewState;
+
+/** A running mirror's Prometheus metrics, each labelled by view. Thread-safe. */
+final class MirrorMetrics {
+  private static final String PREFIX = "quarry_ledgerview_";
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Map<String, ViewState> states = new ConcurrentHashMap<>();
+  private final Counter changes = counter("changes", "Changes from the log that were committed");
+  private final Counter failures = counter("failures", "Failures of the source, database or view");
+  private final Counter builds = counter("builds", "Builds that the mirror itself found necessary");
+  private final Histogram commitLag =
+      Histogram.builder()
+          .name(PREFIX + "commit_lag_seconds")
+          .help("From the oldest write in a transaction to its commit")
+          .labelNames("view")
+          .classicOnly()
+          .classicUpperBounds(.025, .05, .075, .1, .15, .25, .5, 1, 2.5, 10, 60)
+          .register(registry);
+
+  MirrorMetrics() {
+    gauge("applied_index", "The index that the view equals", ViewStatus::index);
+    gauge("lag_entries", "Entries behind the source", ViewStatus::lagEntries);
+    gauge("lag_seconds", "The age of what the view shows", s -> s.lagMs() / 1e3);
+    gauge("following", "1 if built and committing", s -> s.state().equals("following") ? 1 : 0);
+    gauge("building", "1 while a build is under way", s -> s.build() == null ? 0 : 1);
+    gauge("build_objects", "Objects scanned", s -> s.build() == null ? 0 : s.build().objects());
+    gauge(
+        "build_expected_objects",
+        "About how many objects the build will scan",
+        s -> s.build() == null ? 0 : s.build().expectedObjects());
+  }
+
+  PrometheusRegistry registry() {
+    return registry;
+  }
+
+  void stands(String view, ViewState state) {
+    states.put(view, state);
+  }
+
+  void committed(String view, int changeCount, long lagMs) {
+    changes.labelValues(view).inc(changeCount);
+    commitLag.labelValues(view).observe(lagMs / 1e3);
+  }
+
+  void failed(String view) {
+    failures.labelValues(view).inc();
+  }
+
+  void buildStarted(String view) {
+    builds.labelValues(view).inc();
+  }
+
+  private Counter counter(String name, String help) {
+    return Counter.builder().name(PREFIX + name).help(help).labelNames("view").register(registry);
+  }
+
+  private void gauge(String name, String help, ToDoubleFunction<ViewStatus> value) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .labelNames("view")
+        .callback(
+            gauge -> {
+              long nowMs = System.currentTimeMillis();
+              states.forEach(
+                  (view, state) ->
+                      gauge.call(value.applyAsDouble(ViewStatus.of(view, state, nowMs)), view));
+            })
+        .register(registry);
+  }
+}

@@ -1,0 +1,73 @@
+package quarry.meta.ledgerview.cli;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import quarry.meta.ledgerview.mirror.Pacing;
+import quarry.meta.ledgerview.mirror.Source;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewMirror;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.view.View;
+
+/** Runs each view's mirror on a thread of its own. */
+final class MirrorThreads {
+  private MirrorThreads() {}
+
+  /**
+   * Returns only by throwing: when the caller is interrupted, or a mirror cannot go on. All the
+   * threads have ended by then.
+   */
+  static void run(List<View> views, Source source, Database database, MirrorMetrics metrics)
+      throws InterruptedException, ExecutionException {
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
+      List<CompletableFuture<?>> running = new ArrayList<>();
+      for (View view : views) {
+        Semaphore replies = new Semaphore(0);
+        ViewMirror mirror =
+            new ViewMirror(
+                view,
+                new SourceReader(source, replies::release),
+                database.store(view.table()),
+                Pacing.of(view.table()),
+                InstantSource.system(),
+                new ViewReporter(view.table().name(), metrics));
+        running.add(CompletableFuture.runAsync(() -> drive(mirror, replies), threads));
+      }
+      try {
+        CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new)).get();
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof WrongDatabaseException refusal) {
+          throw refusal;
+        }
+        throw e;
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private static void drive(ViewMirror mirror, Semaphore replies) {
+    try {
+      while (true) {
+        replies.drainPermits();
+        long dueMs = mirror.poll(nowMs());
+        boolean _ = replies.tryAcquire(dueMs - nowMs(), TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

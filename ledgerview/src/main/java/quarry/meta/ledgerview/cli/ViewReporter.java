@@ -1,0 +1,83 @@
+package quarry.meta.ledgerview.cli;
+
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.SourceException;
+import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.sql.DatabaseException;
+
+/** Turns one view's events into log lines and metrics. */
+final class ViewReporter implements MirrorEvents {
+  private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+
+  /** A lasting problem is retried several times a second, but logged only this often. */
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final String view;
+  private final MirrorMetrics metrics;
+  private ViewState state = new ViewState(null, null, false);
+  private long warnedAtNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+  ViewReporter(String view, MirrorMetrics metrics) {
+    this.view = view;
+    this.metrics = metrics;
+    metrics.stands(view, state);
+  }
+
+  @Override
+  public void loaded(ViewState loaded) {
+    state = loaded;
+    metrics.stands(view, loaded);
+  }
+
+  @Override
+  public void committed(Generation before, Generation after, int changes, long oldestEntryMs) {
+    if (!after.published()) {
+      loaded(new ViewState(state.published(), after, state.hasRetired()));
+    } else if (!before.published()) {
+      LOG.info("{} is built, at index {}", view, after.index());
+      loaded(new ViewState(after, null, state.hasRetired()));
+    } else {
+      loaded(new ViewState(after, state.building(), state.hasRetired()));
+      if (changes > 0) {
+        metrics.committed(view, changes, System.currentTimeMillis() - oldestEntryMs);
+      }
+    }
+  }
+
+  @Override
+  public void buildStarted(String reason) {
+    LOG.info("Building {} from a snapshot, because {}", view, reason);
+    metrics.buildStarted(view);
+  }
+
+  @Override
+  public void fenced() {
+    if (mayWarn()) {
+      LOG.warn("{} was moved by another mirror, a rebuild or a restore; going on from there", view);
+    }
+  }
+
+  @Override
+  public void failed(RuntimeException problem) {
+    metrics.failed(view);
+    if (!mayWarn()) {
+      return;
+    }
+    if (problem instanceof SourceException || problem instanceof DatabaseException) {
+      LOG.warn("{} will try again after: {}", view, problem.getMessage());
+    } else {
+      LOG.error("{} cannot advance", view, problem);
+    }
+  }
+
+  private boolean mayWarn() {
+    long now = System.nanoTime();
+    boolean due = now - warnedAtNanos >= WARNING_INTERVAL_NANOS;
+    warnedAtNanos = due ? now : warnedAtNanos;
+    return due;
+  }
+}

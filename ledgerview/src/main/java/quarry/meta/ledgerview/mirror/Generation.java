@@ -1,0 +1,56 @@
+package quarry.meta.ledgerview.mirror;
+
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one copy of a view's rows stands. Its rows are always exactly the view of the objects that
+ * were live at {@code index} and lie before {@code scan.position}.
+ *
+ * @param number grows with each build of the view
+ * @param published whether these are the rows that SQL readers see
+ * @param definition of the view that made the rows
+ * @param scan null once every object is covered
+ */
+public record Generation(
+    long number,
+    boolean published,
+    String definition,
+    long index,
+    @Nullable ScanProgress scan,
+    Freshness freshness) {
+
+  /**
+   * How far a build has read.
+   *
+   * @param expectedObjects the source's estimate of the total
+   */
+  public record ScanProgress(ByteString position, long objects, long expectedObjects) {
+    public static final ScanProgress START = new ScanProgress(ByteString.EMPTY, 0, 0);
+  }
+
+  /**
+   * For monitoring only: no decision depends on it.
+   *
+   * @param sourceIndex the newest index that the mirror had heard of
+   * @param currentAtMs the rows reflect about everything that was written until this time
+   * @param committedAtMs when the mirror last committed, which it does even while idle
+   */
+  public record Freshness(long sourceIndex, long currentAtMs, long committedAtMs) {}
+
+  /** A build that has read nothing. */
+  public static Generation empty(long number, String definition) {
+    return new Generation(number, false, definition, 0, ScanProgress.START, new Freshness(0, 0, 0));
+  }
+
+  /** Whether the two describe the same rows, in the same role. */
+  public boolean standsWith(@Nullable Generation other) {
+    return other != null
+        && number == other.number
+        && published == other.published
+        && index == other.index
+        && definition.equals(other.definition)
+        && Objects.equals(scan, other.scan);
+  }
+}

@@ -1,0 +1,202 @@
+package quarry.meta.ledgerview.mirror;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.Generation.Freshness;
+import quarry.meta.ledgerview.mirror.Generation.ScanProgress;
+import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ScanPage;
+
+/**
+ * Moves one generation of a view forward in memory, and offers batches to commit.
+ *
+ * <p>A build holds no snapshot open. Each scanned page is exact at an index of its own. The lane
+ * first brings the objects that it already covers to that index, from the log, and then adds the
+ * page. A change to a key that is not covered yet is skipped, since a later page will show its
+ * outcome. So the invariant of {@link Generation} holds after every step, and a build can resume
+ * from any commit, at any replica.
+ */
+final class Lane {
+  /** The rows to commit, and where the generation then stands. */
+  record Batch(Generation next, List<Row> rows, long oldestEntryMs, int changes) {}
+
+  private final SourceReader source;
+  private final Pacing pacing;
+  private final RowChanges pending;
+  private Generation committed;
+
+  // Where the committed rows and the pending changes stand together.
+  private long index;
+  private @Nullable ScanProgress scan;
+
+  private ChangeFeed feed;
+  private SourceReader.@Nullable Call<ScanPage> scanCall;
+  private SourceReader.@Nullable Answer<ScanPage> page;
+  private long nextFetchMs;
+  private long currentAtMs;
+
+  private boolean uncommitted;
+  private long batchStartMs;
+  private long oldestEntryMs;
+  private int changes;
+
+  Lane(View view, SourceReader source, Pacing pacing, Generation committed) {
+    this.source = source;
+    this.pacing = pacing;
+    this.pending = new RowChanges(view);
+    this.committed = committed;
+    this.index = committed.index();
+    this.scan = committed.scan();
+    this.feed = new ChangeFeed(source, index);
+    this.currentAtMs = committed.freshness().currentAtMs();
+  }
+
+  Generation committed() {
+    return committed;
+  }
+
+  boolean isScanning() {
+    return scan != null;
+  }
+
+  /**
+   * Does a bounded amount of work. Returns the time of the next call: {@link Long#MAX_VALUE} if
+   * only a reply can help.
+   *
+   * @throws SourceException if a read failed; the lane is intact and may be called again
+   */
+  long advance(long nowMs, long wallMs) {
+    return scan != null ? advanceScan(scan, nowMs, wallMs) : follow(nowMs, wallMs);
+  }
+
+  /** Whether a batch should be committed now. */
+  boolean isDue(long nowMs) {
+    return uncommitted
+        && (isFull() || isCaughtUp() || nowMs - batchStartMs >= pacing.batchMs());
+  }
+
+  /**
+   * Empties the lane into a batch, which publishes the generation if it is whole and has reached
+   * {@code publishedIndex}. Unless the batch is committed, the lane must be dropped.
+   */
+  Batch takeBatch(long publishedIndex, long wallMs) {
+    Freshness freshness = new Freshness(Math.max(index, feed.sourceIndex()), currentAtMs, wallMs);
+    boolean published = scan == null && index >= publishedIndex;
+    committed =
+        new Generation(
+            committed.number(), published, committed.definition(), index, scan, freshness);
+    Batch batch = new Batch(committed, pending.drain(), oldestEntryMs, changes);
+    uncommitted = false;
+    changes = 0;
+    return batch;
+  }
+
+  private long follow(long nowMs, long wallMs) {
+    boolean received = feed.receive();
+    if (feed.fetchedIndex() < feed.sourceIndex()) {
+      feed.fetch();
+    }
+    if (applyEntries(Long.MAX_VALUE) || received) {
+      currentAtMs = isCaughtUp() ? wallMs : currentAtMs;
+      markUncommitted(nowMs);
+      return nowMs;
+    }
+    if (!feed.isFetching()) {
+      if (nowMs < nextFetchMs) {
+        return nextFetchMs;
+      }
+      nextFetchMs = nowMs + pacing.fetchIntervalMs();
+      feed.fetch();
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long advanceScan(ScanProgress covered, long nowMs, long wallMs) {
+    SourceReader.Answer<ScanPage> next = page != null ? page : receivePage(covered);
+    if (next == null) {
+      return Long.MAX_VALUE;
+    }
+    if (index == next.index()) {
+      addPage(covered, next.body());
+      currentAtMs = wallMs;
+    } else {
+      boolean received = feed.receive();
+      if (feed.fetchedIndex() < next.index()) {
+        feed.fetch();
+      }
+      if (!applyEntries(next.index()) && !received) {
+        return Long.MAX_VALUE;
+      }
+    }
+    markUncommitted(nowMs);
+    return nowMs;
+  }
+
+  /** Takes the page in flight, and asks for the next so that the source reads while we fold. */
+  private SourceReader.@Nullable Answer<ScanPage> receivePage(ScanProgress covered) {
+    if (scanCall == null) {
+      scanCall = source.scan(covered.position(), index);
+    }
+    SourceReader.Call<ScanPage> call = scanCall;
+    if (!call.isDone()) {
+      return null;
+    }
+    scanCall = null;
+    SourceReader.Answer<ScanPage> answer = call.get();
+    if (answer.index() < index) {
+      throw new IllegalStateException("a page at " + answer.index() + " came after " + index);
+    }
+    if (covered.position().isEmpty()) {
+      // Nothing is covered yet, so no earlier entry matters.
+      index = answer.index();
+      feed = new ChangeFeed(source, index);
+    }
+    if (!answer.body().getNext().isEmpty()) {
+      scanCall = source.scan(answer.body().getNext(), answer.index());
+    }
+    page = answer;
+    return answer;
+  }
+
+  private void addPage(ScanProgress covered, ScanPage body) {
+    long objects = covered.objects() + pending.add(body);
+    long expected = Math.max(covered.expectedObjects(), body.getEstimatedObjects());
+    scan = body.getNext().isEmpty() ? null : new ScanProgress(body.getNext(), objects, expected);
+    page = null;
+  }
+
+  /** Applies whole entries up to {@code limit}, while there is room. Returns whether it moved. */
+  private boolean applyEntries(long limit) {
+    ChangeEntry entry;
+    while (!isFull() && (entry = feed.next(limit)) != null) {
+      oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
+      currentAtMs = entry.getTimeMs();
+      changes += entry.getChangesCount();
+      for (Change change : entry.getChangesList()) {
+        if (scan == null
+            || ScanPosition.isBefore(change.getBucket(), change.getKey(), scan.position())) {
+          pending.apply(change);
+        }
+      }
+    }
+    long before = index;
+    index = Math.min(limit, feed.consumedIndex());
+    return index > before;
+  }
+
+  private void markUncommitted(long nowMs) {
+    batchStartMs = uncommitted ? batchStartMs : nowMs;
+    uncommitted = true;
+  }
+
+  private boolean isFull() {
+    return pending.size() >= pacing.batchRows();
+  }
+
+  private boolean isCaughtUp() {
+    return scan == null && index >= feed.sourceIndex();
+  }
+}

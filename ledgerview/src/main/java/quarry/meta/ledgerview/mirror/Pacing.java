@@ -1,0 +1,20 @@
+package quarry.meta.ledgerview.mirror;
+
+import quarry.meta.ledgerview.view.Table;
+
+/**
+ * How much work goes into a transaction. Whole entries and whole pages always stay together, so a
+ * transaction may pass these limits by one of either.
+ *
+ * @param fetchIntervalMs the least time between two fetches while caught up. Each fetch ends in a
+ *     commit, so this trades lag for fewer commits.
+ * @param batchMs how long a backlog or a scan is folded in memory before it is committed
+ * @param batchRows bounds the heap, and the time that other views wait for SQLite's one writer
+ */
+public record Pacing(long fetchIntervalMs, long batchMs, int batchRows) {
+
+  /** Totals gain from long batches, in which changes to one row merge. An inventory's do not. */
+  public static Pacing of(Table table) {
+    return new Pacing(20, 500, table.kind() == Table.Kind.TOTALS ? 20_000 : 2_000);
+  }
+}

@@ -1,0 +1,119 @@
+package quarry.meta.ledgerview.mirror;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.ReadIndex;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.ScanPage;
+
+/**
+ * The reads that Ledgerview makes. All but {@link #freshIndex} are bounded-stale, so a listener
+ * answers them alone and mirrors cost the leader nothing. Thread-safe.
+ */
+public final class SourceReader {
+  /** A listener's default lag limit. Every answer names its index, so age costs no accuracy. */
+  private static final int STALENESS_MS = 2000;
+
+  /** Several thousand records, so that a round trip costs little beside a page. */
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** How long the source holds a request for changes while there are none. */
+  private static final int LONG_POLL_MS = 1000;
+
+  private final Source source;
+  private final Runnable onReply;
+
+  /** Calls {@code onReply}, on any thread, after each call is done. */
+  public SourceReader(Source source, Runnable onReply) {
+    this.source = source;
+    this.onReply = onReply;
+  }
+
+  /** For a caller that blocks in {@link Call#get}. */
+  public SourceReader(Source source) {
+    this(source, () -> {});
+  }
+
+  public String clusterId() {
+    return source.clusterId();
+  }
+
+  public Call<ChangePage> changes(long afterIndex) {
+    ReadChanges.Builder read =
+        ReadChanges.newBuilder()
+            .setAfterIndex(afterIndex)
+            .setMaxBytes(PAGE_BYTES)
+            .setWaitMs(LONG_POLL_MS);
+    return call(stale(afterIndex).setReadChanges(read), ChangePage.parser());
+  }
+
+  /** The page is exact at whatever index its reply names. */
+  Call<ScanPage> scan(ByteString from, long minIndex) {
+    Scan.Builder scan = Scan.newBuilder().setFrom(from).setMaxBytes(PAGE_BYTES);
+    return call(stale(minIndex).setScan(scan), ScanPage.parser());
+  }
+
+  /** Blocks for an index that covers every write acknowledged before this call. */
+  public long freshIndex() {
+    Request.Builder request = Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance());
+    return call(request, ReadIndex.parser()).get().index();
+  }
+
+  private static Request.Builder stale(long minIndex) {
+    return Request.newBuilder().setMaxStalenessMs(STALENESS_MS).setMinIndex(minIndex);
+  }
+
+  private <T> Call<T> call(Request.Builder request, Parser<T> parser) {
+    CompletableFuture<Reply> reply = source.send(request.setClusterId(clusterId()).build());
+    reply.whenComplete((_, _) -> onReply.run());
+    return new Call<>(reply, parser);
+  }
+
+  /** A reply's body, and the index of the replica that sent it. */
+  public record Answer<T>(long index, T body) {}
+
+  /** A read in flight. Its reply is parsed by the thread that takes it, not by the client's. */
+  public static final class Call<T> {
+    private final CompletableFuture<Reply> future;
+    private final Parser<T> parser;
+
+    private Call(CompletableFuture<Reply> future, Parser<T> parser) {
+      this.future = future;
+      this.parser = parser;
+    }
+
+    boolean isDone() {
+      return future.isDone();
+    }
+
+    /**
+     * Blocks unless the call is done.
+     *
+     * @throws SourceException if it failed
+     */
+    public Answer<T> get() {
+      try {
+        Reply reply = future.join();
+        if (reply.getError() != ErrorCode.OK) {
+          throw new SourceException(reply.getError(), reply.getMessage(), null);
+        }
+        CodedInputStream body = reply.getBody().newCodedInput();
+        body.enableAliasing(true);
+        return new Answer<>(reply.getIndex(), parser.parseFrom(body));
+      } catch (CompletionException e) {
+        throw new SourceException(ErrorCode.UNAVAILABLE, String.valueOf(e.getCause()), e);
+      } catch (InvalidProtocolBufferException e) {
+        throw new SourceException(ErrorCode.INTERNAL, "the reply is malformed", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package quarry.meta.ledgerview.mirror;
+
+/** The database is not one that this mirror may use. Trying again will not help. */
+public final class WrongDatabaseException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public WrongDatabaseException(String message) {
+    super(message);
+  }
+
+  /** Throws unless the two clusters are the same. */
+  public static void checkCluster(String mirrored, String offered) {
+    if (!mirrored.equals(offered)) {
+      throw new WrongDatabaseException(
+          "the database mirrors cluster %s, not %s; use another database or other seeds"
+              .formatted(mirrored, offered));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package quarry.meta.ledgerview.sql;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import quarry.meta.ledgerview.view.Column;
+
+/** All that differs between the databases. Its {@code toString} names one without its password. */
+public interface Dialect {
+  /** Connects, for short write transactions. */
+  Connection connectWriter() throws SQLException;
+
+  /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
+  Connection connectReader() throws SQLException;
+
+  /** Whether views gain from a connection each, because they can write at the same time. */
+  boolean writesInParallel();
+
+  /** Text types must compare by their UTF-8 bytes. */
+  String typeName(Column.Type type);
+
+  String bytesTypeName();
+
+  /** Whether {@link Column.Type#ANY_TEXT} is stored as bytes. */
+  boolean storesAnyTextAsBytes();
+
+  /** What follows the columns in {@code CREATE TABLE}. */
+  String tableOptions();
+
+  /** An expression that adds two {@link Column.Type#SUM} values exactly, at any size. */
+  String exactSum(String left, String right);
+
+  /** A query that returns a row if the table named by its parameter exists. */
+  String existsQuery();
+
+  /** SQLite for a path or a {@code jdbc:sqlite:} URL, and PostgreSQL for its JDBC URL. */
+  static Dialect of(String location) {
+    if (location.startsWith("jdbc:postgresql:")) {
+      return new PostgresDialect(location);
+    }
+    String path = location.replaceFirst("^jdbc:sqlite:", "");
+    if (path.isEmpty() || path.startsWith("jdbc:") || path.contains("://")) {
+      throw new IllegalArgumentException(
+          "the database must be a file's path or a URL like jdbc:postgresql://HOST/NAME");
+    }
+    return new SqliteDialect(Path.of(path));
+  }
+}

@@ -1,0 +1,121 @@
+package quarry.meta.ledgerview.sql;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.sqlite.Function;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
+import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.view.Column;
+
+/** SQLite in WAL mode, where readers see a snapshot and never block the one writer. */
+final class SqliteDialect implements Dialect {
+  /** How long to wait for another process's write. */
+  private static final int BUSY_TIMEOUT_MS = 5000;
+
+  /** Outside the heap. Holds the totals, and the inner pages of a large inventory. */
+  private static final int CACHE_KIB = 256 * 1024;
+
+  /** What the write-ahead log shrinks to after a long reader has made it grow. */
+  private static final int WAL_LIMIT_BYTES = 256 << 20;
+
+  private final Path file;
+
+  SqliteDialect(Path file) {
+    this.file = file.toAbsolutePath();
+  }
+
+  @Override
+  public Connection connectWriter() throws SQLException {
+    SQLiteConfig config = config();
+    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.setCacheSize(-CACHE_KIB);
+    config.setJournalSizeLimit(WAL_LIMIT_BYTES);
+    Connection connection = connect(config);
+    Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
+    return connection;
+  }
+
+  @Override
+  public Connection connectReader() throws SQLException {
+    SQLiteConfig config = config();
+    config.resetOpenMode(SQLiteOpenMode.CREATE);
+    return connect(config);
+  }
+
+  private static SQLiteConfig config() {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(BUSY_TIMEOUT_MS);
+    config.setGetGeneratedKeys(false);
+    return config;
+  }
+
+  /** As a URI, so that a question mark in the path is not taken for the start of options. */
+  private Connection connect(SQLiteConfig config) throws SQLException {
+    return config.createConnection("jdbc:sqlite:" + file.toUri());
+  }
+
+  @Override
+  public boolean writesInParallel() {
+    return false;
+  }
+
+  /** A sum has no declared type, since any numeric one would round a large value to a float. */
+  @Override
+  public String typeName(Column.Type type) {
+    return switch (type) {
+      case TEXT, ANY_TEXT -> "TEXT";
+      case NUMBER -> "INTEGER";
+      case SUM -> "";
+    };
+  }
+
+  @Override
+  public String bytesTypeName() {
+    return "BLOB";
+  }
+
+  @Override
+  public boolean storesAnyTextAsBytes() {
+    return false;
+  }
+
+  @Override
+  public String tableOptions() {
+    return "WITHOUT ROWID";
+  }
+
+  /** SQLite's own addition turns to floating point on overflow. */
+  @Override
+  public String exactSum(String left, String right) {
+    return ("CASE typeof(%1$s + %2$s) WHEN 'integer' THEN %1$s + %2$s"
+            + " ELSE big_sum(%1$s, %2$s) END")
+        .formatted(left, right);
+  }
+
+  @Override
+  public String existsQuery() {
+    return "SELECT 1 FROM sqlite_master WHERE name = ?";
+  }
+
+  @Override
+  public String toString() {
+    return file.toString();
+  }
+
+  /** Adds whole numbers of any size. One past 64 bits is stored as its decimal digits. */
+  private static final class BigSum extends Function {
+    @Override
+    protected void xFunc() throws SQLException {
+      Object sum = Row.narrow(new BigInteger(value_text(0)).add(new BigInteger(value_text(1))));
+      if (sum instanceof Long small) {
+        result(small);
+      } else {
+        result(sum.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package quarry.meta.ledgerview;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.mirror.Source;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ScanPage;
+
+/**
+ * A log, served in tiny pages by replicas that may lag, fail or have compacted it. One thread drives
+ * it; any may call {@link #objectsAt}.
+ */
+final class FakeCluster implements Source {
+  /** A live object. */
+  record Item(String bucket, ObjectRecord record) {}
+
+  /** A put, or with a negative size a delete. */
+  record Op(String bucket, String key, long size, String storageClass) {
+    static Op put(String key, long size) {
+      return new Op("logs", key, size, "");
+    }
+
+    static Op delete(String key) {
+      return put(key, -1);
+    }
+  }
+
+  private static final int PAGE_ITEMS = 7;
+  private static final List<String> BUCKETS = List.of("logs", "logs-2", "logs.3", "zoo");
+  private static final List<String> SEGMENTS = List.of("a", "a\0b", "😀", "Ａ", "=x'\"", "");
+  private static final long[] SIZES = {0, 1, 1023, 1024, 4096, 5_000_000, Long.MAX_VALUE};
+
+  private final String clusterId;
+  private final Random random;
+  private final List<ChangeEntry> log = new ArrayList<>(List.of(ChangeEntry.getDefaultInstance()));
+  private final List<NavigableMap<ByteString, Item>> states = new CopyOnWriteArrayList<>();
+  private final List<Runnable> undelivered = new ArrayList<>();
+  private long compactedIndex;
+
+  /** Each answer comes from a replica that is up to this many entries behind. */
+  int maxLag;
+
+  /** The share of reads that fail. */
+  double failures;
+
+  /** The share of reads that reach a replica that has just installed a snapshot. */
+  double freshInstalls;
+
+  /** Whether replies wait for {@link #deliver}. */
+  boolean delayed;
+
+  int scansFromStart;
+  int linearizableReads;
+
+  FakeCluster(String clusterId, Random random) {
+    this.clusterId = clusterId;
+    this.random = random;
+    states.add(new TreeMap<>(ByteString.unsignedLexicographicalComparator()));
+  }
+
+  long head() {
+    return states.size() - 1L;
+  }
+
+  NavigableMap<ByteString, Item> objectsAt(long index) {
+    return states.get((int) index);
+  }
+
+  void compact() {
+    compactedIndex = head();
+  }
+
+  /** Appends one entry. */
+  void write(Op... ops) {
+    NavigableMap<ByteString, Item> objects = new TreeMap<>(objectsAt(head()));
+    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(head() + 1);
+    for (Op op : ops) {
+      ByteString key = ByteString.copyFromUtf8(op.key);
+      ByteString position = ScanPosition.of(op.bucket, key);
+      Change.Builder change = Change.newBuilder().setBucket(op.bucket).setKey(key);
+      Item before = objects.remove(position);
+      if (before != null) {
+        change.setBefore(before.record.toBuilder().clearKey());
+      }
+      if (op.size >= 0) {
+        ObjectRecord.Builder after =
+            ObjectRecord.newBuilder()
+                .setSize(op.size)
+                .setEtag("e" + entry.getIndex())
+                .setStorageClass(op.storageClass)
+                .setModifiedMs(entry.getIndex() * 10)
+                .setVersion(entry.getIndex());
+        change.setAfter(after.build());
+        objects.put(position, new Item(op.bucket, after.setKey(key).build()));
+      }
+      entry.addChanges(change);
+    }
+    log.add(entry.build());
+    states.add(objects);
+  }
+
+  /** Appends entries of up to four awkward keys. Some entries change nothing. */
+  void writeRandom(int entries) {
+    for (int i = 0; i < entries; i++) {
+      Op[] ops = new Op[random.nextInt(5)];
+      for (int j = 0; j < ops.length; j++) {
+        String key = random.nextBoolean() ? "k.gz" : pick(SEGMENTS) + "/" + pick(List.of("", "x/y"));
+        long size = random.nextInt(3) == 0 ? -1 : SIZES[random.nextInt(SIZES.length)];
+        ops[j] = new Op(pick(BUCKETS), key, size, pick(List.of("", "", "GLACIER")));
+      }
+      write(ops);
+    }
+  }
+
+  /** Completes about half of the replies that are on their way. */
+  void deliver() {
+    List<Runnable> due = undelivered.stream().filter(_ -> random.nextBoolean()).toList();
+    undelivered.removeAll(due);
+    due.forEach(Runnable::run);
+  }
+
+  Verifier.PinnedScan pin(Runnable beforeEachPage) {
+    long index = head();
+    return new Verifier.PinnedScan(
+        index,
+        0,
+        from -> {
+          beforeEachPage.run();
+          return CompletableFuture.completedFuture(page(index, from));
+        });
+  }
+
+  @Override
+  public String clusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public CompletableFuture<Reply> send(Request request) {
+    if (!delayed) {
+      return CompletableFuture.completedFuture(answer(request));
+    }
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    undelivered.add(() -> reply.complete(answer(request)));
+    return reply;
+  }
+
+  private Reply answer(Request request) {
+    if (!request.getClusterId().equals(clusterId)) {
+      return Replies.error(ErrorCode.WRONG_CLUSTER, "another cluster");
+    }
+    if (random.nextDouble() < failures || request.getMinIndex() > head()) {
+      return Replies.unavailable("the listener died");
+    }
+    if (!request.hasMaxStalenessMs()) {
+      linearizableReads++;
+      return Replies.ok(head());
+    }
+    long applied = Math.max(request.getMinIndex(), head() - random.nextInt(maxLag + 1));
+    if (request.hasScan()) {
+      scansFromStart += request.getScan().getFrom().isEmpty() ? 1 : 0;
+      return Replies.ok(applied, page(applied, request.getScan().getFrom()));
+    }
+    return changes(applied, request.getReadChanges().getAfterIndex());
+  }
+
+  private Reply changes(long applied, long after) {
+    if (after < (random.nextDouble() < freshInstalls ? applied : compactedIndex)) {
+      return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
+    }
+    long last = Math.min(applied, after + PAGE_ITEMS);
+    ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last);
+    log.subList((int) after + 1, (int) last + 1).stream()
+        .filter(entry -> entry.getChangesCount() > 0)
+        .forEach(page::addEntries);
+    return Replies.ok(applied, page.build());
+  }
+
+  private ScanPage page(long index, ByteString from) {
+    ScanPage.Builder page = ScanPage.newBuilder().setEstimatedObjects(objectsAt(index).size());
+    for (Map.Entry<ByteString, Item> each : objectsAt(index).tailMap(from).entrySet()) {
+      if (page.getBucketsCount() == PAGE_ITEMS) {
+        return page.setNext(each.getKey()).build();
+      }
+      Item item = each.getValue();
+      page.addBuckets(BucketObjects.newBuilder().setBucket(item.bucket).addObjects(item.record));
+    }
+    return page.build();
+  }
+
+  private String pick(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

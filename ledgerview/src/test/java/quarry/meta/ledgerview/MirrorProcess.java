@@ -1,0 +1,104 @@
+package quarry.meta.ledgerview;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.Pacing;
+import quarry.meta.ledgerview.mirror.Source;
+import quarry.meta.ledgerview.mirror.SourceException;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewMirror;
+import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.ledgerview.view.View;
+
+/** One run of the mirror, stepped by the test, with a hook at every step of every transaction. */
+final class MirrorProcess implements MirrorEvents, AutoCloseable {
+  /** Batches of a few rows, so that every scan and backlog takes several transactions. */
+  static final Pacing SMALL_BATCHES = new Pacing(20, 100, 4);
+
+  /** May throw to make the step fail. */
+  @FunctionalInterface
+  interface Hook {
+    /** The step is connectWriter, executeUpdate, executeBatch, commit, or committed. */
+    void at(String step, Object target) throws SQLException;
+  }
+
+  final List<ViewMirror> mirrors = new ArrayList<>();
+  final List<RuntimeException> failures = new ArrayList<>();
+  Hook hook = (_, _) -> {};
+  int fenced;
+  int builds;
+
+  private final Database database;
+
+  MirrorProcess(String url, Source source, List<View> views) {
+    database = new Database(hooked(Dialect.class, Dialect.of(url)));
+    for (View view : views) {
+      mirrors.add(
+          new ViewMirror(
+              view,
+              new SourceReader(source),
+              database.store(view.table()),
+              SMALL_BATCHES,
+              InstantSource.system(),
+              this));
+    }
+  }
+
+  @Override
+  public void failed(RuntimeException problem) {
+    if (!(problem instanceof SourceException)) {
+      failures.add(problem);
+    }
+  }
+
+  @Override
+  public void fenced() {
+    fenced++;
+  }
+
+  @Override
+  public void buildStarted(String reason) {
+    builds++;
+  }
+
+  /** Drops the connections without a commit, as the death of a process does. */
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private <T> T hooked(Class<T> type, T real) {
+    List<String> steps = List.of("connectWriter", "executeUpdate", "executeBatch", "commit");
+    return type.cast(
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (steps.contains(method.getName())) {
+                hook.at(method.getName(), real);
+              }
+              Object result;
+              try {
+                result = method.invoke(real, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
+              if (method.getName().equals("commit")) {
+                hook.at("committed", real);
+              }
+              return switch (result) {
+                case Connection connection -> hooked(Connection.class, connection);
+                case PreparedStatement statement -> hooked(PreparedStatement.class, statement);
+                case null, default -> result;
+              };
+            }));
+  }
+}

@@ -1,0 +1,80 @@
+package quarry.meta.ledgerview;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A billing job: reads the documented tables with plain SQL, and checks them against a replay. */
+final class SqlReader implements AutoCloseable {
+  private final Connection connection;
+  private final FakeCluster cluster;
+  private final Map<String, Long> highest = new HashMap<>();
+
+  SqlReader(String url, FakeCluster cluster) throws SQLException {
+    this.cluster = cluster;
+    connection = DriverManager.getConnection(url);
+    if (url.startsWith("jdbc:postgresql")) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    }
+    connection.setAutoCommit(false);
+  }
+
+  /** Checks every view in one transaction, and returns their indexes. */
+  Map<String, Long> check() throws SQLException {
+    Map<String, Long> indexes = new HashMap<>();
+    for (String line : query("SELECT view_name, applied_index, definition FROM view_progress")) {
+      List<String> cells = List.of(line.split("\\|", -1));
+      String view = cells.getFirst();
+      long index = Long.parseLong(cells.get(1));
+      assertThat(query("SELECT * FROM " + view))
+          .as("%s at index %d", view, index)
+          .isEqualTo(Replay.rows(view, cells.get(2), cluster.objectsAt(index).values()));
+      indexes.put(view, index);
+    }
+    endTransaction();
+    return indexes;
+  }
+
+  void endTransaction() throws SQLException {
+    connection.commit();
+  }
+
+  /** Also checks that no view has vanished or gone back since the last call. */
+  Map<String, Long> checkAdvancing() throws SQLException {
+    Map<String, Long> indexes = check();
+    highest.forEach((view, index) -> assertThat(indexes.get(view)).isGreaterThanOrEqualTo(index));
+    highest.putAll(indexes);
+    return indexes;
+  }
+
+  /** One line per row, sorted. Leaves the transaction open. */
+  List<String> query(String sql) throws SQLException {
+    List<String> lines = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        Object[] cells = new Object[rows.getMetaData().getColumnCount()];
+        for (int i = 0; i < cells.length; i++) {
+          Object cell = rows.getObject(i + 1);
+          cells[i] = cell instanceof byte[] bytes ? new String(bytes, UTF_8) : cell;
+        }
+        lines.add(Replay.line(cells));
+      }
+    }
+    return lines.stream().sorted().toList();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

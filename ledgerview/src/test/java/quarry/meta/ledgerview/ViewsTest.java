@@ -1,0 +1,131 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.ledgerview.FakeCluster.Op.delete;
+import static quarry.meta.ledgerview.FakeCluster.Op.put;
+
+import example.UsageByExtension;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.meta.ledgerview.view.PrefixUsage;
+import quarry.meta.ledgerview.view.StoredObject;
+import quarry.meta.ledgerview.view.Table;
+import quarry.meta.ledgerview.view.View;
+
+/** What the tables hold, and how views are added and changed. */
+class ViewsTest extends OnEachEngine {
+  @Test
+  void theDocumentedColumnsHoldTheTotals() throws Exception {
+    cluster.write(put("a/b/c/d", 10), put("a/e", 5000), put("top", 0));
+    rig.settle(rig.start());
+    assertThat(rig.query("SELECT bucket, storage_class, objects, bytes FROM bucket_usage"))
+        .containsExactly("logs|STANDARD|3|5010");
+    assertThat(rig.query("SELECT depth, prefix, objects, bytes FROM prefix_usage"))
+        .containsExactly("1|a/|2|5010", "2|a/b/|1|10");
+    assertThat(rig.query("SELECT min_size, max_size, objects FROM size_histogram"))
+        .containsExactly("0|0|1", "1|1023|1", "4096|16383|1");
+    assertThat(rig.query("SELECT key, size FROM objects WHERE key LIKE 'a/b/%' OR key = 'top'"))
+        .containsExactly("a/b/c/d|10", "top|0");
+  }
+
+  @Test
+  void aKeyChangedThriceInOneEntryLeavesNoRow() throws Exception {
+    MirrorProcess mirror = rig.start();
+    rig.settle(mirror);
+    cluster.write(put("k", 5), put("k", 7), delete("k"));
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT * FROM bucket_usage")).isEmpty();
+  }
+
+  @Test
+  void entriesThatChangeNothingStillAdvanceEveryView() throws Exception {
+    MirrorProcess mirror = rig.start();
+    rig.settle(mirror);
+    for (int i = 0; i < 20; i++) {
+      cluster.write();
+    }
+    rig.settle(mirror);
+    assertThat(rig.step().values()).containsOnly(20L);
+  }
+
+  @Test
+  void sumsStayExactPastSixtyFourBitsAndBack() throws Exception {
+    MirrorProcess mirror = rig.start();
+    for (String key : List.of("a", "b", "c")) {
+      cluster.write(put(key, Long.MAX_VALUE));
+      rig.settle(mirror);
+    }
+    assertThat(rig.query("SELECT bytes FROM bucket_usage")).containsExactly("27670116110564327421");
+    cluster.write(delete("a"), delete("b"), put("c", 1));
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT objects FROM bucket_usage WHERE bytes = 1")).containsExactly("1");
+  }
+
+  @Test
+  void keysThatDifferOnlyAfterANulAreDistinct() throws Exception {
+    MirrorProcess mirror = rig.start();
+    String longest = "é".repeat(511) + "/\0";
+    cluster.write(put("k", 1), put("k\0", 2), put("k\0/x", 3), put(longest, 4));
+    rig.settle(mirror);
+    cluster.write(delete("k\0"));
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT key FROM objects")).containsExactly("k", "k\0/x", longest);
+  }
+
+  @Test
+  void aNewViewBuildsWhileTheOthersKeepFollowing() throws Exception {
+    MirrorProcess running = rig.startBuilt();
+    MirrorProcess added = rig.start(List.of(new UsageByExtension()));
+    long before = cluster.head();
+    rig.traffic(3, running, added);
+    assertThat(rig.step()).doesNotContainKey("usage_by_extension");
+    assertThat(rig.step().values()).allMatch(index -> index > before);
+    rig.settle(running, added);
+    assertThat(rig.query("SELECT DISTINCT extension FROM usage_by_extension")).containsExactly("gz");
+  }
+
+  @Test
+  void aViewKeepsFollowingDuringItsOwnRebuild() throws Exception {
+    rig.startBuilt().close();
+    long before = cluster.head();
+    rig.requestRebuild(Rig.VIEWS.getLast());
+    MirrorProcess mirror = rig.start();
+    rig.traffic(4, mirror);
+    assertThat(rig.step().get("objects")).isGreaterThan(before);
+    assertThat(rig.query("SELECT max(generation) FROM view_progress")).containsExactly("1");
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT max(generation) FROM view_progress")).containsExactly("2");
+  }
+
+  @Test
+  void aNewDepthRebuildsPrefixUsageAndAMirrorWithTheOldOneLetsGo() throws Exception {
+    MirrorProcess old = rig.startBuilt();
+    MirrorProcess changed = rig.start(List.of(new PrefixUsage(1)));
+    rig.traffic(30, old, changed);
+    rig.settle(old, changed);
+    assertThat(rig.query("SELECT DISTINCT depth FROM prefix_usage")).containsExactly("1");
+    assertThat(old.failures).anyMatch(e -> e.toString().contains("redefined"));
+  }
+
+  @Test
+  void aViewThatThrowsPublishesNothingAndHoldsNoOtherBack() throws Exception {
+    View broken =
+        new View() {
+          @Override
+          public Table table() {
+            return new UsageByExtension().table();
+          }
+
+          @Override
+          public void map(StoredObject object, Rows rows) {
+            rows.emit(object.bucket());
+          }
+        };
+    cluster.writeRandom(20);
+    MirrorProcess failing = rig.start(List.of(broken));
+    MirrorProcess healthy = rig.start();
+    rig.traffic(20, failing, healthy);
+    assertThat(rig.step()).hasSize(Rig.VIEWS.size()).doesNotContainKey("usage_by_extension");
+    assertThat(failing.failures.getFirst()).hasMessageContaining("emitted 1 columns, not 3");
+  }
+}
