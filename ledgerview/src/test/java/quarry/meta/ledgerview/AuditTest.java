@@ -46,7 +46,8 @@ class AuditTest extends OnEachEngine {
       var objects = cluster.objectsAt(manifest.index()).values();
       assertThat(rows)
           .hasSize((int) view.rows())
-          .containsExactlyInAnyOrderElementsOf(Replay.rows(view.view(), view.definition(), objects));
+          .containsExactlyInAnyOrderElementsOf(
+              Replay.rows(view.view(), view.definition(), objects));
     }
     assertThatThrownBy(() -> export(ExportFormat.CSV, out)).hasMessageContaining("not empty");
   }

@@ -24,8 +24,8 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
 
 /**
- * A log, served in tiny pages by replicas that may lag, fail or have compacted it. One thread drives
- * it; any may call {@link #objectsAt}.
+ * A log, served in tiny pages by replicas that may lag, fail or have compacted it. One thread
+ * drives it; any may call {@link #objectsAt}.
  */
 final class FakeCluster implements Source {
   /** A live object. */
@@ -121,7 +121,8 @@ final class FakeCluster implements Source {
     for (int i = 0; i < entries; i++) {
       Op[] ops = new Op[random.nextInt(5)];
       for (int j = 0; j < ops.length; j++) {
-        String key = random.nextBoolean() ? "k.gz" : pick(SEGMENTS) + "/" + pick(List.of("", "x/y"));
+        String key =
+            random.nextBoolean() ? "k.gz" : pick(SEGMENTS) + "/" + pick(List.of("", "x/y"));
         long size = random.nextInt(3) == 0 ? -1 : SIZES[random.nextInt(SIZES.length)];
         ops[j] = new Op(pick(BUCKETS), key, size, pick(List.of("", "", "GLACIER")));
       }

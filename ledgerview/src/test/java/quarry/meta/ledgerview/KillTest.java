@@ -55,7 +55,8 @@ class KillTest extends OnEachEngine {
       assertThat(statesAtDeath)
           .contains(view + "|building|", view + "|published|", view + "|retired|");
     }
-    assertThat(statesAtDeath).contains("objects|building|mid-scan", "prefix_usage|building|mid-scan");
+    assertThat(statesAtDeath)
+        .contains("objects|building|mid-scan", "prefix_usage|building|mid-scan");
     assertThat(rig.query("SELECT DISTINCT generation FROM view_progress")).containsExactly("2");
   }
 

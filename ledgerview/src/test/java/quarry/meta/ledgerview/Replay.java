@@ -26,7 +26,9 @@ final class Replay {
       BigInteger size = BigInteger.valueOf(record.getSize());
       if (view.equals("objects")) {
         long modifiedMs = record.getModifiedMs();
-        lines.add(line(item.bucket(), key, size, record.getEtag(), tier, modifiedMs, record.getVersion()));
+        lines.add(
+            line(
+                item.bucket(), key, size, record.getEtag(), tier, modifiedMs, record.getVersion()));
         continue;
       }
       for (String group : groups(view, definition, key, tier, size)) {
@@ -35,7 +37,8 @@ final class Replay {
     }
     sizes.forEach(
         (group, all) ->
-            lines.add(line(group, all.size(), all.stream().reduce(BigInteger.ZERO, BigInteger::add))));
+            lines.add(
+                line(group, all.size(), all.stream().reduce(BigInteger.ZERO, BigInteger::add))));
     return lines.stream().sorted().toList();
   }
 
@@ -47,7 +50,8 @@ final class Replay {
       String view, String definition, String key, String tier, BigInteger size) {
     return switch (view) {
       case "bucket_usage" -> List.of(tier);
-      case "prefix_usage" -> prefixes(key, Integer.parseInt(definition.replace("depth=", "")), tier);
+      case "prefix_usage" ->
+          prefixes(key, Integer.parseInt(definition.replace("depth=", "")), tier);
       case "size_histogram" -> List.of(range(size));
       case "usage_by_extension" -> key.endsWith(".gz") ? List.of("gz") : List.of();
       default -> throw new IllegalArgumentException(view);

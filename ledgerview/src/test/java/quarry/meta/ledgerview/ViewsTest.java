@@ -81,7 +81,8 @@ class ViewsTest extends OnEachEngine {
     assertThat(rig.step()).doesNotContainKey("usage_by_extension");
     assertThat(rig.step().values()).allMatch(index -> index > before);
     rig.settle(running, added);
-    assertThat(rig.query("SELECT DISTINCT extension FROM usage_by_extension")).containsExactly("gz");
+    assertThat(rig.query("SELECT DISTINCT extension FROM usage_by_extension"))
+        .containsExactly("gz");
   }
 
   @Test

@@ -64,7 +64,8 @@ public final class Cut {
       throw new IllegalArgumentException(table.name() + " is not in this cut");
     }
     Iterator<Row> iterator = changes.iterator();
-    RowPairs pairs = new RowPairs(snapshot.rows(table), () -> iterator.hasNext() ? iterator.next() : null);
+    RowPairs pairs =
+        new RowPairs(snapshot.rows(table), () -> iterator.hasNext() ? iterator.next() : null);
     return () -> {
       for (RowPairs.Pair pair = pairs.next(); pair != null; pair = pairs.next()) {
         Row row = merge(table, pair.left(), pair.right());

@@ -26,7 +26,8 @@ public enum ExportFormat {
       out.write(table.columns().stream().map(Column::name).collect(joining(",", "", "\r\n")));
       long count = 0;
       for (Row row = rows.next(); row != null; row = rows.next(), count++) {
-        out.write(row.cells().stream().map(ExportFormat::csvCell).collect(joining(",", "", "\r\n")));
+        out.write(
+            row.cells().stream().map(ExportFormat::csvCell).collect(joining(",", "", "\r\n")));
       }
       return count;
     }

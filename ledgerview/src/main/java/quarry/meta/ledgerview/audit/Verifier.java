@@ -105,7 +105,8 @@ public final class Verifier {
     return scratch;
   }
 
-  private long recompute(PinnedScan pin, Dialect expected) throws InterruptedException, ExecutionException {
+  private long recompute(PinnedScan pin, Dialect expected)
+      throws InterruptedException, ExecutionException {
     long objects = 0;
     try (Database database = new Database(expected)) {
       List<Recomputed> targets = views.stream().map(v -> new Recomputed(v, database)).toList();
@@ -165,7 +166,8 @@ public final class Verifier {
     void add(ScanPage page) {
       changes.add(page);
       boolean last = page.getNext().isEmpty();
-      Generation next = last ? new Generation(1, true, "", 0, null, building.freshness()) : building;
+      Generation next =
+          last ? new Generation(1, true, "", 0, null, building.freshness()) : building;
       if ((last || changes.size() >= batchRows) && !store.commit(building, next, changes.drain())) {
         throw new IllegalStateException("something else wrote to the scratch database");
       }

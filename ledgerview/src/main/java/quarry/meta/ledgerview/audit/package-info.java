@@ -1,5 +1,6 @@
 /**
- * Reads the views while a mirror writes them: cuts at one index, exports, and verification against a snapshot.
+ * Reads the views while a mirror writes them: cuts at one index, exports, and verification against
+ * a snapshot.
  */
 @NullMarked
 package quarry.meta.ledgerview.audit;

@@ -1,6 +1,4 @@
-/**
- * The {@code ledgerview} commands, and the threads and metrics of a running mirror.
- */
+/** The {@code ledgerview} commands, and the threads and metrics of a running mirror. */
 @NullMarked
 package quarry.meta.ledgerview.cli;
 

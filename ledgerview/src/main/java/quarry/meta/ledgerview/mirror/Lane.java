@@ -74,8 +74,7 @@ final class Lane {
 
   /** Whether a batch should be committed now. */
   boolean isDue(long nowMs) {
-    return uncommitted
-        && (isFull() || isCaughtUp() || nowMs - batchStartMs >= pacing.batchMs());
+    return uncommitted && (isFull() || isCaughtUp() || nowMs - batchStartMs >= pacing.batchMs());
   }
 
   /**

@@ -95,8 +95,10 @@ final class Catalog {
       states.put(
           stored.view,
           switch (stored.state) {
-            case PUBLISHED -> new ViewState(stored.generation, known.building(), known.hasRetired());
-            case BUILDING -> new ViewState(known.published(), stored.generation, known.hasRetired());
+            case PUBLISHED ->
+                new ViewState(stored.generation, known.building(), known.hasRetired());
+            case BUILDING ->
+                new ViewState(known.published(), stored.generation, known.hasRetired());
             default -> new ViewState(known.published(), known.building(), true);
           });
     }

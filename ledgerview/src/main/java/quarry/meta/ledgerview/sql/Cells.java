@@ -23,7 +23,8 @@ record Cells(Dialect dialect) {
       switch (cells.get(i)) {
         case Long number -> statement.setLong(first + i, number);
         case BigInteger sum -> statement.setBigDecimal(first + i, new BigDecimal(sum));
-        case String text when isBytes(column) -> statement.setBytes(first + i, text.getBytes(UTF_8));
+        case String text when isBytes(column) ->
+            statement.setBytes(first + i, text.getBytes(UTF_8));
         case String text -> statement.setString(first + i, text);
         default ->
             throw new IllegalArgumentException(column.name() + " must be a String or a Long");

@@ -22,14 +22,16 @@ final class PostgresDialect implements Dialect {
   private static final String WRITER_SOCKET_TIMEOUT_S = "60";
 
   /** The driver's own complaint about a malformed URL would quote it, password included. */
-private static final Pattern URL = Pattern.compile("jdbc:postgresql:(//[^/?@]*/)?[^/?&@]*(\\?.*)?");
+  private static final Pattern URL =
+      Pattern.compile("jdbc:postgresql:(//[^/?@]*/)?[^/?&@]*(\\?.*)?");
 
-private final String url;
+  private final String url;
 
   PostgresDialect(String url) {
     this.url = url;
     if (!URL.matcher(url).matches()) {
- throw new IllegalArgumentException("the URL must look like jdbc:postgresql://HOST:PORT/NAME?user=USER");
+      throw new IllegalArgumentException(
+          "the URL must look like jdbc:postgresql://HOST:PORT/NAME?user=USER");
     }
   }
 
