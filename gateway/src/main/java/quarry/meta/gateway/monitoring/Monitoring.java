@@ -1,12 +1,13 @@
 package quarry.meta.gateway.monitoring;
 
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.meta.gateway.Credentials;
@@ -67,18 +68,18 @@ public final class Monitoring {
   }
 
   private void metrics(Exchange exchange) {
-    if (!BearerAuth.rights(exchange, credentials).test(OWN_STATUS)) {
-      throw Refusal.accessDenied("metrics need the right to read status");
-    }
+    exchange.grant(BearerAuth.rights(exchange, credentials));
+    exchange.call(OWN_STATUS, body -> exchange.respond(scrape(NodeStatus.parseFrom(body))));
+  }
+
+  private FullHttpResponse scrape(NodeStatus status) throws IOException {
+    MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+    registry.scrape().forEach(metrics::metricSnapshot);
+    new StatusGauges(metrics).add(status);
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create().write(text, registry.scrape());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    exchange.respond(
-        Responses.of(
-            HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray()));
+    PrometheusTextFormatWriter.create().write(text, metrics.build());
+    return Responses.of(
+        HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
   /** Load balancers show no token, so a probe needs none and tells nothing but yes or no. */

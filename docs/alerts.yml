@@ -1,0 +1,65 @@
+# Example Prometheus rules for one cluster. See monitoring.md.
+groups:
+  - name: quarry-meta
+    rules:
+      - alert: QuarryMetaNoLeader
+        expr: absent(quarry_meta_is_leader == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No voter leads, so writes and default reads are refused. The status command says what the voters are waiting for.
+
+      - alert: QuarryMetaNoSpareVoter
+        expr: quarry_meta_spare_voters == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: One more voter failure stops writes. Restart or replace the missing voters.
+
+      - alert: QuarryMetaRefusingReads
+        expr: sum(rate(quarry_meta_refused_reads_total[2m])) > 0.01 * sum(rate(quarry_meta_reads_total[2m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of reads are refused. Listeners are overloaded, lagging or cut off.
+
+      - alert: QuarryMetaRefusingWrites
+        expr: sum(rate(quarry_meta_refused_writes_total[2m])) > 0.01 * sum(rate(quarry_meta_writes_total[2m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of writes are refused. Look at the leader's load and the voters' disks.
+
+      - alert: QuarryMetaNodeDown
+        expr: up{job="quarry-meta"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: QuarryMetaNodeNotReady
+        # A node that is copying a snapshot, and getting on with it, needs nobody.
+        expr: quarry_meta_ready == 0 unless changes(quarry_meta_catch_up_remaining_bytes[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /v1/status says why."
+
+      - alert: QuarryMetaLagging
+        expr: quarry_meta_staleness_seconds > 1 and quarry_meta_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lags by over a second, and is close to refusing reads."
+
+      - alert: QuarryMetaFrequentElections
+        expr: max(quarry_meta_term) - max(quarry_meta_term offset 15m) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: Over five elections in 15 minutes. Look at the voters' network and disks.
+
+      - alert: QuarryMetaRepeatedCatchUp
+        expr: increase(quarry_meta_snapshots_installed_total[1h]) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps falling behind the log. Raise the log retention, or give it a faster disk."

@@ -1,0 +1,57 @@
+package quarry.meta.gateway.monitoring;
+
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
+import quarry.meta.protocol.wire.CatchUpStatus;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+
+/** Shows a node's status as gauges, so that metrics and {@code /v1/status} cannot disagree. */
+final class StatusGauges {
+  private final MetricSnapshots.Builder out;
+
+  StatusGauges(MetricSnapshots.Builder out) {
+    this.out = out;
+  }
+
+  void add(NodeStatus status) {
+    flag("ready", "1 if the node answers reads", status.getReady());
+    flag("has_leader", "1 if the node knows of a leader", !status.getLeader().getId().isEmpty());
+    gauge("term", "The highest term heard of", status.getTerm());
+    gauge("commit_index", "The highest index known to be committed", status.getCommitIndex());
+    gauge("applied_index", "The index that reads reflect", status.getAppliedIndex());
+    gauge("first_log_index", "The oldest entry still in the log", status.getFirstLogIndex());
+    gauge("staleness_seconds", "The age of the last good check", status.getStalenessMs() / 1e3);
+    gauge("children", "Listeners that the node feeds", status.getChildrenCount());
+    CatchUpStatus copy = status.getCatchUp();
+    long remaining = copy.getTotalBytes() - copy.getCopiedBytes();
+    gauge("catch_up_remaining_bytes", "What is left of a snapshot being copied", remaining);
+    if (!status.getRole().equals("listener")) {
+      addVoter(status);
+    }
+  }
+
+  private void addVoter(NodeStatus status) {
+    boolean leader = status.getRole().equals("leader");
+    flag("is_leader", "1 if the voter leads", leader);
+    flag("verified", "1 if the voter counts toward a quorum", status.getVerified());
+    if (leader) {
+      List<VoterStatus> members =
+          status.getVotersList().stream().filter(voter -> !voter.getJoining()).toList();
+      long sound = members.stream().filter(v -> v.getReachable() && v.getVerified()).count();
+      long spare = Math.max(0, sound - (members.size() / 2 + 1));
+      gauge("spare_voters", "How many more voters may fail before writes stop", spare);
+    }
+  }
+
+  private void flag(String name, String help, boolean value) {
+    gauge(name, help, value ? 1 : 0);
+  }
+
+  private void gauge(String name, String help, Number value) {
+    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
+    out.metricSnapshot(
+        GaugeSnapshot.builder().name("quarry_meta_" + name).help(help).dataPoint(point).build());
+  }
+}

@@ -1,0 +1,50 @@
+package quarry.meta.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.wire.NodeStatus;
+
+class MonitoringTest extends JsonFixture {
+  @Test
+  void statusShowsNumbersAsNumbersAndAParentOnlyIfThereIsOne() {
+    node.answer(NodeStatus.class, "id:'l1' role:'listener' applied_index:7 parent:'v2'");
+    assertThat(body(send(to("/v1/status"))))
+        .contains("'id':'l1'", "'role':'listener'", "'appliedIndex':7,", "'parent':'v2'");
+    node.answer(NodeStatus.class, "id:'v1' role:'candidate'");
+    assertThat(body(send(to("/v1/status")))).contains("'appliedIndex':0,").doesNotContain("parent");
+  }
+
+  @Test
+  void aNodeThatRefusesReadsIsHealthyButNotReady() {
+    node.answer(NodeStatus.class, "ready:false");
+    assertThat(send(to("/healthz")).statusCode()).isEqualTo(200);
+    assertError(send(to("/readyz")), 503, "Unavailable");
+    node.answer(NodeStatus.class, "ready:true");
+    assertThat(send(to("/readyz")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void metricsJoinTheRegistryAndTheStatus() {
+    Counter.builder().name("things").register(registry).inc(3);
+    String sound = "voters {reachable:true verified:true} ";
+    node.answer(
+        NodeStatus.class,
+        "role:'leader' staleness_ms:250 voters {reachable:true} " + sound.repeat(4));
+    assertThat(send(to("/metrics")).body().lines())
+        .contains(
+            "things_total 3.0",
+            "quarry_meta_staleness_seconds 0.25",
+            "quarry_meta_spare_voters 1.0");
+  }
+
+  @Test
+  void onlyProbesAndThePageItselfNeedNoToken() {
+    credentials.openOnLoopback = false;
+    assertError(send(to("/v1/status")), 401, "Unauthorized");
+    assertError(send(to("/metrics")), 401, "Unauthorized");
+    assertThat(send(to("/healthz")).statusCode()).isEqualTo(200);
+    assertThat(send(to("/")).statusCode()).isEqualTo(200);
+  }
+}

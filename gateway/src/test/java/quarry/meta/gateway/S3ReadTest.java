@@ -1,0 +1,233 @@
+package quarry.meta.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.gateway.ScriptedNode.proto;
+import static quarry.meta.gateway.ScriptedNode.request;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import software.amazon.awssdk.services.s3.model.Bucket;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+class S3ReadTest extends S3Fixture {
+  private static final Instant MODIFIED = Instant.parse("2025-03-01T09:08:07Z");
+  private static final String RECORD = "etag:'e' modified_ms:" + (MODIFIED.toEpochMilli() + 500);
+  private static final List<String> AWKWARD_KEYS =
+      List.of(
+          "a/../b",
+          "./a//b/",
+          "/a",
+          "a+b c",
+          " a ",
+          "%2F%",
+          "?x#y&z=*~",
+          "<&>\"'",
+          "\r\n\t",
+          "é😀");
+
+  @Test
+  void headGivesTheRecordAndTheIndex() {
+    node.answer(
+        ObjectRecord.class,
+        RECORD + " size:5000000000 storage_class:'GLACIER' user_metadata {name:'mtime' value:'1'}");
+    HeadObjectResponse head = head(r -> {});
+    assertThat(head.contentLength()).isEqualTo(5_000_000_000L);
+    assertThat(head.eTag()).isEqualTo("\"e\"");
+    assertThat(head.lastModified()).isEqualTo(MODIFIED);
+    assertThat(head.storageClassAsString()).isEqualTo("GLACIER");
+    assertThat(head.metadata()).isEqualTo(Map.of("mtime", "1"));
+    assertThat(head.sdkHttpResponse().firstMatchingHeader("x-quarry-index")).hasValue("42");
+    assertThat(node.requests).containsExactly(request("stat {bucket:'logs' key:'k'}"));
+  }
+
+  @Test
+  void storedTextNeverBecomesAHeaderOfItsOwn() {
+    node.answer(
+        ObjectRecord.class,
+        "etag:'\\r\\nx: y' user_metadata {name:'a' value:'\\r\\nx: y'} user_metadata {name:'b c'}");
+    HeadObjectResponse head = head(r -> {});
+    assertThat(head.metadata()).isEqualTo(Map.of("a", "=?UTF-8?B?DQp4OiB5?="));
+    assertThat(head.missingMeta()).isEqualTo(1);
+    assertThat(head.sdkHttpResponse().headers()).doesNotContainKey("x");
+  }
+
+  @Test
+  void awkwardKeysArriveUnaltered() {
+    AWKWARD_KEYS.forEach(key -> head(r -> r.key(key)));
+    assertThat(node.requests)
+        .extracting(r -> r.getStat().getKey().toStringUtf8())
+        .isEqualTo(AWKWARD_KEYS);
+  }
+
+  @Test
+  void awkwardKeysAreListedUnalteredInBothEncodings() {
+    answerWithKeys(AWKWARD_KEYS);
+    assertThat(s3.listObjectsV2(r -> r.bucket(BUCKET)).contents())
+        .extracting(S3Object::key)
+        .isEqualTo(AWKWARD_KEYS);
+    assertThat(s3.listObjects(r -> r.bucket(BUCKET).encodingType(EncodingType.URL)).contents())
+        .extracting(S3Object::key)
+        .isEqualTo(AWKWARD_KEYS);
+  }
+
+  @Test
+  void keysThatXmlCannotCarrySurviveUrlEncoding() {
+    List<String> keys = List.of("a\0b", "\1", "\uffff");
+    answerWithKeys(keys);
+    assertThat(s3.listObjectsV2(r -> r.bucket(BUCKET).encodingType(EncodingType.URL)).contents())
+        .extracting(S3Object::key)
+        .isEqualTo(keys);
+  }
+
+  @Test
+  void etagConditionsOutrankDates() {
+    node.answer(ObjectRecord.class, RECORD);
+    Instant earlier = MODIFIED.minusSeconds(1);
+    assertStatus(() -> head(r -> r.ifMatch("\"x\"")), 412);
+    assertStatus(() -> head(r -> r.ifUnmodifiedSince(earlier)), 412);
+    assertStatus(() -> head(r -> r.ifNoneMatch("\"x\", \"e\"")), 304);
+    assertStatus(() -> head(r -> r.ifModifiedSince(MODIFIED)), 304);
+    assertThat(head(r -> r.ifMatch("e").ifUnmodifiedSince(earlier)).eTag()).isNotNull();
+    assertThat(head(r -> r.ifNoneMatch("x").ifModifiedSince(MODIFIED)).eTag()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bytes=1-2, bc",
+    "bytes=3-, de",
+    "bytes=-2, de",
+    "bytes=-9, abcde",
+    "bytes=4-99999999999999999999, e",
+    "bytes=3-1, abcde"
+  })
+  void getServesRangesOfAnInlineBody(String range, String expected) {
+    node.answer(ObjectRecord.class, "size:5 body:'abcde'");
+    assertThat(s3.getObjectAsBytes(r -> r.bucket(BUCKET).key("k").range(range)).asUtf8String())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void getNeverInventsData() {
+    node.answer(ObjectRecord.class, "size:5");
+    assertError(() -> s3.getObject(r -> r.bucket(BUCKET).key("k")), 403, "InvalidObjectState");
+    assertError(
+        () -> s3.getObject(r -> r.bucket(BUCKET).key("k").range("bytes=5-")), 416, "InvalidRange");
+  }
+
+  @Test
+  void listV2TranslatesBothWays() {
+    node.answer(
+        ObjectPage.class,
+        "objects {key:'p/k' size:3 " + RECORD + "} prefixes:'p/d e/' continuation_token:'next'");
+    ListObjectsV2Response page =
+        s3.listObjectsV2(
+            r ->
+                r.bucket(BUCKET)
+                    .prefix("p+ /")
+                    .delimiter("/")
+                    .startAfter("s")
+                    .continuationToken("t")
+                    .maxKeys(5000)
+                    .encodingType(EncodingType.URL));
+    assertThat(node.requests)
+        .containsExactly(
+            request(
+                "list_objects {bucket:'logs' prefix:'p+ /' delimiter:'/' start_after:'s'"
+                    + " continuation_token:'t' max_keys:1000}"));
+    assertThat(page.contents())
+        .containsExactly(
+            S3Object.builder()
+                .key("p/k")
+                .size(3L)
+                .eTag("\"e\"")
+                .lastModified(MODIFIED)
+                .storageClass("STANDARD")
+                .build());
+    assertThat(page.commonPrefixes().getFirst().prefix()).isEqualTo("p/d e/");
+    assertThat(page.prefix()).isEqualTo("p+ /");
+    assertThat(page.keyCount()).isEqualTo(2);
+    assertThat(page.isTruncated()).isTrue();
+    assertThat(page.nextContinuationToken()).isEqualTo("next");
+  }
+
+  @Test
+  void listV1ResumesAfterTheLastEntryInByteOrder() {
+    node.answer(ObjectPage.class, "objects {key:'Ａ'} prefixes:'😀/' continuation_token:'t'");
+    assertThat(s3.listObjects(r -> r.bucket(BUCKET).delimiter("/").marker("m")).nextMarker())
+        .isEqualTo("😀/");
+    assertThat(node.requests.getFirst().getListObjects().getStartAfter().toStringUtf8())
+        .isEqualTo("m");
+  }
+
+  @Test
+  void anEmptyPageWithMoreBehindItIsNeverShown() {
+    node.script(
+        request -> {
+          boolean first = request.getListObjects().getContinuationToken().isEmpty();
+          return Replies.ok(
+              1, proto(ObjectPage.class, first ? "continuation_token:'t'" : "objects {key:'k'}"));
+        });
+    assertThat(s3.listObjects(r -> r.bucket(BUCKET)).contents()).hasSize(1);
+  }
+
+  @Test
+  void fortyThousandBucketsAreListedWithOrWithoutPages() {
+    List<String> names = IntStream.range(10_000, 50_000).mapToObj(i -> "b" + i).toList();
+    node.script(
+        request -> {
+          int from = names.indexOf(request.getListBuckets().getStartAfter()) + 1;
+          int to = Math.min(names.size(), from + request.getListBuckets().getMaxBuckets());
+          BucketPage.Builder page = BucketPage.newBuilder().setTruncated(to < names.size());
+          names.subList(from, to).forEach(name -> page.addBucketsBuilder().setName(name));
+          return Replies.ok(1, page.build());
+        });
+    assertThat(s3.listBuckets().buckets().stream().map(Bucket::name).toList()).isEqualTo(names);
+    assertThat(
+            s3.listBucketsPaginator(r -> r.maxBuckets(7000)).buckets().stream()
+                .map(Bucket::name)
+                .toList())
+        .isEqualTo(names);
+  }
+
+  @Test
+  void bucketQuestionsDependOnItsExistence() {
+    assertThat(s3.headBucket(r -> r.bucket(BUCKET)).bucketRegion()).isEqualTo("us-east-1");
+    assertThat(s3.getBucketLocation(r -> r.bucket(BUCKET)).locationConstraintAsString()).isEmpty();
+    node.refuse(ErrorCode.NO_SUCH_BUCKET);
+    assertStatus(() -> s3.headBucket(r -> r.bucket(BUCKET)), 404);
+    assertError(() -> s3.getBucketLocation(r -> r.bucket(BUCKET)), 404, "NoSuchBucket");
+  }
+
+  @Test
+  void theSdkRetriesARefusal() {
+    node.script(request -> node.requests.size() < 3 ? Replies.unavailable("lag") : Replies.ok(1));
+    client(b -> b.overrideConfiguration(c -> {})).headObject(r -> r.bucket(BUCKET).key("k"));
+    assertThat(node.requests).hasSize(3);
+  }
+
+  private HeadObjectResponse head(Consumer<HeadObjectRequest.Builder> changes) {
+    return s3.headObject(r -> changes.accept(r.bucket(BUCKET).key("k")));
+  }
+
+  private void answerWithKeys(List<String> keys) {
+    ObjectPage.Builder page = ObjectPage.newBuilder();
+    keys.forEach(key -> page.addObjectsBuilder().setKey(ByteString.copyFromUtf8(key)));
+    node.script(request -> Replies.ok(1, page.build()));
+  }
+}

@@ -1,0 +1,169 @@
+package quarry.meta.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.gateway.ScriptedNode.request;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.ErrorCode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.DeletedObject;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+
+class S3WriteTest extends S3Fixture {
+  /** The input for which checksums publish their check values. */
+  private static final String BODY = "123456789";
+
+  private static final String MD5 = "25f9e794323b453885f5181f1b624d0b";
+
+  @Test
+  void putKeepsTheBodyMetadataAndConditions() {
+    String etag =
+        put(s3, r -> r.metadata(Map.of("Owner", "a  b")).storageClass("COLD").ifNoneMatch("*"))
+            .eTag();
+    assertThat(etag).isEqualTo('"' + MD5 + '"');
+    put(s3, r -> r.ifMatch("\"e\""));
+    String record = "key:'k' size:9 etag:'" + MD5 + "' body:'" + BODY + "'";
+    assertThat(node.requests)
+        .containsExactly(
+            request(
+                "write {bucket:'logs' put {if_absent:true record {storage_class:'COLD' "
+                    + ("user_metadata {name:'owner' value:'a  b'} " + record + "}}}")),
+            request("write {bucket:'logs' put {if_match:'e' record {" + record + "}}}"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRC32", "CRC32_C", "SHA1", "SHA256"})
+  void everyFramingGivesTheSameBody(ChecksumAlgorithm algorithm) {
+    put(s3, r -> r.checksumAlgorithm(algorithm));
+    put(
+        client(b -> b.serviceConfiguration(c -> c.chunkedEncodingEnabled(false))),
+        r -> r.checksumAlgorithm(algorithm));
+    put(
+        client(b -> b.requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)),
+        r -> {});
+    assertThat(node.requests)
+        .extracting(r -> r.getWrite().getPut().getRecord().getBody().toStringUtf8())
+        .containsExactly(BODY, BODY, BODY);
+  }
+
+  @Test
+  void checksumsAreChecked() {
+    assertError(() -> put(s3, r -> r.checksumCRC64NVME("AAAAAAAAAAA=")), 400, "BadDigest");
+    assertError(() -> put(s3, r -> r.contentMD5("AAAAAAAAAAAAAAAAAAAAAA==")), 400, "BadDigest");
+    assertThat(node.requests).isEmpty();
+    put(s3, r -> r.checksumCRC64NVME("rosUhgp5mIg="));
+    assertThat(node.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Limits.INLINE_BODY_BYTES})
+  void bodiesUpToTheLimitAreKept(int size) {
+    s3.putObject(r -> r.bucket(BUCKET).key("k"), RequestBody.fromBytes(new byte[size]));
+    assertThat(node.requests.getFirst().getWrite().getPut().getRecord().getBody().size())
+        .isEqualTo(size);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Limits.INLINE_BODY_BYTES + 1, 300_000, 10_000_000})
+  void largerBodiesAreRefused(int size) {
+    assertError(
+        () -> s3.putObject(r -> r.bucket(BUCKET).key("k"), RequestBody.fromBytes(new byte[size])),
+        400,
+        "EntityTooLarge");
+    assertThat(node.requests).isEmpty();
+  }
+
+  @Test
+  void bucketsAndSingleDeletesAreTranslated() {
+    s3.createBucket(r -> r.bucket(BUCKET));
+    s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("\"e\""));
+    s3.deleteBucket(r -> r.bucket(BUCKET));
+    assertThat(node.requests)
+        .containsExactly(
+            request("write {bucket:'logs' create_bucket {}}"),
+            request("write {bucket:'logs' delete {key:'k' if_match:'e'}}"),
+            request("write {bucket:'logs' delete_bucket {}}"));
+  }
+
+  @Test
+  void deleteObjectsIsOneBatchOfDistinctKeys() {
+    DeleteObjectsResponse result =
+        deleteAll(
+            Stream.of(" a ", "<&\r\n", " a ")
+                .map(k -> ObjectIdentifier.builder().key(k).build())
+                .toList());
+    assertThat(result.deleted()).extracting(DeletedObject::key).containsExactly(" a ", "<&\r\n");
+    assertThat(node.requests)
+        .containsExactly(
+            request(
+                "write {bucket:'logs' batch {ops {delete {key:' a '}} ops {delete {key:'<&\\r"
+                    + "\\n"
+                    + "'}}}}"));
+  }
+
+  @Test
+  void errorsHaveTheirS3Names() {
+    node.refuse(ErrorCode.BUCKET_ALREADY_EXISTS);
+    assertError(() -> s3.createBucket(r -> r.bucket(BUCKET)), 409, "BucketAlreadyOwnedByYou");
+    node.refuse(ErrorCode.PRECONDITION_FAILED);
+    assertError(() -> put(s3, r -> r.ifNoneMatch("*")), 412, "PreconditionFailed");
+    node.refuse(ErrorCode.UNAVAILABLE);
+    assertError(() -> put(s3, r -> {}), 503, "ServiceUnavailable");
+  }
+
+  @Test
+  void whatIsNotSupportedChangesNothing() {
+    List<ThrowingCallable> calls =
+        List.of(
+            () ->
+                s3.copyObject(
+                    r ->
+                        r.sourceBucket(BUCKET)
+                            .sourceKey("a")
+                            .destinationBucket(BUCKET)
+                            .destinationKey("k")),
+            () -> s3.createMultipartUpload(r -> r.bucket(BUCKET).key("k")),
+            () ->
+                s3.uploadPart(
+                    r -> r.bucket(BUCKET).key("k").uploadId("u").partNumber(1),
+                    RequestBody.empty()),
+            () -> s3.abortMultipartUpload(r -> r.bucket(BUCKET).key("k").uploadId("u")),
+            () -> s3.deleteObjectTagging(r -> r.bucket(BUCKET).key("k")),
+            () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").versionId("v")),
+            () -> s3.deleteBucketPolicy(r -> r.bucket(BUCKET)),
+            () -> s3.listObjectVersions(r -> r.bucket(BUCKET)),
+            () -> s3.getObjectAcl(r -> r.bucket(BUCKET).key("k")),
+            () -> put(s3, r -> r.tagging("a=b")),
+            () -> put(s3, r -> r.acl("public-read")),
+            () -> put(s3, r -> r.serverSideEncryption("AES256")),
+            () -> put(s3, r -> r.contentEncoding("gzip")),
+            () -> put(s3, r -> r.ifNoneMatch("\"e\"")),
+            () -> deleteAll(List.of(ObjectIdentifier.builder().key("k").eTag("e").build())));
+    calls.forEach(call -> assertError(call, 501, "NotImplemented"));
+    assertThat(node.requests).isEmpty();
+  }
+
+  private DeleteObjectsResponse deleteAll(List<ObjectIdentifier> objects) {
+    return s3.deleteObjects(r -> r.bucket(BUCKET).delete(d -> d.objects(objects)));
+  }
+
+  private static PutObjectResponse put(S3Client s3, Consumer<PutObjectRequest.Builder> changes) {
+    return s3.putObject(
+        r -> changes.accept(r.bucket(BUCKET).key("k")), RequestBody.fromString(BODY));
+  }
+}

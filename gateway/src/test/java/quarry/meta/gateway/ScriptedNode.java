@@ -1,0 +1,107 @@
+package quarry.meta.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** Stands behind a front end on a real port: records what it is asked, and answers as told. */
+final class ScriptedNode implements RequestHandler, AutoCloseable {
+  static final long INDEX = 42;
+
+  final List<Request> requests = new CopyOnWriteArrayList<>();
+  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private volatile Function<Request, Reply> script = request -> Replies.ok(INDEX);
+
+  /** Parses a message from protobuf's text form. */
+  static <T extends Message> T proto(Class<T> type, String text) {
+    try {
+      return TextFormat.parse(text, type);
+    } catch (TextFormat.ParseException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  static Request request(String text) {
+    return proto(Request.class, text);
+  }
+
+  /** Sends bytes as they are, and returns all that comes back before the connection closes. */
+  static String raw(URI endpoint, String request) throws IOException {
+    try (Socket socket = new Socket(endpoint.getHost(), endpoint.getPort())) {
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  URI listen(Consumer<ChannelPipeline> installer) {
+    Channel server =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    installer.accept(channel.pipeline());
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    return URI.create("http://127.0.0.1:" + ((InetSocketAddress) server.localAddress()).getPort());
+  }
+
+  void script(Function<Request, Reply> script) {
+    this.script = script;
+  }
+
+  void answer(Class<? extends Message> type, String body) {
+    Reply reply = Replies.ok(INDEX, proto(type, body));
+    script(request -> reply);
+  }
+
+  void refuse(ErrorCode error) {
+    script(request -> Reply.newBuilder().setError(error).setIndex(INDEX).build());
+  }
+
+  /** Like a real node, answers some requests at once and others from another thread. */
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    requests.add(request);
+    Reply reply = script.apply(request);
+    if (requests.size() % 2 == 0) {
+      done.accept(reply);
+    } else {
+      Thread.startVirtualThread(() -> done.accept(reply));
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
