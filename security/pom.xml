@@ -13,12 +13,21 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
-      <artifactId>quarry-meta-protocol</artifactId>
+      <artifactId>quarry-meta-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
   </dependencies>
 </project>

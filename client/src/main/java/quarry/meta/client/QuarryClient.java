@@ -1,6 +1,8 @@
 package quarry.meta.client;
 
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -132,6 +134,11 @@ public final class QuarryClient extends Session implements AutoCloseable {
     public Builder hedging(boolean enabled) {
       hedging = enabled;
       return this;
+    }
+
+    /** Uses mutual TLS with a folder from {@code quarry-meta credentials add}, and its renewals. */
+    public Builder credentials(Path folder) throws IOException {
+      return tls(new CredentialFolder(folder).clientTls());
     }
 
     /** Uses TLS. The supplier is asked for each new connection, so certificates can be renewed. */

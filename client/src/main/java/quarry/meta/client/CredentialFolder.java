@@ -1,0 +1,94 @@
+package quarry.meta.client;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A folder made by {@code quarry-meta credentials add}: a key, its certificate, and the cluster's
+ * certificate authority. Renewal replaces only the certificate, so it is one atomic step.
+ */
+public record CredentialFolder(Path path) {
+  public static final String AUTHORITY_FILE = "ca.pem";
+  public static final String CERTIFICATE_FILE = "certificate.pem";
+  public static final String KEY_FILE = "key.pem";
+
+  private static final Pattern KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
+  public X509Certificate authority() throws IOException {
+    return readCertificate(path.resolve(AUTHORITY_FILE));
+  }
+
+  public X509Certificate certificate() throws IOException {
+    return readCertificate(path.resolve(CERTIFICATE_FILE));
+  }
+
+  public PrivateKey key() throws IOException {
+    Matcher pem = KEY.matcher(readSecret(KEY_FILE));
+    try {
+      byte[] encoded = Base64.getMimeDecoder().decode(pem.find() ? pem.group(1) : "");
+      return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException(path.resolve(KEY_FILE) + " does not hold a private key", e);
+    }
+  }
+
+  /** Reads a file of this folder, but refuses one that every user of the machine can read. */
+  public String readSecret(String name) throws IOException {
+    Path file = path.resolve(name);
+    PosixFileAttributeView posix = Files.getFileAttributeView(file, PosixFileAttributeView.class);
+    if (posix != null
+        && posix.readAttributes().permissions().contains(PosixFilePermission.OTHERS_READ)) {
+      throw new IOException(file + " can be read by every user; run: chmod -R o= " + path);
+    }
+    return Files.readString(file);
+  }
+
+  /**
+   * TLS for calling nodes. Host names are not checked: the authority is this cluster's alone, and
+   * only its nodes' certificates are valid for a server.
+   */
+  public Supplier<SslContext> clientTls() throws IOException {
+    return tls(
+        (key, certificate) ->
+            SslContextBuilder.forClient()
+                .keyManager(key, certificate)
+                .protocols("TLSv1.3")
+                .endpointIdentificationAlgorithm(null));
+  }
+
+  /** Returns a context that trusts only the authority, and is rebuilt after a renewal. */
+  public Supplier<SslContext> tls(
+      BiFunction<PrivateKey, X509Certificate, SslContextBuilder> builder) throws IOException {
+    return new RenewingTls(this, builder);
+  }
+
+  FileTime renewedAt() throws IOException {
+    return Files.getLastModifiedTime(path.resolve(CERTIFICATE_FILE));
+  }
+
+  private static X509Certificate readCertificate(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " does not hold a certificate", e);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package quarry.meta.security;
+
+import static quarry.meta.client.CredentialFolder.AUTHORITY_FILE;
+import static quarry.meta.client.CredentialFolder.CERTIFICATE_FILE;
+import static quarry.meta.client.CredentialFolder.KEY_FILE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.PublicKey;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import quarry.meta.client.CredentialFolder;
+
+/**
+ * The operator's folder. {@code authority/} holds the signing key and a copy of each certificate
+ * issued; beside it lies one folder for each credential, to be copied to whoever uses it.
+ */
+public final class Authority {
+  public static final Duration USUAL_LIFETIME = Duration.ofDays(365);
+
+  /** Shell variables with a client's bearer token and S3 key pair. */
+  public static final String KEYS_FILE = "keys.env";
+
+  private static final String FOLDER = "authority";
+  private static final String CLUSTER_FILE = "cluster-id";
+
+  /** A credential, as the authority remembers it. */
+  public record Issued(Holder holder, Instant expires, boolean revoked) {}
+
+  private final Path root;
+  private final CredentialFolder own;
+  private final X509Certificate certificate;
+  private final String clusterId;
+
+  /** Makes a new authority in a folder that is missing or empty. */
+  public static Authority create(Path root, String clusterId) throws IOException {
+    PrivateFiles.createFolder(root);
+    if (!list(root).isEmpty()) {
+      throw new IOException(root + " is not empty");
+    }
+    Path folder = root.resolve(FOLDER);
+    PrivateFiles.createFolder(folder.resolve("issued"));
+    KeyPair key = Certificates.newKey();
+    PrivateFiles.write(folder, CLUSTER_FILE, clusterId + "\n");
+    PrivateFiles.write(folder, KEY_FILE, Certificates.pem(key.getPrivate()));
+    PrivateFiles.write(folder, AUTHORITY_FILE, Certificates.authority(clusterId, key));
+    PrivateFiles.write(folder, AccessKeys.FILE, Certificates.randomHex(32) + "\n");
+    PrivateFiles.write(
+        folder, Revocations.FILE, Revocations.sign(Set.of(), key.getPrivate()).text());
+    return new Authority(root);
+  }
+
+  public Authority(Path root) throws IOException {
+    this.root = root;
+    this.own = new CredentialFolder(root.resolve(FOLDER));
+    if (!Files.isDirectory(own.path())) {
+      throw new IOException(root + " was not made by 'quarry-meta init'");
+    }
+    this.certificate = own.authority();
+    this.clusterId = Files.readString(own.path().resolve(CLUSTER_FILE)).strip();
+  }
+
+  public String clusterId() {
+    return clusterId;
+  }
+
+  /**
+   * Issues a credential, and returns its folder. A name can be used again once it is revoked.
+   *
+   * @param hosts for a node, the names and addresses under which HTTPS clients will call it
+   */
+  public Path add(String name, Role role, List<String> hosts, Duration lifetime)
+      throws IOException {
+    Holder holder = new Holder(clusterId, name, role, Certificates.randomHex(8));
+    if (name.equals(FOLDER) || !valid(name).isEmpty()) {
+      throw new IllegalArgumentException("the name " + name + " is in use");
+    }
+    KeyPair key = Certificates.newKey();
+    Path folder = certify(holder, key.getPublic(), hosts, lifetime);
+    PrivateFiles.write(folder, KEY_FILE, Certificates.pem(key.getPrivate()));
+    copy(AUTHORITY_FILE, folder);
+    if (role.isNode()) {
+      copy(AccessKeys.FILE, folder);
+      copy(Revocations.FILE, folder);
+    } else {
+      AccessKeys.Key access = new AccessKeys(own.readSecret(AccessKeys.FILE)).of(holder);
+      PrivateFiles.write(
+          folder,
+          KEYS_FILE,
+          "QUARRY_META_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n"
+              .formatted(access.token(), access.accessKey(), access.secret()));
+    }
+    return folder;
+  }
+
+  /** Writes a new certificate for the same key, with any further hosts, and returns its file. */
+  public Path renew(String name, List<String> moreHosts, Duration lifetime) throws IOException {
+    X509Certificate old = record(requireValid(name).keyId()).certificate();
+    List<String> hosts = new ArrayList<>(moreHosts);
+    try {
+      Objects.requireNonNullElse(old.getSubjectAlternativeNames(), List.<List<?>>of())
+          .forEach(host -> hosts.add(String.valueOf(host.get(1))));
+    } catch (CertificateParsingException e) {
+      throw new IOException("the certificate of " + name + " is damaged", e);
+    }
+    return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
+  }
+
+  /** Returns the new list, which the nodes still have to be sent. Safe to repeat. */
+  public Revocations revoke(String name) throws IOException {
+    List<Issued> named = issued().stream().filter(c -> c.holder().name().equals(name)).toList();
+    if (named.isEmpty()) {
+      throw new IllegalArgumentException("there is no credential named " + name);
+    }
+    Set<String> keyIds = new HashSet<>(revocations().keyIds());
+    named.forEach(credential -> keyIds.add(credential.holder().keyId()));
+    Revocations list = Revocations.sign(keyIds, own.key());
+    for (Path folder : list(root)) {
+      if (Files.exists(folder.resolve(Revocations.FILE))) {
+        PrivateFiles.write(folder, Revocations.FILE, list.text());
+      }
+    }
+    return list;
+  }
+
+  /** Every credential ever issued, by name. */
+  public List<Issued> issued() throws IOException {
+    Set<String> revoked = revocations().keyIds();
+    List<Issued> issued = new ArrayList<>();
+    for (Path folder : list(own.path().resolve("issued"))) {
+      X509Certificate copy = new CredentialFolder(folder).certificate();
+      Holder holder = Holder.of(copy);
+      issued.add(
+          new Issued(holder, copy.getNotAfter().toInstant(), revoked.contains(holder.keyId())));
+    }
+    issued.sort(Comparator.comparing(credential -> credential.holder().name()));
+    return issued;
+  }
+
+  private Revocations revocations() throws IOException {
+    return Revocations.read(own.path(), certificate.getPublicKey());
+  }
+
+  private List<Holder> valid(String name) throws IOException {
+    return issued().stream()
+        .filter(credential -> !credential.revoked() && credential.holder().name().equals(name))
+        .map(Issued::holder)
+        .toList();
+  }
+
+  private Holder requireValid(String name) throws IOException {
+    return valid(name).stream()
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no valid credential is named " + name));
+  }
+
+  /** The authority's copy comes first, so that whatever is handed out can be revoked. */
+  private Path certify(Holder holder, PublicKey key, List<String> hosts, Duration lifetime)
+      throws IOException {
+    String pem = Certificates.issue(holder, key, hosts, lifetime, certificate, own.key());
+    Path folder = root.resolve(holder.name());
+    for (Path target : List.of(record(holder.keyId()).path(), folder)) {
+      PrivateFiles.createFolder(target);
+      PrivateFiles.write(target, CERTIFICATE_FILE, pem);
+    }
+    return folder;
+  }
+
+  private CredentialFolder record(String keyId) {
+    return new CredentialFolder(own.path().resolve("issued").resolve(keyId));
+  }
+
+  private void copy(String name, Path folder) throws IOException {
+    PrivateFiles.write(folder, name, Files.readString(own.path().resolve(name)));
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.toList();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package quarry.meta.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The key ids that are no longer valid, signed by the authority, so that any node may pass the list
+ * on. It only ever grows, so the longer of two is the newer. As text: a version line, one id a
+ * line, and the signature of all that.
+ */
+public record Revocations(Set<String> keyIds, String text) {
+  static final String FILE = "revoked.txt";
+  private static final String HEADER = "quarry-meta revocations 1\n";
+
+  static Revocations sign(Collection<String> keyIds, PrivateKey authority) {
+    String body =
+        new TreeSet<>(keyIds)
+            .stream().map(id -> id + "\n").collect(Collectors.joining("", HEADER, ""));
+    try {
+      Signature signer = Signature.getInstance(Certificates.SIGNATURE);
+      signer.initSign(authority);
+      signer.update(body.getBytes(UTF_8));
+      String signature = Base64.getEncoder().encodeToString(signer.sign());
+      return new Revocations(Set.copyOf(keyIds), body + signature + "\n");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot sign with the authority's key", e);
+    }
+  }
+
+  static Revocations read(Path folder, PublicKey authority) throws IOException {
+    try {
+      return parse(Files.readString(folder.resolve(FILE)), authority);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(folder.resolve(FILE) + ": " + e.getMessage(), e);
+    }
+  }
+
+  static Revocations parse(String text, PublicKey authority) throws GeneralSecurityException {
+    String body = text.substring(0, text.stripTrailing().lastIndexOf('\n') + 1);
+    Signature verifier = Signature.getInstance(Certificates.SIGNATURE);
+    verifier.initVerify(authority);
+    verifier.update(body.getBytes(UTF_8));
+    String signature = text.substring(body.length()).strip();
+    if (!body.startsWith(HEADER) || !verifier.verify(decode(signature))) {
+      throw new GeneralSecurityException("not a list signed by this cluster's authority");
+    }
+    return new Revocations(Set.copyOf(body.substring(HEADER.length()).lines().toList()), text);
+  }
+
+  private static byte[] decode(String signature) throws GeneralSecurityException {
+    try {
+      return Base64.getDecoder().decode(signature);
+    } catch (IllegalArgumentException e) {
+      throw new GeneralSecurityException("the signature is malformed", e);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package quarry.meta.security;
+
+import java.util.Locale;
+import quarry.meta.protocol.wire.Request;
+
+/** What a credential is for, and so what it may ask. */
+public enum Role {
+  /** Stat, list, snapshots, the change stream, status and metrics. */
+  READ,
+  /** Also changes buckets and objects. */
+  WRITE,
+  /** Also changes voters and leaders, and revokes credentials. */
+  ADMIN,
+  /** Joins the relay tree. It may write, because it forwards its HTTP and S3 callers' writes. */
+  LISTENER,
+  /** Takes part in Raft, under the credential's own name. */
+  VOTER;
+
+  public boolean isNode() {
+    return this == LISTENER || this == VOTER;
+  }
+
+  /** An operation that is not listed here needs the admin role. */
+  public boolean permits(Request request) {
+    return switch (request.getOperationCase()) {
+      case STAT, STAT_MANY, STAT_BUCKET, LIST_OBJECTS, LIST_BUCKETS -> true;
+      case OPEN_PIN, CLOSE_PIN, SCAN, READ_CHANGES, READ_INDEX -> true;
+      case GET_STATUS, DISCOVER, OPERATION_NOT_SET -> true;
+      case WRITE -> this != READ;
+      default -> this == ADMIN;
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,182 @@
+package quarry.meta.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+
+class CredentialsTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir Path temp;
+  private Authority authority;
+  private NodeSecurity node;
+  private CredentialFolder reader;
+
+  private record Seen(X509Certificate server, X509Certificate client) {}
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    authority = Authority.create(temp.resolve("ours"), "c1");
+    node = new NodeSecurity(authority.add("voter-1", Role.VOTER, List.of("10.0.0.1", "a.b"), DAY));
+    reader = new CredentialFolder(authority.add("reports", Role.READ, List.of(), DAY));
+  }
+
+  private static Seen handshake(SslContext clientTls, SslContext serverTls) throws IOException {
+    SslHandler client = clientTls.newHandler(ByteBufAllocator.DEFAULT, "elsewhere", 1);
+    SslHandler server = serverTls.newHandler(ByteBufAllocator.DEFAULT);
+    var ends = List.of(new EmbeddedChannel(client), new EmbeddedChannel(server));
+    for (int turn = 0; turn < 8; turn++) {
+      for (Object bytes; (bytes = ends.get(turn % 2).readOutbound()) != null; ) {
+        ends.get(1 - turn % 2).writeInbound(bytes);
+      }
+    }
+    return new Seen(
+        (X509Certificate) client.engine().getSession().getPeerCertificates()[0],
+        (X509Certificate) server.engine().getSession().getPeerCertificates()[0]);
+  }
+
+  private String token(CredentialFolder folder) throws IOException {
+    Properties keys = new Properties();
+    keys.load(new StringReader(folder.readSecret(Authority.KEYS_FILE)));
+    return keys.getProperty("QUARRY_META_TOKEN");
+  }
+
+  @Test
+  void bothEndsLearnWhoTheOtherIs() throws IOException {
+    Seen seen = handshake(reader.clientTls().get(), node.nativeTls());
+    assertThat(Holder.of(seen.server())).isEqualTo(node.self());
+    assertThat(Holder.of(seen.client()))
+        .extracting(Holder::clusterId, Holder::name, Holder::role)
+        .containsExactly("c1", "reports", Role.READ);
+  }
+
+  @Test
+  void theNativePortRefusesACallerWithNoCertificateOrAnotherClusters() throws IOException {
+    Authority other = Authority.create(temp.resolve("theirs"), "c1");
+    var stranger = new CredentialFolder(other.add("admin", Role.ADMIN, List.of(), DAY));
+    SslContextBuilder client =
+        SslContextBuilder.forClient()
+            .trustManager(reader.authority())
+            .endpointIdentificationAlgorithm(null);
+    assertThatThrownBy(() -> handshake(client.build(), node.nativeTls()))
+        .hasCauseInstanceOf(SSLException.class);
+    client.keyManager(stranger.key(), stranger.certificate());
+    assertThatThrownBy(() -> handshake(client.build(), node.nativeTls()))
+        .hasCauseInstanceOf(SSLException.class);
+  }
+
+  @Test
+  void aClientsCertificateIsNotAcceptedFromAServer() throws IOException {
+    SslContext server = reader.tls(SslContextBuilder::forServer).get();
+    assertThatThrownBy(() -> handshake(node.outgoingTls(), server))
+        .hasStackTraceContaining("Extended key usage");
+  }
+
+  @Test
+  void aRenewalTakesEffectAtTheNextConnectionAndABadCopyDoesNot() throws Exception {
+    SslContext client = reader.clientTls().get();
+    X509Certificate old = handshake(client, node.nativeTls()).server();
+    Path file = authority.renew("voter-1", List.of("c.d"), Duration.ofDays(30));
+    X509Certificate renewed = handshake(client, node.nativeTls()).server();
+    assertThat(renewed.getNotAfter()).isAfter(old.getNotAfter());
+    assertThat(renewed.getSubjectAlternativeNames())
+        .containsAll(old.getSubjectAlternativeNames())
+        .contains(List.of(2, "c.d"));
+    String others = Files.readString(reader.path().resolve(CredentialFolder.CERTIFICATE_FILE));
+    for (String bad : List.of(Files.readString(file).substring(0, 200), others)) {
+      Files.writeString(file, bad);
+      assertThat(handshake(client, node.nativeTls()).server()).isEqualTo(renewed);
+    }
+  }
+
+  @Test
+  void aTokenGivesItsRoleUntilItIsRevokedAndItsNameCanThenBeReused() throws Exception {
+    String token = token(reader);
+    assertThat(Objects.requireNonNull(node.checkToken(token)).role()).isEqualTo(Role.READ);
+    assertThat(Stream.of("", ".", token + "0", token.replace("QMR", "QMW")))
+        .allMatch(bad -> node.checkToken(bad) == null);
+    String before = node.revocations().text();
+    assertThat(node.adopt(authority.revoke("reports").text())).isTrue();
+    assertThat(node.adopt(before)).isFalse();
+    assertThat(node.checkToken(token)).isNull();
+    assertThat(node.findKey(token.substring(0, token.indexOf('.')))).isNull();
+    authority.add("reports", Role.WRITE, List.of(), DAY);
+    assertThat(Objects.requireNonNull(node.checkToken(token(reader))).role()).isEqualTo(Role.WRITE);
+  }
+
+  @Test
+  void onlyTheAuthoritysOwnListIsAdopted() throws IOException {
+    Authority other = Authority.create(temp.resolve("theirs"), "c1");
+    other.add("x", Role.READ, List.of(), DAY);
+    String ours = authority.revoke("reports").text();
+    String edited = ours.replace(Holder.of(reader.certificate()).keyId(), node.self().keyId());
+    for (String bad : List.of(other.revoke("x").text(), edited, "", "\n", ours + "!")) {
+      assertThatThrownBy(() -> node.adopt(bad)).isInstanceOf(GeneralSecurityException.class);
+    }
+    assertThat(node.revocations().keyIds()).isEmpty();
+  }
+
+  @Test
+  void rolesPermitWhatTheySayAndOnlyAVoterMayNameAVoter() {
+    Request stat = Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+    Request write = Request.newBuilder().setWrite(Write.getDefaultInstance()).build();
+    Request admin = Request.newBuilder().setAdmin(Admin.getDefaultInstance()).build();
+    assertThat(Role.values()).allMatch(role -> role.permits(stat));
+    assertThat(Role.values()).filteredOn(role -> !role.permits(write)).containsExactly(Role.READ);
+    assertThat(Role.values()).filteredOn(role -> role.permits(admin)).containsExactly(Role.ADMIN);
+    List<String> ids = List.of("voter-1", "voter-2", "listener-9");
+    assertThat(ids).filteredOn(node.self()::mayBe).containsExactly("voter-1");
+    assertThat(ids)
+        .filteredOn(new Holder("c1", "fleet", Role.LISTENER, "")::mayBe)
+        .containsExactly("listener-9");
+    assertThat(ids).noneMatch(new Holder("c1", "listener-9", Role.ADMIN, "")::mayBe);
+  }
+
+  @Test
+  void badNamesAreRefused() {
+    for (String name : List.of("reports", "authority", "../x", "a,OU=admin", "", "voter-2")) {
+      assertThatThrownBy(() -> authority.add(name, Role.LISTENER, List.of(), DAY))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void everyFileIsPrivateAndAKeyThatIsNotIsRefused() throws IOException {
+    try (Stream<Path> files = Files.walk(temp.resolve("ours"))) {
+      for (Path file : files.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .endsWith("------");
+      }
+    }
+    Files.setPosixFilePermissions(
+        reader.path().resolve(CredentialFolder.KEY_FILE),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(reader::clientTls).hasMessageContaining("chmod");
+  }
+}
