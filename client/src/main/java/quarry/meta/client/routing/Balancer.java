@@ -2,6 +2,7 @@ package quarry.meta.client.routing;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ final class Balancer {
   /** A full subset swaps one member in one refresh out of this many, so new listeners get work. */
   private static final int SWAP_ONE_IN = 8;
 
+  /** While the whole subset is failing, other listeners are tried this often. */
+  private static final long REPLACE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final RoutingOptions options;
   private final Remotes remotes;
   private final Discovery discovery;
@@ -23,6 +27,7 @@ final class Balancer {
   private final RandomGenerator random;
   private final List<Remote> subset = new ArrayList<>();
   private long answersSeen;
+  private long updatedAt;
   private @Nullable Link burstLink;
   private int burstLeft;
 
@@ -38,6 +43,7 @@ final class Balancer {
     this.discovery = discovery;
     this.hedging = hedging;
     this.random = random;
+    this.updatedAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
 
@@ -81,6 +87,9 @@ final class Balancer {
     Remote best = bestOf(subset, avoid, options.connectionsPerNode(), now);
     if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
       return best;
+    }
+    if (now - updatedAt > REPLACE_GAP_NANOS) {
+      updateSubset(now);
     }
     List<Remote> followers = new ArrayList<>();
     String leader = discovery.leader();
@@ -131,10 +140,15 @@ final class Balancer {
   }
 
   private void updateSubset(long now) {
+    updatedAt = now;
     List<String> offered = new ArrayList<>(discovery.listeners());
     int max = options.maxListeners();
     boolean canReplace = offered.size() > max;
-    subset.removeIf(node -> node.isDown() && (canReplace || !offered.contains(node.address)));
+    subset.removeIf(
+        node ->
+            canReplace
+                ? node.isDown() || node.isSilent() || node.isRefusing(now)
+                : node.isDown() && !offered.contains(node.address));
     subset.forEach(node -> offered.remove(node.address));
     if (subset.size() >= max && !offered.isEmpty() && random.nextInt(SWAP_ONE_IN) == 0) {
       subset.remove(random.nextInt(subset.size()));

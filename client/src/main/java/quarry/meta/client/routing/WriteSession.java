@@ -22,6 +22,9 @@ final class WriteSession {
   /** Opening is simply tried again afterwards, if writes still wait. */
   private static final long OPEN_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** Well within the number of outcomes that the cluster remembers for one session. */
+  private static final int MAX_UNSETTLED = 65_536;
+
   private static final Request OPEN =
       Request.newBuilder()
           .setWrite(Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
@@ -56,13 +59,16 @@ final class WriteSession {
         && !call.request.getWrite().hasOpenSession();
   }
 
-  /** Gives the write an id, or returns false while a session is being opened. */
+  /** Gives the write an id, or returns false while the session is being opened or is full. */
   boolean stamp(Call call) {
     if (session == 0) {
       open();
       return false;
     }
     dropSettled();
+    if (unsettled.size() >= MAX_UNSETTLED) {
+      return false;
+    }
     WriteId.Builder id =
         WriteId.newBuilder()
             .setSession(session)

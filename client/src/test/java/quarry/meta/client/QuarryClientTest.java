@@ -1,0 +1,136 @@
+package quarry.meta.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** The client on real sockets and threads. */
+class QuarryClientTest {
+  private final StubNode node = new StubNode(1);
+  private final QuarryClient client = builder().ioThreads(2).connectionsPerNode(4).build();
+
+  private QuarryClient.Builder builder() {
+    return QuarryClient.builder(List.of(node.address())).timeout(Duration.ofMinutes(1));
+  }
+
+  @AfterEach
+  void close() {
+    client.close();
+    node.close();
+  }
+
+  @Test
+  void pipelinedCallsFromManyThreadsEachGetTheirOwnAnswer() {
+    node.script =
+        request -> {
+          long size = Long.parseLong(request.getStat().getKey().toStringUtf8());
+          return Replies.ok(1, ObjectRecord.newBuilder().setSize(size).build());
+        };
+    List<CompletableFuture<Lookup>> lookups =
+        IntStream.range(0, 20_000)
+            .parallel()
+            .mapToObj(i -> client.async().stat("bucket", "" + i))
+            .toList();
+    assertThat(
+            lookups.stream().map(each -> (int) each.join().object().orElseThrow().size()).toList())
+        .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+  }
+
+  @Test
+  void staleReadsCarryTheHighestIndexOfTheirOwnSession() {
+    List<Request> seen = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          seen.add(request);
+          return request.hasWrite()
+              ? Replies.ok(40)
+              : Reply.newBuilder().setError(ErrorCode.NO_SUCH_KEY).setIndex(50).build();
+        };
+    Session session = client.newSession();
+    Session stale = session.withMaxStaleness(Duration.ofSeconds(1));
+    session.delete("bucket", "key");
+    assertThat(stale.stat("bucket", "key").exists()).isFalse();
+    Cursor handedOver = Cursor.parse(session.cursor().token());
+    client.resume(handedOver).withMaxStaleness(Duration.ZERO).stat("bucket", "key");
+    client.withMaxStaleness(Duration.ofSeconds(1)).stat("bucket", "key");
+
+    assertThat(seen).extracting(Request::getMinIndex).containsExactly(0L, 40L, 50L, 0L);
+    assertThat(seen.get(2).getClusterId()).isEqualTo(StubNode.CLUSTER);
+    assertThat(seen.get(2).hasMaxStalenessMs()).isTrue();
+  }
+
+  @Test
+  void errorCarriesItsCodeIndexAndTheCallersStack() {
+    node.script =
+        request -> Reply.newBuilder().setError(ErrorCode.PRECONDITION_FAILED).setIndex(9).build();
+    assertThatThrownBy(() -> client.put("bucket", PutOp.of("key", 1, "e").ifAbsent()))
+        .hasStackTraceContaining("errorCarriesItsCode")
+        .isInstanceOfSatisfying(
+            QuarryException.class,
+            failure -> {
+              assertThat(failure.code()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+              assertThat(failure.index()).isEqualTo(9);
+            });
+  }
+
+  @Test
+  void fullClientRefusesAtOnceAndClosingEndsEveryCall() {
+    node.script = request -> null;
+    QuarryClient small = builder().maxInFlight(2).build();
+    var held = List.of(small.async().stat("bucket", "a"), small.async().stat("bucket", "b"));
+    assertThat(small.async().delete("bucket", "c")).isCompletedExceptionally();
+    assertThat(held).noneMatch(CompletableFuture::isDone);
+
+    small.close();
+    assertThat(held).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThatThrownBy(() -> small.stat("bucket", "a")).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void blockingCallFromACallbackFailsInsteadOfHanging() {
+    CountDownLatch chained = new CountDownLatch(1);
+    node.script =
+        request -> {
+          try {
+            chained.await();
+          } catch (InterruptedException e) {
+            throw new AssertionError(e);
+          }
+          return Replies.ok(1);
+        };
+    var nested = client.async().readIndex().thenApply(index -> client.readIndex());
+    chained.countDown();
+    assertThatThrownBy(nested::join).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void unreachableClusterIsNamedInTheError() {
+    String address = node.address();
+    node.close();
+    assertThatThrownBy(() -> client.withTimeout(Duration.ofMillis(200)).delete("bucket", "key"))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining(address);
+  }
+
+  @Test
+  void badArgumentsAreRefusedBeforeAnythingIsSent() {
+    assertThatThrownBy(() -> client.stat("bucket", "a\uD800b")).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> client.stat("bucket", "k".repeat(17 << 20)))
+        .hasMessageContaining("16 MiB");
+    assertThatThrownBy(() -> QuarryClient.connect("localhost")).hasMessageContaining("host:port");
+    assertThatThrownBy(() -> Cursor.parse("17")).hasMessageContaining("Not a cursor");
+  }
+}

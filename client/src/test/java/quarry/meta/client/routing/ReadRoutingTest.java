@@ -1,0 +1,154 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import quarry.meta.client.routing.ScriptedCluster.Result;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+class ReadRoutingTest {
+  private static final Request STAT = Request.newBuilder().setStat(Stat.newBuilder()).build();
+  private static final RoutingOptions DEFAULTS = RoutingOptions.of(List.of("v2"));
+
+  private final ScriptedCluster cluster = new ScriptedCluster(3, DEFAULTS);
+
+  @Test
+  void oneSeedLeadsToEveryListenerAndNoVoter() {
+    cluster.stream(STAT, 100, 9);
+    for (String listener : List.of("l1", "l2", "l3")) {
+      assertThat(cluster.node(listener).reads).hasSizeBetween(200, 400);
+    }
+    assertThat(cluster.node("v2").reads).isEmpty();
+  }
+
+  @Test
+  void thousandListenersCostABoundedNumberOfConnections() {
+    ScriptedCluster large = new ScriptedCluster(1000, DEFAULTS);
+    large.stream(STAT, 200, 10);
+    assertThat(large.nodes.values().stream().filter(node -> !node.reads.isEmpty()))
+        .hasSize(RoutingOptions.DEFAULT_MAX_LISTENERS);
+    assertThat(large.nodes.values().stream().filter(node -> !node.connections.isEmpty()))
+        .hasSizeLessThan(RoutingOptions.DEFAULT_MAX_LISTENERS + 5);
+  }
+
+  @Test
+  void deadListenersInTheSubsetAreReplaced() {
+    ScriptedCluster large = new ScriptedCluster(1000, DEFAULTS);
+    large.stream(STAT, 200, 10);
+    large.nodes.values().stream().filter(n -> !n.reads.isEmpty()).forEach(n -> n.kill());
+    List<Result> results = large.stream(STAT, 200, 10);
+    assertAnsweredWithin(results, 100);
+    assertThat(results.subList(1000, 2000)).allMatch(result -> result.from.startsWith("l"));
+  }
+
+  @Test
+  void readsOnAClosedConnectionMoveAtOnce() {
+    cluster.stream(STAT, 50, 3);
+    cluster.node("l1").paused = true;
+    List<Result> results = List.of(cluster.start(STAT), cluster.start(STAT), cluster.start(STAT));
+    cluster.node("l1").kill();
+    results.forEach(cluster::finish);
+    assertAnsweredWithin(results, 2);
+  }
+
+  @Test
+  void pausedListenerDelaysNoReadByMuch() {
+    cluster.stream(STAT, 100, 30);
+    cluster.node("l1").paused = true;
+    assertAnsweredWithin(cluster.stream(STAT, 8000, 30), 15);
+  }
+
+  @Test
+  void listenerThatAnswersOnlyPingsDelaysNoReadByMuch() {
+    cluster.stream(STAT, 100, 30);
+    cluster.node("l1").script = request -> null;
+    assertAnsweredWithin(cluster.stream(STAT, 8000, 30), 15);
+  }
+
+  @Test
+  void stallOfTheWholeClusterNeitherMultipliesReadsNorMovesThemToVoters() {
+    cluster.stream(STAT, 100, 30);
+    cluster.nodes.values().forEach(node -> node.script = request -> null);
+    cluster.nodes.values().forEach(node -> node.reads.clear());
+    cluster.stream(STAT, 500, 30);
+    int sent = cluster.nodes.values().stream().mapToInt(node -> node.reads.size()).sum();
+    assertThat(sent).isLessThan(15_000 * 105 / 100);
+    assertThat(cluster.node("v2").reads).isEmpty();
+  }
+
+  @Test
+  void followersServeWhileEveryListenerRefuses() {
+    List.of("l1", "l2", "l3")
+        .forEach(name -> cluster.node(name).script = request -> Replies.unavailable("cut off"));
+    List<Result> results = cluster.stream(STAT, 200, 5);
+    assertAnsweredWithin(results, 30);
+    assertThat(results).noneMatch(result -> result.from.equals("v1"));
+  }
+
+  @Test
+  void leaderServesWhenNobodyElseCan() {
+    ScriptedCluster alone = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
+    alone.node("v2").kill();
+    alone.node("v3").kill();
+    assertThat(alone.call(STAT).from).isEqualTo("v1");
+  }
+
+  @Test
+  void readsStickToTheGivenNodesAndReportTheirRefusal() {
+    ScriptedCluster fixed =
+        new ScriptedCluster(3, new RoutingOptions(List.of("v2"), List.of("l2"), 8, 4, true));
+    assertThat(fixed.stream(STAT, 20, 5)).allMatch(result -> result.from.equals("l2"));
+    assertThat(fixed.node("l2").connections).hasSize(4);
+
+    fixed.node("l2").script = request -> Replies.unavailable("too far behind");
+    Result refused = fixed.call(STAT);
+    assertThat(refused.code()).isEqualTo(UNAVAILABLE);
+    assertThat(refused.tookMs)
+        .isBetween(ScriptedCluster.TIMEOUT_MS, ScriptedCluster.TIMEOUT_MS + 10);
+    assertThat(Objects.requireNonNull(refused.reply).getMessage()).contains("too far behind");
+  }
+
+  @Test
+  void callWithoutRetriesToADeadNodeFailsAtOnce() {
+    cluster.node("l1").kill();
+    Result result = cluster.finish(cluster.start(STAT, "l1", false));
+    assertThat(result.code()).isEqualTo(UNAVAILABLE);
+    assertThat(result.tookMs).isLessThan(5);
+  }
+
+  @Test
+  void nodeOfAnotherClusterGetsNoRequest() {
+    cluster.node("l1").clusterId = "another";
+    assertAnsweredWithin(cluster.stream(STAT, 100, 5), 10);
+    assertThat(cluster.node("l1").reads).isEmpty();
+  }
+
+  @Test
+  void longPollIsLeftAloneUntilItsNodeFallsSilent() {
+    cluster.stream(STAT, 20, 3);
+    cluster.nodes.values().forEach(node -> node.reads.clear());
+    cluster.nodes.values().forEach(node -> node.script = request -> null);
+    Result poll =
+        cluster.start(Request.newBuilder().setReadChanges(ReadChanges.newBuilder()).build());
+    cluster.run(1000);
+    var holders = cluster.nodes.values().stream().filter(node -> !node.reads.isEmpty()).toList();
+    assertThat(holders).hasSize(1);
+
+    holders.get(0).paused = true;
+    cluster.nodes.values().forEach(node -> node.script = request -> Replies.ok(1));
+    assertAnsweredWithin(List.of(cluster.finish(poll)), 1200);
+  }
+
+  private static void assertAnsweredWithin(List<Result> results, long virtualMs) {
+    assertThat(results.stream().map(Result::code).distinct()).containsExactly(OK);
+    assertThat(results.stream().mapToLong(result -> result.tookMs).max().orElseThrow())
+        .isLessThanOrEqualTo(virtualMs);
+  }
+}

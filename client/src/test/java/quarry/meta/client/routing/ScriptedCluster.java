@@ -1,0 +1,220 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** A dispatcher among nodes that do as a test says, in virtual time. An answer takes 1 ms. */
+final class ScriptedCluster implements Network {
+  static final long TIMEOUT_MS = 5000;
+
+  /** One node. Its address is its name. */
+  final class Node {
+    final String name;
+    final List<Request> reads = new ArrayList<>();
+    final List<Request> writes = new ArrayList<>();
+    final List<Events> connections = new ArrayList<>();
+    String clusterId = "one";
+    boolean paused;
+    boolean dead;
+
+    /** Answers reads, and writes while it leads. Null leaves the request unanswered. */
+    Function<Request, @Nullable Reply> script = request -> Replies.ok(1);
+
+    /** What it believes, if it has not heard of the latest election. */
+    @Nullable Directory staleDirectory;
+
+    Node(String name) {
+      this.name = name;
+    }
+
+    void kill() {
+      dead = true;
+      connections.forEach(events -> deliveries.add(() -> events.onClosed("reset")));
+      connections.clear();
+    }
+
+    private @Nullable Reply answer(Request request) {
+      Directory belief = staleDirectory != null ? staleDirectory : directory();
+      if (request.hasDiscover()) {
+        return Replies.ok(0, belief);
+      }
+      if (!request.hasWrite() && !request.hasAdmin()) {
+        reads.add(request);
+        return script.apply(request);
+      }
+      if (!belief.getLeader().getAddress().equals(name)) {
+        return Replies.ok(0, belief.getLeader()).toBuilder().setError(ErrorCode.NOT_LEADER).build();
+      }
+      if (request.getWrite().hasOpenSession()) {
+        return sessionDenial != null
+            ? sessionDenial
+            : Replies.ok(1, WriteResult.newBuilder().setSession(++sessions).build());
+      }
+      writes.add(request);
+      return script.apply(request);
+    }
+  }
+
+  /** A call that keeps its outcome. */
+  final class Result extends Call {
+    private final long startedAt = nowMs;
+    @Nullable Reply reply;
+    String from = "";
+    long tookMs;
+
+    Result(Request request, @Nullable String node, boolean retry) {
+      super(request, MILLISECONDS.toNanos(TIMEOUT_MS), node, retry);
+    }
+
+    @Override
+    protected void complete(Reply outcome, String address) {
+      if (reply != null) {
+        throw new AssertionError("Completed twice");
+      }
+      reply = outcome;
+      from = address;
+      tookMs = nowMs - startedAt;
+    }
+
+    ErrorCode code() {
+      return Objects.requireNonNull(reply, "Not finished").getError();
+    }
+  }
+
+  final Map<String, Node> nodes = new LinkedHashMap<>();
+  final Dispatcher dispatcher;
+  @Nullable Reply sessionDenial;
+  private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
+  private String leader = "v1";
+  private long term = 1;
+  private long sessions;
+  private long nowMs;
+
+  /** Voters v1 to v3, and listeners from l1 up. */
+  ScriptedCluster(int listeners, RoutingOptions options) {
+    List.of("v1", "v2", "v3").forEach(name -> nodes.put(name, new Node(name)));
+    for (int i = 1; i <= listeners; i++) {
+      nodes.put("l" + i, new Node("l" + i));
+    }
+    dispatcher =
+        new Dispatcher(
+            options,
+            new ClusterIdentity(),
+            this,
+            () -> MILLISECONDS.toNanos(nowMs),
+            new SplittableRandom(1));
+  }
+
+  Node node(String name) {
+    return Objects.requireNonNull(nodes.get(name));
+  }
+
+  void elect(String name) {
+    leader = name;
+    term++;
+  }
+
+  Directory directory() {
+    Directory.Builder directory = Directory.newBuilder().setTerm(term).setLeader(address(leader));
+    for (String name : nodes.keySet()) {
+      if (name.startsWith("v")) {
+        directory.addVoters(address(name));
+      } else {
+        directory.addListeners(address(name));
+      }
+    }
+    return directory.build();
+  }
+
+  private static NodeAddress address(String name) {
+    return NodeAddress.newBuilder().setId(name).setAddress(name).build();
+  }
+
+  Result start(Request request) {
+    return start(request, null, true);
+  }
+
+  Result start(Request request, @Nullable String node, boolean retry) {
+    Result result = new Result(request, node, retry);
+    dispatcher.submit(result);
+    dispatcher.onFlushed();
+    return result;
+  }
+
+  Result call(Request request) {
+    return finish(start(request));
+  }
+
+  Result finish(Result result) {
+    for (int ms = 0; result.reply == null && ms < 2 * TIMEOUT_MS; ms++) {
+      run(1);
+    }
+    return result;
+  }
+
+  /** Starts some requests in each millisecond, and waits for them all. */
+  List<Result> stream(Request request, int millis, int perMilli) {
+    List<Result> results = new ArrayList<>();
+    for (int ms = 0; ms < millis; ms++) {
+      for (int i = 0; i < perMilli; i++) {
+        results.add(start(request));
+      }
+      run(1);
+    }
+    results.forEach(this::finish);
+    return results;
+  }
+
+  void run(int millis) {
+    for (int ms = 0; ms < millis; ms++) {
+      nowMs++;
+      for (int due = deliveries.size(); due > 0; due--) {
+        deliveries.removeFirst().run();
+      }
+      dispatcher.poll();
+    }
+  }
+
+  @Override
+  public Connection open(String address, Events events) {
+    Node node = node(address);
+    if (node.dead) {
+      deliveries.add(() -> events.onClosed("connection refused"));
+    } else {
+      node.connections.add(events);
+      if (!node.paused) {
+        deliveries.add(() -> events.onOpen(node.clusterId));
+      }
+    }
+    return new Connection() {
+      @Override
+      public void send(long id, Request request) {
+        Reply reply = node.paused || node.dead ? null : node.answer(request);
+        if (reply != null) {
+          deliveries.add(() -> events.onReply(reply.toBuilder().setId(id).build()));
+        }
+      }
+
+      @Override
+      public void close() {
+        node.connections.remove(events);
+      }
+    };
+  }
+}

@@ -1,0 +1,170 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.ACCESS_DENIED;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.OUTCOME_UNKNOWN;
+import static quarry.meta.protocol.wire.ErrorCode.PRECONDITION_FAILED;
+import static quarry.meta.protocol.wire.ErrorCode.SESSION_EXPIRED;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quarry.meta.client.routing.ScriptedCluster.Node;
+import quarry.meta.client.routing.ScriptedCluster.Result;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteId;
+
+class WriteRoutingTest {
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("l1")));
+  private final Node first = cluster.node("v1");
+  private final Node second = cluster.node("v2");
+
+  @BeforeEach
+  void findTheLeader() {
+    assertThat(cluster.call(WRITE).from).isEqualTo("v1");
+    first.writes.clear();
+  }
+
+  @Test
+  void writeLostWithItsLeaderGoesToTheNextUnderTheSameId() {
+    Result write = startAndLose();
+    cluster.run(300);
+    cluster.elect("v2");
+    assertThat(cluster.finish(write).code()).isEqualTo(OK);
+    assertThat(write.tookMs).isLessThan(330);
+    assertThat(second.writes).isEqualTo(first.writes);
+  }
+
+  @Test
+  void writeLeavesAPausedLeaderSoonAfterTheElection() {
+    first.paused = true;
+    Result write = cluster.start(WRITE);
+    cluster.run(300);
+    cluster.elect("v2");
+    assertThat(cluster.finish(write).from).isEqualTo("v2");
+    assertThat(write.tookMs).isLessThan(330);
+  }
+
+  @Test
+  void deposedLeaderThatStillNamesItselfIsNotBelieved() {
+    first.staleDirectory = cluster.directory();
+    first.script = request -> null;
+    cluster.elect("v2");
+    assertThat(cluster.stream(WRITE, 3000, 1)).allMatch(write -> write.from.equals("v2"));
+    assertThat(first.writes).hasSizeLessThan(60);
+  }
+
+  @Test
+  void redirectIsFollowedAtOnce() {
+    cluster.elect("v3");
+    Result write = cluster.call(WRITE);
+    assertThat(write.from).isEqualTo("v3");
+    assertThat(write.tookMs).isLessThan(5);
+  }
+
+  @Test
+  void writeThatWasOnlyEverRefusedIsUnavailable() {
+    first.script = request -> Replies.unavailable("overloaded");
+    Result write = cluster.call(WRITE);
+    assertThat(write.code()).isEqualTo(UNAVAILABLE);
+    assertThat(first.writes).hasSizeBetween(2, 100);
+  }
+
+  @Test
+  void unansweredWriteIsUnknown() {
+    first.script = request -> null;
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "NOT_LEADER", "SESSION_EXPIRED", "ACCESS_DENIED", "INTERNAL"})
+  void afterALostAttemptNoRefusalIsReportedAsCertain(ErrorCode refusal) {
+    Result write = startAndLose();
+    second.script = request -> Replies.error(refusal, "no");
+    cluster.elect("v2");
+    assertThat(cluster.finish(write).code()).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(second.writes).containsOnly(first.writes.get(0));
+  }
+
+  @Test
+  void afterAnUnknownOutcomeARetryLearnsTheDecision() {
+    first.script =
+        request ->
+            Replies.error(first.writes.size() == 1 ? OUTCOME_UNKNOWN : PRECONDITION_FAILED, "");
+    assertThat(cluster.call(WRITE).code()).isEqualTo(PRECONDITION_FAILED);
+    assertThat(first.writes).containsOnly(first.writes.get(0));
+  }
+
+  @Test
+  void expiredSessionIsReplacedUnseenIfNothingIsInDoubt() {
+    first.script =
+        request ->
+            request.getWriteId().getSession() == 1
+                ? Replies.error(SESSION_EXPIRED, "")
+                : Replies.ok(5);
+    assertThat(cluster.stream(WRITE, 1, 10)).allMatch(write -> write.code() == OK);
+    assertThat(first.writes.stream().map(Request::getWriteId).filter(id -> id.getSession() == 2))
+        .extracting(WriteId::getSequence)
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
+  }
+
+  @Test
+  void sequenceIsNotSettledWhileItMayBeSentAgain() {
+    first.script = request -> request.getWriteId().getSequence() == 2 ? null : Replies.ok(5);
+    Result slow = cluster.start(WRITE);
+    cluster.stream(WRITE, 5, 1);
+    assertThat(first.writes).allMatch(write -> write.getWriteId().getSettledBelow() == 2);
+
+    cluster.finish(slow);
+    cluster.call(WRITE);
+    assertThat(first.writes.get(6).getWriteId().getSettledBelow()).isEqualTo(8);
+  }
+
+  @Test
+  void clientThatMayNotOpenASessionIsToldWhy() {
+    ScriptedCluster strict = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
+    strict.sessionDenial = Replies.error(ACCESS_DENIED, "read-only");
+    assertThat(strict.call(WRITE).code()).isEqualTo(ACCESS_DENIED);
+  }
+
+  @Test
+  void adminChangeIsNotRepeatedAfterALostAttempt() {
+    first.script = request -> null;
+    Result change =
+        cluster.start(
+            Request.newBuilder().setAdmin(Admin.newBuilder().setTransferLeader("")).build());
+    first.kill();
+    cluster.elect("v2");
+    assertThat(cluster.finish(change).code()).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(second.writes).isEmpty();
+  }
+
+  @Test
+  void closingTellsSentWritesFromUnsentOnes() {
+    Result sent = startAndLose();
+    cluster.run(5);
+    Result unsent = cluster.start(WRITE);
+    cluster.dispatcher.close();
+    assertThat(sent.code()).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(unsent.code()).isEqualTo(UNAVAILABLE);
+  }
+
+  private Result startAndLose() {
+    first.script = request -> null;
+    Result write = cluster.start(WRITE);
+    first.kill();
+    return write;
+  }
+}
