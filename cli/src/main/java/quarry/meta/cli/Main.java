@@ -11,6 +11,7 @@ import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import quarry.meta.ledgerview.cli.LedgerviewCommand;
 
 /** Runs one subcommand. */
 @Command(
@@ -31,6 +32,7 @@ public final class Main {
     // Buckets and objects
 
     // Operating
+    commands.put("ledgerview", LedgerviewCommand.class);
     return commands;
   }
 

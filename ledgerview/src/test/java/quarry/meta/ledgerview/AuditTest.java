@@ -116,7 +116,7 @@ class AuditTest extends OnEachEngine {
     rig.startBuilt();
     cluster.writeRandom(5);
     cluster.compact();
-    assertThatThrownBy(this::verify).hasMessageContaining("CURSOR_COMPACTED");
+    assertThatThrownBy(this::verify).hasMessageContaining("compacted");
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
       SourceReader other = new SourceReader(new FakeCluster("cluster-b", rig.random));
       assertThatThrownBy(() -> new Cut(snapshot, Rig.VIEWS, other, 0))

@@ -8,10 +8,10 @@ import java.sql.SQLException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.Source;
-import quarry.meta.ledgerview.mirror.SourceException;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.sql.Database;
@@ -54,7 +54,7 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
 
   @Override
   public void failed(RuntimeException problem) {
-    if (!(problem instanceof SourceException)) {
+    if (!(problem instanceof QuarryException)) {
       failures.add(problem);
     }
   }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.InstantSource;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MemoryViewStore;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
-import quarry.meta.ledgerview.mirror.SourceException;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.view.View;
@@ -96,7 +96,7 @@ class SeededMirrorTest {
 
     @Override
     public void failed(RuntimeException problem) {
-      assertThat(problem).as("seed %d", seed).isInstanceOf(SourceException.class);
+      assertThat(problem).as("seed %d", seed).isInstanceOf(QuarryException.class);
     }
   }
 }

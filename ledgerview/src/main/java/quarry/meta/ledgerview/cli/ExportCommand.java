@@ -3,7 +3,6 @@ package quarry.meta.ledgerview.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,24 +35,18 @@ final class ExportCommand implements Callable<Integer> {
       description = "A new or empty folder, for a file per view and manifest.json.")
   private Path folder;
 
-  @Option(names = "--format", defaultValue = "csv", description = "csv (the default) or json.")
-  private String format;
+  @Option(names = "--format", defaultValue = "CSV", description = "csv (the default) or json.")
+  private ExportFormat format;
 
   @Override
   public Integer call() throws IOException {
-    ExportFormat chosen =
-        switch (format.toLowerCase(Locale.ROOT)) {
-          case "csv" -> ExportFormat.CSV;
-          case "json" -> ExportFormat.JSON;
-          default -> throw new IllegalArgumentException("--format must be csv or json");
-        };
     try (ClientSource source = cluster.connect();
         DatabaseSnapshot snapshot = database.snapshot()) {
       List<View> views = viewOptions.storedTotals(snapshot);
       SourceReader reader = new SourceReader(source);
       Cut cut = new Cut(snapshot, views, reader, reader.freshIndex());
       output.print(
-          Export.write(cut, views, chosen, folder),
+          Export.write(cut, views, format, folder),
           "Wrote %d views at index %d to %s".formatted(views.size(), cut.index(), folder));
     }
     return 0;

@@ -3,9 +3,9 @@ package quarry.meta.ledgerview.cli;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
-import quarry.meta.ledgerview.mirror.SourceException;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.DatabaseException;
 
@@ -67,7 +67,7 @@ final class ViewReporter implements MirrorEvents {
     if (!mayWarn()) {
       return;
     }
-    if (problem instanceof SourceException || problem instanceof DatabaseException) {
+    if (problem instanceof QuarryException || problem instanceof DatabaseException) {
       LOG.warn("{} will try again after: {}", view, problem.getMessage());
     } else {
       LOG.error("{} cannot advance", view, problem);

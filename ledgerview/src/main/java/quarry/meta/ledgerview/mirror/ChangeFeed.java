@@ -3,9 +3,9 @@ package quarry.meta.ledgerview.mirror;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /** The log after some index, with no gap and no repeat. Holds one page and has one in flight. */
 final class ChangeFeed {
@@ -35,7 +35,7 @@ final class ChangeFeed {
   /**
    * Takes the page in flight if it has come and the last is used up, and returns whether it did.
    *
-   * @throws SourceException if the fetch failed; it may be made again
+   * @throws QuarryException if the fetch failed; it may be made again
    */
   boolean receive() {
     SourceReader.Call<ChangePage> done = call;
@@ -80,8 +80,7 @@ final class ChangeFeed {
       previous = entry.getIndex();
     }
     if (!ordered || page.getLastIndex() < previous) {
-      throw new SourceException(
-          ErrorCode.INTERNAL, "the changes after " + fetchedIndex + " are out of order", null);
+      throw new IllegalStateException("the changes after " + fetchedIndex + " are out of order");
     }
   }
 }

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.mirror;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation.Freshness;
 import quarry.meta.ledgerview.mirror.Generation.ScanProgress;
 import quarry.meta.ledgerview.view.View;
@@ -66,7 +67,7 @@ final class Lane {
    * Does a bounded amount of work. Returns the time of the next call: {@link Long#MAX_VALUE} if
    * only a reply can help.
    *
-   * @throws SourceException if a read failed; the lane is intact and may be called again
+   * @throws QuarryException if a read failed; the lane is intact and may be called again
    */
   long advance(long nowMs, long wallMs) {
     return scan != null ? advanceScan(scan, nowMs, wallMs) : follow(nowMs, wallMs);

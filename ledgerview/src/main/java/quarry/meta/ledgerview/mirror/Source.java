@@ -11,7 +11,7 @@ public interface Source {
 
   /**
    * Sends a read to any replica, without blocking. The future always completes, on any thread. A
-   * refusal may be either a reply with an error or a failed future.
+   * failure is a reply with an error.
    */
   CompletableFuture<Reply> send(Request request);
 }

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -98,21 +98,20 @@ public final class SourceReader {
     /**
      * Blocks unless the call is done.
      *
-     * @throws SourceException if it failed
+     * @throws QuarryException if it failed
      */
     public Answer<T> get() {
       try {
         Reply reply = future.join();
         if (reply.getError() != ErrorCode.OK) {
-          throw new SourceException(reply.getError(), reply.getMessage(), null);
+          throw QuarryException.of(reply);
         }
         CodedInputStream body = reply.getBody().newCodedInput();
         body.enableAliasing(true);
         return new Answer<>(reply.getIndex(), parser.parseFrom(body));
-      } catch (CompletionException e) {
-        throw new SourceException(ErrorCode.UNAVAILABLE, String.valueOf(e.getCause()), e);
+
       } catch (InvalidProtocolBufferException e) {
-        throw new SourceException(ErrorCode.INTERNAL, "the reply is malformed", e);
+        throw new IllegalStateException("the cluster sent a malformed reply", e);
       }
     }
   }

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.mirror;
 
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.view.View;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -140,7 +141,7 @@ public final class ViewMirror {
         commit(slot, lane, nowMs);
       }
       return dueMs;
-    } catch (SourceException e) {
+    } catch (QuarryException e) {
       events.failed(e);
       slot.retryAtMs = nowMs + RETRY_MS;
       if (e.code() == ErrorCode.CURSOR_COMPACTED

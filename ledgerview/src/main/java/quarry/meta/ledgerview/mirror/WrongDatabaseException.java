@@ -1,7 +1,7 @@
 package quarry.meta.ledgerview.mirror;
 
 /** The database is not one that this mirror may use. Trying again will not help. */
-public final class WrongDatabaseException extends RuntimeException {
+public final class WrongDatabaseException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
   public WrongDatabaseException(String message) {

@@ -3,7 +3,7 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 
 /** A statement failed, or the database could not be reached. A commit may still have happened. */
-public final class DatabaseException extends RuntimeException {
+public final class DatabaseException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
   DatabaseException(Dialect database, SQLException cause) {
