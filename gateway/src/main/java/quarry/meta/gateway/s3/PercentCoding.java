@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
@@ -12,47 +13,44 @@ import quarry.meta.gateway.http.Utf8;
  */
 final class PercentCoding {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
-  private static final boolean[] UNRESERVED = new boolean[128];
-
-  static {
-    "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~"
-        .chars()
-        .forEach(c -> UNRESERVED[c] = true);
-  }
+  private static final String UNRESERVED =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+  private static final boolean[] KEPT_IN_PARAMETER = byteTable(UNRESERVED);
+  private static final boolean[] KEPT_IN_PATH = byteTable(UNRESERVED + '/');
 
   private PercentCoding() {}
 
+  private static boolean[] byteTable(String members) {
+    boolean[] table = new boolean[256];
+    members.chars().forEach(c -> table[c] = true);
+    return table;
+  }
+
   /** Encodes everything but unreserved characters and slashes. */
   static String encodePath(String text) {
-    return encode(text, true);
+    return encode(text, KEPT_IN_PATH);
   }
 
   /** Encodes everything but unreserved characters. */
   static String encodeParameter(String text) {
-    return encode(text, false);
+    return encode(text, KEPT_IN_PARAMETER);
   }
 
-  private static String encode(String text, boolean keepSlash) {
-    int plain = 0;
-    while (plain < text.length() && isKept(text.charAt(plain), keepSlash)) {
-      plain++;
-    }
-    if (plain == text.length()) {
-      return text;
-    }
-    StringBuilder out = new StringBuilder(text.length() + 16);
-    for (byte b : text.getBytes(UTF_8)) {
-      if (isKept(b & 0xff, keepSlash)) {
-        out.append((char) b);
+  /** Runs once for each listed key, so it fills an array instead of appending to a builder. */
+  private static String encode(String text, boolean[] kept) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    byte[] out = new byte[utf8.length * 3];
+    int length = 0;
+    for (byte b : utf8) {
+      if (kept[b & 0xff]) {
+        out[length++] = b;
       } else {
-        out.append('%').append(HEX.toHighHexDigit(b)).append(HEX.toLowHexDigit(b));
+        out[length++] = '%';
+        out[length++] = (byte) HEX.toHighHexDigit(b);
+        out[length++] = (byte) HEX.toLowHexDigit(b);
       }
     }
-    return out.toString();
-  }
-
-  private static boolean isKept(int c, boolean keepSlash) {
-    return (c < UNRESERVED.length && UNRESERVED[c]) || (keepSlash && c == '/');
+    return new String(out, 0, length, ISO_8859_1);
   }
 
   /** Decodes part of a request line, in which each character stands for one byte. */

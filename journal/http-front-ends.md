@@ -1,0 +1,36 @@
+# The HTTP front ends
+
+**Problem.** S3 must reach 30,000 HeadObject/s and 500,000 listed entries/s on one listener core, with
+signatures on, and must never alter a key or accept something that it does not keep.
+
+## Choices
+
+- **Netty's stock HTTP codec.** The figures below left no reason to try a parser of our own.
+- **One request at a time on a connection.** Replies then need no reordering, and a client that does not read
+  holds one reply. S3 clients do not pipeline.
+- **Allow-lists for parameters and write headers.** In S3 either can select another operation. An ignored
+  `?tagging` turns DeleteObjectTagging into DeleteObject, and an ignored `x-amz-copy-source` turns a copy into
+  an empty put.
+- **An oversized body is read and dropped.** Most clients look at the reply only after sending, so closing
+  early would show them a broken pipe instead of `EntityTooLarge`.
+- **ListBuckets without a page size returns every bucket.** An older client would take the first 10,000 of
+  40,000 for the whole list.
+
+## What the front ends alone cost
+
+One event loop with the JVM pinned to one core of a busy 32-core AMD EPYC, in front of a handler that returns
+a prepared reply. So there is no storage and no read check in these figures, and a real listener is slower.
+32 keep-alive connections on loopback repeat one request without pipelining. Pages have 1,000 keys of about
+100 bytes. Each cell is three consecutive 2-second runs, in thousands per second.
+
+| | `ad9437a` | With percent-encoding into an array |
+|---|---|---|
+| HeadObject, signed | 10, 53, 71 | 46, 70, 71 |
+| ListObjectsV2 entries | 1,498, 1,342, 1,455 | 1,231, 1,606, 1,553 |
+| The same with `encoding-type=url` | 723, 734, 715 | 1,114, 1,118, 1,182 |
+| JSON `stat` | 37, 67, 74 | 68, 68, 71 |
+| JSON `list` entries | 2,188, 2,543, 2,368 | 2,452, 2,538, 2,297 |
+
+The low first runs follow a short warm-up, and are probably the compiler sharing the core. URL encoding, which
+boto3 and DuckDB always ask for, halved the listing rate while it appended to a `StringBuilder` byte by byte.
+That left too little for storage, so it now fills an array.
