@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.relay.RelayTree;
@@ -14,6 +15,7 @@ import quarry.meta.consensus.wire.PeerMessage;
 public final class ListenerReplica implements Replica {
   private final Host host;
   private final Applier applier;
+  private final KnownVoters voters = new KnownVoters();
   private final ReplicaParts parts;
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
@@ -24,8 +26,7 @@ public final class ListenerReplica implements Replica {
     this.host = host;
     this.applier = new Applier(settings, host);
     this.parts =
-        new ReplicaParts(
-            settings, host, applier, new KnownVoters(), new ListenerProgress(), () -> null);
+        new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
   }
 
   @Override
@@ -64,6 +65,11 @@ public final class ListenerReplica implements Replica {
   @Override
   public ReplicaStatus status() {
     return parts.status();
+  }
+
+  @Override
+  public @Nullable Peer leader() {
+    return voters.leader();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -32,6 +33,9 @@ public interface Replica {
   ReadGate gate();
 
   ReplicaStatus status();
+
+  /** The leader, as far as this node has heard. Cheap enough to ask after every poll. */
+  @Nullable Peer leader();
 
   /** Every node that this one has heard of lately, itself included. Costs no message. */
   List<NodeInfo> directory();

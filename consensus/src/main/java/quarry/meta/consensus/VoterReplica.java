@@ -139,6 +139,11 @@ public final class VoterReplica implements Replica {
   }
 
   @Override
+  public @Nullable Peer leader() {
+    return voters.leader();
+  }
+
+  @Override
   public List<NodeInfo> directory() {
     return parts.tree().directory();
   }

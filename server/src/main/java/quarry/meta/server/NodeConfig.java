@@ -1,9 +1,15 @@
 package quarry.meta.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +40,11 @@ public record NodeConfig(
     @Nullable String credentials,
     Tuning tuning) {
   public static final int VERSION = 1;
+
+  /**
+   * A node without credentials takes S3 requests signed with this, and the cluster id as secret.
+   */
+  public static final String LOCAL_S3_ACCESS_KEY = "local";
 
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -121,6 +132,15 @@ public record NodeConfig(
 
   public void write(Path file) throws IOException {
     Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+  }
+
+  /** Rewrites a file with other voters, in one step that a power cut cannot tear. */
+  static void replaceVoters(Path file, List<Peer> voters) throws IOException {
+    ObjectNode settings = JSON.readValue(Files.readAllBytes(file), ObjectNode.class);
+    settings.set("voters", JSON.valueToTree(voters));
+    Path next = file.resolveSibling(file.getFileName() + ".next");
+    Files.writeString(next, settings.toPrettyString() + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
+    Files.move(next, file, ATOMIC_MOVE);
   }
 
   public Peer self() {

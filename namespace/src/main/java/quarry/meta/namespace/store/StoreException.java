@@ -1,12 +1,14 @@
 package quarry.meta.namespace.store;
 
+import org.jspecify.annotations.Nullable;
+
 /** The store failed. The replica must stop, because its state can no longer be trusted. */
 public final class StoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final boolean damaged;
 
-  public StoreException(String message, boolean damaged, Throwable cause) {
+  public StoreException(String message, boolean damaged, @Nullable Throwable cause) {
     super(message, cause);
     this.damaged = damaged;
   }

@@ -1,0 +1,100 @@
+package quarry.meta.server;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.gateway.Credentials;
+import quarry.meta.gateway.JsonApi;
+import quarry.meta.gateway.S3Api;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.server.net.NativePort;
+import quarry.meta.server.net.Ports;
+import quarry.meta.server.request.ChangeFeed;
+import quarry.meta.server.request.Dispatcher;
+import quarry.meta.server.request.Forwarder;
+import quarry.meta.server.request.ReadWorkers;
+import quarry.meta.server.request.RequestCounters;
+import quarry.meta.server.state.Auditor;
+import quarry.meta.server.status.ControlRequests;
+import quarry.meta.server.status.Discovery;
+import quarry.meta.server.status.NodeMetrics;
+import quarry.meta.server.status.StatusReporter;
+
+/** Wires the request handlers to a replica, and the native, JSON and S3 ports to the handlers. */
+final class FrontEnds {
+  /** How long a forwarded write may take, a failover included. */
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final ReplicaHost host;
+  private final Lifetime lifetime;
+  private final Discovery discovery;
+  private final NodeMetrics metrics;
+  private final ChangeFeed changes;
+  private final EventLoopGroup loops;
+  private final Dispatcher dispatcher;
+
+  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, Lifetime lifetime) {
+    this.config = config;
+    this.host = host;
+    this.lifetime = lifetime;
+    Replica replica = host.replica;
+    StatusReporter reporter = new StatusReporter(config.clusterId(), replica);
+    RequestCounters counters = new RequestCounters();
+    ReadWorkers workers = lifetime.keep(new ReadWorkers());
+    discovery = new Discovery(replica, config.self());
+    metrics = new NodeMetrics(replica);
+    metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
+    changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
+    loops = lifetime.loops("request", new Sizing(config).requestLoops());
+    Dispatcher.Parts parts =
+        new Dispatcher.Parts(
+            replica.gate(),
+            () -> host.core.execute(replica::requestCheck),
+            host.state,
+            workers,
+            changes,
+            host.writes,
+            new ControlRequests(host.core, reporter, discovery, host.voter),
+            counters);
+    dispatcher = new Dispatcher(config.clusterId(), parts, loops);
+    // Nothing may hand work to the request loops once they have begun to stop.
+    lifetime.keep(host.core::halt);
+  }
+
+  /** Binds the ports, and starts the replica. */
+  void start() throws IOException {
+    Ports ports = new Ports(config.listen(), loops);
+    if (!ports.isLoopback()) {
+      throw new IllegalArgumentException("without credentials, a node listens on loopback only");
+    }
+    RequestHandler forwarder = new Forwarder(dispatcher, lifetime.keep(clientOfLeader()));
+    Credentials credentials =
+        Credentials.loopback(NodeConfig.LOCAL_S3_ACCESS_KEY, config.clusterId());
+    NativePort nativePort = new NativePort(config.clusterId(), config.id(), dispatcher, host.peers);
+    ports.open(Ports.HTTP, new JsonApi(forwarder, credentials, metrics.registry())::install);
+    ports.open(Ports.S3, new S3Api(forwarder, credentials, InstantSource.system())::install);
+    ports.open(Ports.NATIVE, nativePort::install);
+    host.start(this::afterPoll, dispatcher::wakeReads);
+  }
+
+  private void afterPoll() {
+    changes.poll();
+    discovery.poll();
+    metrics.poll();
+  }
+
+  private QuarryClient clientOfLeader() {
+    List<String> seeds =
+        Stream.concat(Stream.of(config.self()), config.voters().stream())
+            .map(Peer::address)
+            .toList();
+    return QuarryClient.builder(seeds).timeout(FORWARD_TIMEOUT).build();
+  }
+}

@@ -1,0 +1,47 @@
+package quarry.meta.server;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.server.loop.PolledLoop;
+
+/** Passes the leadership on before a clean stop, so that the stop costs no election timeout. */
+final class Handover {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PAUSE = Duration.ofMillis(5);
+
+  private final VoterReplica voter;
+  private boolean begun;
+
+  private Handover(VoterReplica voter) {
+    this.voter = voter;
+  }
+
+  /** Returns once this voter does not lead, or after a second. */
+  static void await(PolledLoop core, VoterReplica voter) {
+    Handover handover = new Handover(voter);
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!CompletableFuture.supplyAsync(handover::step, core)
+            .completeOnTimeout(true, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .join()
+        && deadline - System.nanoTime() > 0) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  /** Returns whether there is nothing more to wait for. On the core thread. */
+  private boolean step() {
+    Verdict.Outcome outcome = voter.transferLeadership(null).outcome();
+    if (outcome == Verdict.Outcome.NOT_LEADER) {
+      // The successor may still need this voter's vote.
+      Peer successor = voter.status().leader();
+      return !begun || successor != null;
+    }
+    begun = true;
+    return outcome == Verdict.Outcome.REFUSED;
+  }
+}

@@ -1,0 +1,111 @@
+package quarry.meta.server;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.server.state.Auditor;
+import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.UnusableFolderException;
+
+/**
+ * Runs a voter or a listener. When a disk or an apply fails, the node drops everything that it
+ * holds in memory and opens its folder again, as a restart would, until the cause is gone.
+ */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private static final Duration REOPEN_PAUSE = Duration.ofSeconds(2);
+
+  private final Path configFile;
+  private final CompletableFuture<Boolean> stopAsked = new CompletableFuture<>();
+
+  private Node(Path configFile) {
+    this.configFile = configFile;
+  }
+
+  /**
+   * Creates the data folder of a new cluster's voter. Neither a restart nor a lost disk needs it.
+   */
+  public static void format(NodeConfig config) throws IOException {
+    ReplicaStorage.format(new Sizing(config).storage());
+  }
+
+  /**
+   * Runs until the process is asked to stop.
+   *
+   * @param trustDisk whether the operator vouches that the data folder is not an old copy
+   * @throws IOException if the configuration, the folder or a port cannot be used
+   */
+  public static void run(Path configFile, boolean trustDisk) throws IOException {
+    Node node = new Node(configFile);
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  node.stopAsked.complete(true);
+                  stopped.join();
+                }));
+    try {
+      // The operator vouched for the disk as it was, not as a later failure leaves it.
+      for (boolean trust = trustDisk; !node.stopAsked.isDone(); trust = false) {
+        node.live(trust);
+        node.stopAsked
+            .copy()
+            .completeOnTimeout(false, REOPEN_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+      }
+    } finally {
+      stopped.complete(true);
+    }
+  }
+
+  /** One life: from opening the folder until the node is stopped or fails. */
+  private void live(boolean trustDisk) throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    try (Lifetime lifetime = new Lifetime()) {
+      ReplicaHost host;
+      try {
+        host = new ReplicaHost(config, trustDisk, lifetime);
+      } catch (UnusableFolderException e) {
+        throw e;
+      } catch (IOException | StoreException e) {
+        LOG.error("Cannot open {}, and will try again: {}", config.dataDir(), e.toString());
+        return;
+      }
+      Auditor auditor =
+          lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
+      new FrontEnds(config, host, auditor, lifetime).start();
+      if (host.voter != null) {
+        lifetime.keep(new VoterList(configFile, config.voters(), host.core, host.voter));
+      }
+      LOG.info("{} is listening on {}", config.id(), config.listen());
+      CompletableFuture.anyOf(stopAsked, host.failure()).join();
+      if (host.failure().isDone()) {
+        report(host.failure().join(), host.storage);
+      } else if (host.voter != null) {
+        Handover.await(host.core, host.voter);
+      }
+    }
+  }
+
+  private static void report(Throwable failure, ReplicaStorage storage) {
+    if (failure instanceof Error fatal) {
+      throw fatal;
+    }
+    LOG.error("Stopped acknowledging and reading, and will reopen the data folder", failure);
+    if (failure instanceof StoreException store && store.damaged()) {
+      try {
+        storage.condemnStore(String.valueOf(store.getMessage()));
+      } catch (IOException e) {
+        // Reopening would serve from the damaged store until it was found out again.
+        throw new IllegalStateException("the store is damaged; empty the data folder", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package quarry.meta.server;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.ListenerReplica;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaEvents;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.server.loop.PolledLoop;
+import quarry.meta.server.net.PeerNetwork;
+import quarry.meta.server.request.WritePath;
+import quarry.meta.server.state.ApplyThread;
+import quarry.meta.server.state.LiveState;
+import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.rocks.RocksStore;
+
+/** Wires a replica to its disk, its peers and its threads. */
+final class ReplicaHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
+
+  final PolledLoop core;
+  final ReplicaStorage storage;
+  final LiveState state;
+  final WritePath writes;
+  final PeerNetwork peers;
+  final Replica replica;
+  final @Nullable VoterReplica voter;
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private Runnable onReadsAdvanced = () -> {};
+
+  ReplicaHost(NodeConfig config, boolean trustDisk, Lifetime lifetime) throws IOException {
+    Sizing sizing = new Sizing(config);
+    core = new PolledLoop(lifetime.loops("core", 1).next(), this::fail);
+    storage =
+        lifetime.keep(
+            new ReplicaStorage(
+                sizing.storage(), new ReplicaStorage.Host(core, this::install, this::fail)));
+    state =
+        lifetime.keep(
+            new LiveState(storage.store(), config.clusterId(), sizing.cacheBytes(), this::fail));
+    ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
+    writes = lifetime.keep(new WritePath(state, core, this::fail));
+    peers =
+        new PeerNetwork(config.clusterId(), config.self(), core, lifetime.loops("bulk", 1).next());
+    // The core thread stops first, since it calls all of the above.
+    lifetime.keep(() -> Lifetime.stop(core.eventLoop()));
+    Host host =
+        new Host(
+            new SystemClock(),
+            new SecureRandom(),
+            peers,
+            storage.log(),
+            applier,
+            storage.snapshots(),
+            new Events());
+    voter =
+        sizing.isVoter()
+            ? new VoterReplica(
+                sizing.replica(),
+                host,
+                storage.voterStore(),
+                RaftOptions.defaults(config.self(), config.voters(), trustDisk))
+            : null;
+    replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
+  }
+
+  /** Starts the replica. Both callbacks run on the core thread. */
+  void start(Runnable afterPoll, Runnable readsAdvanced) {
+    core.start(
+        () -> {
+          onReadsAdvanced = readsAdvanced;
+          peers.deliverTo(replica);
+        },
+        () -> {
+          long deadline = replica.poll();
+          peers.flush();
+          afterPoll.run();
+          return deadline;
+        });
+  }
+
+  /** Completes with the first failure, by which time the node has stopped answering. */
+  CompletableFuture<Throwable> failure() {
+    return failure;
+  }
+
+  /** Stops acknowledgements and reads at once. Called on any thread. */
+  void fail(Throwable cause) {
+    core.halt();
+    // Storage can fail on a thread of its own while this object is still being built.
+    if (state != null) {
+      state.stopReads();
+    }
+    failure.complete(cause);
+  }
+
+  private void install(RocksStore store) {
+    state.replace(store);
+    LOG.info("Installed a checkpoint at index {}", state.appliedIndex());
+  }
+
+  private final class Events implements ReplicaEvents {
+    @Override
+    public void leading(long epoch) {
+      writes.lead(epoch, Objects.requireNonNull(voter)::propose);
+    }
+
+    @Override
+    public void notLeading() {
+      writes.stepDown();
+    }
+
+    @Override
+    public void readsAdvanced() {
+      onReadsAdvanced.run();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package quarry.meta.server.net;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.PeerHello;
+import quarry.meta.protocol.wire.Welcome;
+
+/** Greets each new connection on the native port, and hands it on as a client's or a peer's. */
+public final class NativePort {
+  /** A lane's number on the wire is its place here. */
+  static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.STREAM, Lane.BULK);
+
+  private static final int HELLO_TIMEOUT_SECONDS = 10;
+
+  private final Welcome welcome;
+  private final RequestHandler requests;
+  private final PeerNetwork peers;
+
+  public NativePort(String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers) {
+    this.welcome =
+        Welcome.newBuilder()
+            .setProtocolVersion(Frames.PROTOCOL_VERSION)
+            .setClusterId(clusterId)
+            .setNodeId(nodeId)
+            .build();
+    this.requests = requests;
+    this.peers = peers;
+  }
+
+  public void install(ChannelPipeline pipeline) {
+    pipeline.addLast(Frames.decoder(Limits.FRAME_BYTES), new Greeter());
+  }
+
+  static ChannelFuture sendFrame(Channel channel, MessageLite message) {
+    ByteBuf frame = channel.alloc().ioBuffer();
+    Frames.write(frame, message);
+    return channel.writeAndFlush(frame);
+  }
+
+  private @Nullable String objectionTo(Hello hello) {
+    if (hello.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
+      return "this node speaks protocol version " + Frames.PROTOCOL_VERSION;
+    }
+    if (!hello.hasPeer()) {
+      return null;
+    }
+    if (!hello.getPeer().getClusterId().equals(welcome.getClusterId())) {
+      return "this node belongs to another cluster, " + welcome.getClusterId();
+    }
+    return Integer.compareUnsigned(hello.getPeer().getLane(), LANES.size()) < 0
+        ? null
+        : "unknown lane";
+  }
+
+  private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+    private boolean answered;
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      context
+          .executor()
+          .schedule(
+              () -> refuse(context, "no Hello arrived"), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+        throws InvalidProtocolBufferException {
+      if (answered) {
+        return;
+      }
+      Hello hello = Frames.parse(frame, Hello.parser());
+      String objection = objectionTo(hello);
+      if (objection != null) {
+        refuse(context, objection);
+        return;
+      }
+      answered = true;
+      Channel channel = context.channel();
+      sendFrame(channel, welcome);
+      channel.pipeline().remove(this);
+      if (hello.hasPeer()) {
+        PeerHello peer = hello.getPeer();
+        peers.adopt(
+            channel, new Peer(peer.getNodeId(), peer.getAddress()), LANES.get(peer.getLane()));
+      } else {
+        channel.pipeline().addLast(new ClientConnection(channel, requests));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause instanceof DecoderException || cause instanceof InvalidProtocolBufferException) {
+        refuse(context, "this is the native port, and the first frame must be a Hello");
+      } else {
+        context.close();
+      }
+    }
+
+    private void refuse(ChannelHandlerContext context, String reason) {
+      if (!answered) {
+        answered = true;
+        sendFrame(context.channel(), welcome.toBuilder().setRefusal(reason).build())
+            .addListener(ChannelFutureListener.CLOSE);
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package quarry.meta.server.net;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.wire.Welcome;
+
+/**
+ * One connection to another node, on one lane, used in both directions. Sending is called on the
+ * core thread, and the handler methods on the channel's loop.
+ */
+final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+
+  /** Held while connecting. Senders repeat what is lost, so few are worth keeping. */
+  private static final int MAX_UNSENT_MESSAGES = 1024;
+
+  private final PeerNetwork network;
+  private final Lane lane;
+  private final long createdNanos = System.nanoTime();
+  private volatile Peer peer;
+  private boolean greeted;
+  private @Nullable Channel channel;
+  private List<PeerMessage> unsent = new ArrayList<>();
+
+  /**
+   * @param greeted whether the peer has already introduced itself, as one that dialled us has
+   */
+  PeerLink(PeerNetwork network, Peer peer, Lane lane, boolean greeted) {
+    this.network = network;
+    this.peer = peer;
+    this.lane = lane;
+    this.greeted = greeted;
+  }
+
+  Peer peer() {
+    return peer;
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - createdNanos;
+  }
+
+  void connected(Channel connected) {
+    channel = connected;
+    flush();
+  }
+
+  /** Returns whether this is the first message since the last flush. */
+  boolean enqueue(PeerMessage message) {
+    if (channel == null && unsent.size() >= MAX_UNSENT_MESSAGES) {
+      return false;
+    }
+    unsent.add(message);
+    return unsent.size() == 1;
+  }
+
+  void flush() {
+    Channel out = channel;
+    if (out == null || unsent.isEmpty()) {
+      return;
+    }
+    List<PeerMessage> messages = unsent;
+    unsent = new ArrayList<>();
+    if (out.eventLoop().inEventLoop()) {
+      write(out, messages);
+    } else {
+      out.eventLoop().execute(() -> write(out, messages));
+    }
+  }
+
+  void close() {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private static void write(Channel out, List<PeerMessage> messages) {
+    if (!out.isWritable()) {
+      // Closing tells both sides that messages were lost, and frees what is queued.
+      out.close();
+      return;
+    }
+    int bytes = 0;
+    for (PeerMessage message : messages) {
+      bytes += Integer.BYTES + message.getSerializedSize();
+    }
+    ByteBuf frames = out.alloc().ioBuffer(bytes);
+    for (PeerMessage message : messages) {
+      Frames.write(frames, message);
+    }
+    out.writeAndFlush(frames, out.voidPromise());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+    if (!greeted) {
+      onWelcome(context, Frames.parse(frame, Welcome.parser()));
+      return;
+    }
+    // Payloads stay slices of this one array, instead of being copied out of it.
+    CodedInputStream in =
+        UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame)).newCodedInput();
+    in.enableAliasing(true);
+    network.received(peer, PeerMessage.parseFrom(in));
+  }
+
+  private void onWelcome(ChannelHandlerContext context, Welcome welcome) {
+    if (!welcome.getRefusal().isEmpty()) {
+      network.refused(peer, welcome.getRefusal());
+      context.close();
+      return;
+    }
+    peer = new Peer(welcome.getNodeId(), peer.address());
+    greeted = true;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the link to {}: {}", peer, cause.toString());
+    context.close();
+  }
+}

@@ -1,0 +1,237 @@
+package quarry.meta.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.Transport;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.PeerHello;
+import quarry.meta.server.loop.PolledLoop;
+
+/**
+ * The links to other nodes. They live on the core thread, so that a message reaches the replica
+ * without a hand-off. Only checkpoint files go through another loop.
+ */
+public final class PeerNetwork implements Transport {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  /** After a partition, a new connection works long before TCP would retransmit on the old one. */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
+
+  /** Spaces out attempts on a node that is down. */
+  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A link younger than this may have crossed with the peer's own, and then both are good. */
+  private static final long CROSSING_NANOS = TimeUnit.MILLISECONDS.toNanos(CONNECT_TIMEOUT_MS);
+
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Above any sender's window, so that only a peer that has stopped reading gets there. */
+  private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(32 << 20, 64 << 20);
+
+  private record Route(String address, Lane lane) {}
+
+  private final String clusterId;
+  private final Peer self;
+  private final PolledLoop core;
+  private final EventLoop bulkLoop;
+  private final Map<Route, PeerLink> links = new HashMap<>();
+  private final Map<Route, PeerLink> recentlyFailed = new HashMap<>();
+  private final List<PeerLink> unflushed = new ArrayList<>();
+  private final LongAdder sentBytes = new LongAdder();
+  private @Nullable Replica replica;
+  private volatile long warnedNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+  public PeerNetwork(String clusterId, Peer self, PolledLoop core, EventLoop bulkLoop) {
+    this.clusterId = clusterId;
+    this.self = self;
+    this.core = core;
+    this.bulkLoop = bulkLoop;
+  }
+
+  /** Names the receiver. Until then, messages are dropped. */
+  public void deliverTo(Replica receiver) {
+    replica = receiver;
+  }
+
+  @Override
+  public void send(Peer to, Lane lane, PeerMessage message) {
+    Route route = new Route(to.address(), lane);
+    PeerLink link = links.get(route);
+    if (link == null) {
+      if (recentlyFailed.containsKey(route)) {
+        return;
+      }
+      link = dial(to, route);
+    }
+    sentBytes.add(message.getSerializedSize());
+    if (link.enqueue(message)) {
+      unflushed.add(link);
+    }
+  }
+
+  /** Safe on any thread. */
+  public long sentBytes() {
+    return sentBytes.sum();
+  }
+
+  /** Writes what has been sent since the last call, with one system call per link. */
+  public void flush() {
+    for (PeerLink link : unflushed) {
+      link.flush();
+    }
+    unflushed.clear();
+  }
+
+  /**
+   * Takes over a connection that a peer opened, and moves it to its lane's loop. Called on the
+   * channel's loop.
+   */
+  void adopt(Channel channel, Peer peer, Lane lane) {
+    PeerLink link = new PeerLink(this, peer, lane, true);
+    configure(channel);
+    channel.pipeline().addLast(link);
+    Runnable register =
+        () -> loopFor(lane).register(channel).addListener(done -> use(link, channel));
+    // Not before the current read has finished with the frames that followed the greeting.
+    channel.eventLoop().execute(() -> channel.deregister().addListener(done -> register.run()));
+  }
+
+  void received(Peer from, PeerMessage message) {
+    onCore(
+        () -> {
+          if (replica != null) {
+            replica.onMessage(from, true, message);
+          }
+        });
+  }
+
+  void refused(Peer peer, String reason) {
+    if (System.nanoTime() - warnedNanos >= WARNING_INTERVAL_NANOS) {
+      warnedNanos = System.nanoTime();
+      LOG.warn("{} refused the connection: {}", peer.address(), reason);
+    }
+  }
+
+  private void use(PeerLink link, Channel channel) {
+    onCore(
+        () -> {
+          Route route = routeOf(link);
+          PeerLink existing = links.get(route);
+          link.connected(channel);
+          watch(link, channel);
+          if (existing == null || existing.ageNanos() > CROSSING_NANOS) {
+            links.put(route, link);
+            if (existing != null) {
+              existing.close();
+            }
+          }
+        });
+  }
+
+  private PeerLink dial(Peer to, Route route) {
+    PeerLink link = new PeerLink(this, to, route.lane(), false);
+    links.put(route, link);
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loopFor(route.lane()))
+            .channel(Sockets.channelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    configure(channel);
+                    channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
+                  }
+                })
+            .connect(Addresses.parse(to.address()));
+    Channel channel = connecting.channel();
+    connecting.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            NativePort.sendFrame(channel, hello(route.lane()));
+            core.execute(() -> link.connected(channel));
+            watch(link, channel);
+          } else {
+            core.execute(() -> closed(link));
+          }
+        });
+    return link;
+  }
+
+  private void watch(PeerLink link, Channel channel) {
+    channel.closeFuture().addListener(done -> core.execute(() -> closed(link)));
+  }
+
+  private void closed(PeerLink link) {
+    Route route = routeOf(link);
+    if (!links.remove(route, link)) {
+      return;
+    }
+    if (link.ageNanos() < REDIAL_NANOS) {
+      recentlyFailed.put(route, link);
+      core.eventLoop()
+          .schedule(() -> recentlyFailed.remove(route, link), REDIAL_NANOS, TimeUnit.NANOSECONDS);
+    }
+    if (replica != null) {
+      replica.onDisconnected(link.peer());
+    }
+  }
+
+  private Hello hello(Lane lane) {
+    return Hello.newBuilder()
+        .setProtocolVersion(Frames.PROTOCOL_VERSION)
+        .setPeer(
+            PeerHello.newBuilder()
+                .setClusterId(clusterId)
+                .setNodeId(self.id())
+                .setAddress(self.address())
+                .setLane(NativePort.LANES.indexOf(lane)))
+        .build();
+  }
+
+  private void onCore(Runnable input) {
+    if (core.eventLoop().inEventLoop()) {
+      core.run(input);
+    } else {
+      core.execute(input);
+    }
+  }
+
+  private EventLoop loopFor(Lane lane) {
+    return lane == Lane.BULK ? bulkLoop : core.eventLoop();
+  }
+
+  private static Route routeOf(PeerLink link) {
+    return new Route(link.peer().address(), link.lane());
+  }
+
+  private static void configure(Channel channel) {
+    channel.config().setWriteBufferWaterMark(BACKLOG);
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+}

@@ -1,0 +1,87 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.server.state.LiveState;
+import quarry.meta.server.status.ControlRequests;
+
+/** Validates each request, from whichever front end, and sends it down its path. */
+public final class Dispatcher implements RequestHandler {
+  /**
+   * What requests are served from.
+   *
+   * @param requestCheck tells the replica, from any thread, that a read is waiting
+   */
+  public record Parts(
+      ReadGate gate,
+      Runnable requestCheck,
+      LiveState state,
+      ReadWorkers workers,
+      ChangeFeed changes,
+      WritePath writes,
+      ControlRequests control,
+      RequestCounters counters) {}
+
+  private final String clusterId;
+  private final Parts parts;
+  private final List<ReadPath> readPaths = new ArrayList<>();
+  private final FastThreadLocal<ReadPath> localReadPath = new FastThreadLocal<>();
+
+  /**
+   * @param loops every loop that will call {@link #handle}, none of which has a connection yet
+   */
+  public Dispatcher(String clusterId, Parts parts, EventExecutorGroup loops) {
+    this.clusterId = clusterId;
+    this.parts = parts;
+    for (EventExecutor loop : loops) {
+      ReadPath path = new ReadPath(loop, parts);
+      readPaths.add(path);
+      loop.execute(() -> localReadPath.set(path));
+    }
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    Reply invalid = Validation.check(request);
+    if (invalid != null) {
+      done.accept(invalid);
+    } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
+      done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
+    } else {
+      switch (request.getOperationCase()) {
+        case WRITE -> parts.writes().write(request, reply -> done.accept(finishWrite(reply)));
+        case GET_STATUS, DISCOVER, ADMIN -> parts.control().handle(request, done);
+        default -> localReadPath.get().read(request, done);
+      }
+    }
+  }
+
+  /** Called on the core thread when the read gate has moved. */
+  public void wakeReads() {
+    for (ReadPath path : readPaths) {
+      path.wake();
+    }
+  }
+
+  private Reply finishWrite(Reply reply) {
+    switch (reply.getError()) {
+      case NOT_LEADER -> {
+        return parts.control().notLeader();
+      }
+      case UNAVAILABLE -> parts.counters().refusedWrites.increment();
+      default -> parts.counters().writes.increment();
+    }
+    return reply;
+  }
+}

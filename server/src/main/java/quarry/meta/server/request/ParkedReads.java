@@ -1,0 +1,99 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.check.ReadGate.Verdict;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Holds one event loop's reads until the gate lets them through. Called on that loop, except for
+ * {@link #wake}.
+ */
+final class ParkedReads {
+  /** About a tenth of a second at full rate. Beyond that, another node would answer sooner. */
+  private static final int MAX_PARKED = 65_536;
+
+  private static final Reply LAGGING =
+      Replies.unavailable("this node is cut off or too far behind to answer reads");
+  private static final Reply INDEX_AHEAD =
+      Replies.unavailable("minIndex is beyond the end of this cluster's log");
+  private static final Reply OVERLOADED =
+      Replies.unavailable("too many reads are waiting at this node");
+
+  /** A read, and what to do with it once it may be answered. */
+  record Read(Request request, Consumer<Reply> done, long ticket, Consumer<Read> serve) {}
+
+  private final EventExecutor loop;
+  private final ReadGate gate;
+  private final Runnable requestCheck;
+  private final RequestCounters counters;
+  private final ArrayDeque<Read> parked = new ArrayDeque<>();
+  private final AtomicBoolean wantsWaking = new AtomicBoolean();
+  private final Runnable releaseTask = this::release;
+
+  ParkedReads(EventExecutor loop, ReadGate gate, Runnable requestCheck, RequestCounters counters) {
+    this.loop = loop;
+    this.gate = gate;
+    this.requestCheck = requestCheck;
+    this.counters = counters;
+  }
+
+  void admit(Read read) {
+    if (settle(read)) {
+      return;
+    }
+    if (parked.size() >= MAX_PARKED) {
+      refuse(read, OVERLOADED);
+      return;
+    }
+    parked.add(read);
+    if (gate.isFirstToWait(read.ticket())) {
+      requestCheck.run();
+    }
+    if (parked.size() == 1) {
+      release();
+    }
+  }
+
+  /** Called on the core thread when the gate has moved. */
+  void wake() {
+    if (wantsWaking.get() && wantsWaking.getAndSet(false)) {
+      loop.execute(releaseTask);
+    }
+  }
+
+  private void release() {
+    // Set before looking at the gate, so that no advance can fall between the look and the flag.
+    wantsWaking.set(true);
+    for (Read read = parked.poll(); read != null; read = parked.poll()) {
+      if (!settle(read)) {
+        parked.addFirst(read);
+        return;
+      }
+    }
+    wantsWaking.set(false);
+  }
+
+  /** Serves or refuses a read, or returns false if it must wait. */
+  private boolean settle(Read read) {
+    Verdict verdict = gate.judge(read.ticket(), read.request().getMinIndex());
+    if (verdict == Verdict.SERVE) {
+      counters.reads.increment();
+      read.serve().accept(read);
+    } else if (verdict == Verdict.REFUSE) {
+      boolean ahead = read.request().getMinIndex() != 0 && gate.isServing();
+      refuse(read, ahead ? INDEX_AHEAD : LAGGING);
+    }
+    return verdict != Verdict.WAIT;
+  }
+
+  private void refuse(Read read, Reply refusal) {
+    counters.refusedReads.increment();
+    read.done().accept(refusal);
+  }
+}

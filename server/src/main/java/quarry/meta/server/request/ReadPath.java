@@ -1,0 +1,90 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.server.request.ParkedReads.Read;
+import quarry.meta.server.state.LiveState;
+
+/**
+ * One event loop's way through a read: the gate, then the caches on the loop itself, and only then
+ * a worker. Called on that loop, except for {@link #wake}.
+ */
+final class ReadPath {
+  /** Each batch is a few hundred microseconds of work when its data is in memory. */
+  private static final int STATS_PER_BATCH = 24;
+
+  private static final int LISTS_PER_BATCH = 4;
+
+  /** For reads whose index is fixed by a pin or a cursor. The node's lag limit still applies. */
+  private static final long ANY_STALENESS = Long.MAX_VALUE;
+
+  private final ReadGate gate;
+  private final LiveState state;
+  private final ChangeFeed changes;
+  private final ParkedReads parked;
+  private final ReadBatcher stats;
+  private final ReadBatcher lists;
+  private final ReadBatcher scans;
+  private final Consumer<Read> serve = this::serve;
+
+  ReadPath(EventExecutor loop, Dispatcher.Parts parts) {
+    this.gate = parts.gate();
+    this.state = parts.state();
+    this.changes = parts.changes();
+    RequestCounters counters = parts.counters();
+    ReadWorkers workers = parts.workers();
+    this.parked = new ParkedReads(loop, gate, parts.requestCheck(), counters);
+    this.stats = new ReadBatcher(loop, workers.stats(), STATS_PER_BATCH, state::read, counters);
+    this.lists = new ReadBatcher(loop, workers.lists(), LISTS_PER_BATCH, state::read, counters);
+    this.scans = new ReadBatcher(loop, workers.scans(), 1, state::read, counters);
+  }
+
+  void read(Request request, Consumer<Reply> done) {
+    // A cursor beyond this node forces a check, which shows whether it is beyond the cluster too.
+    long needed = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());
+    parked.admit(new Read(request, done, gate.ticketFor(boundOf(request), needed), serve));
+  }
+
+  void wake() {
+    parked.wake();
+  }
+
+  private void serve(Read read) {
+    Request request = read.request();
+    switch (request.getOperationCase()) {
+      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> fromCacheOr(stats, read);
+      case READ_INDEX -> read.done().accept(Replies.ok(state.appliedIndex()));
+      case READ_CHANGES -> changes.read(request.getReadChanges(), read.done());
+      case SCAN -> scans.add(read);
+      default -> fromCacheOr(lists, read);
+    }
+  }
+
+  private void fromCacheOr(ReadBatcher workers, Read read) {
+    Reply cached = state.readCached(read.request());
+    if (cached == null) {
+      workers.add(read);
+    } else {
+      read.done().accept(cached);
+    }
+  }
+
+  private static long boundOf(Request request) {
+    if (request.hasMaxStalenessMs()) {
+      return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getMaxStalenessMs()));
+    }
+    boolean fixedIndex =
+        switch (request.getOperationCase()) {
+          case SCAN, CLOSE_PIN, READ_CHANGES -> true;
+          case LIST_OBJECTS -> request.getListObjects().getPinId() != 0;
+          case LIST_BUCKETS -> request.getListBuckets().getPinId() != 0;
+          default -> false;
+        };
+    return fixedIndex ? ANY_STALENESS : ReadGate.LINEARIZABLE;
+  }
+}

@@ -1,0 +1,61 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that may wait for the disk. Each size of read has its own, so that a stat never
+ * queues behind a list, nor a list behind a scan. A full queue rejects the task.
+ */
+public final class ReadWorkers implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** More threads than cores, since a read that misses memory leaves its core idle. */
+  private final ExecutorService stats = pool("stat", Math.clamp(2L * CORES, 2, 16), 2048, 4);
+
+  private final ExecutorService lists = pool("list", Math.clamp(2L * CORES, 2, 16), 2048, 3);
+
+  /** Mirrors and exports get at most half of the cores. */
+  private final ExecutorService scans = pool("scan", Math.clamp(CORES / 2, 1, 8), 256, 2);
+
+  /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
+  private final ExecutorService changes = pool("changes", Math.clamp(CORES / 2, 1, 4), 1024, 4);
+
+  Executor stats() {
+    return stats;
+  }
+
+  Executor lists() {
+    return lists;
+  }
+
+  Executor scans() {
+    return scans;
+  }
+
+  Executor changes() {
+    return changes;
+  }
+
+  @Override
+  public void close() {
+    stats.shutdownNow();
+    lists.shutdownNow();
+    scans.shutdownNow();
+    changes.shutdownNow();
+  }
+
+  private static ExecutorService pool(String name, int threads, int queued, int priority) {
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(queued),
+        new DefaultThreadFactory(name, true, priority));
+  }
+}

@@ -1,0 +1,115 @@
+package quarry.meta.server.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import quarry.meta.consensus.StateMachine;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.LoggedPayload;
+import quarry.meta.server.state.LiveState.Generation;
+
+/**
+ * Applies committed entries to the namespace on a thread of its own. The replica bounds how much is
+ * waiting, and whatever is waiting goes in one step. Nothing is applied after a failure.
+ */
+public final class ApplyThread implements StateMachine, AutoCloseable {
+  /** The log is trimmed behind the flushed index, so this only delays trimming. */
+  private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Step(List<Entry> entries, Basis after, Runnable done) {}
+
+  private final LiveState state;
+  private final Executor core;
+  private final Consumer<Throwable> onFailure;
+  private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+  private final Thread thread = Thread.ofPlatform().name("apply").daemon().unstarted(this::run);
+  private volatile boolean flushWanted;
+  private volatile boolean closed;
+
+  public ApplyThread(LiveState state, Executor core, Consumer<Throwable> onFailure) {
+    this.state = state;
+    this.core = core;
+    this.onFailure = onFailure;
+    thread.start();
+  }
+
+  @Override
+  public Basis basis() {
+    return state.generation().openedAt;
+  }
+
+  @Override
+  public void apply(List<Entry> entries, Basis after, Runnable done) {
+    steps.add(new Step(entries, after, done));
+  }
+
+  @Override
+  public long flushedIndex() {
+    return state.generation().flushedIndex;
+  }
+
+  @Override
+  public void requestFlush() {
+    flushWanted = true;
+  }
+
+  private void run() {
+    long polledNanos = System.nanoTime();
+    try {
+      while (!closed) {
+        Step first = steps.poll(FLUSH_POLL_NANOS, TimeUnit.NANOSECONDS);
+        if (first != null) {
+          applyFrom(first);
+        }
+        if (System.nanoTime() - polledNanos >= FLUSH_POLL_NANOS) {
+          polledNanos = System.nanoTime();
+          pollFlush(state.generation());
+        }
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      onFailure.accept(e);
+    }
+  }
+
+  private void applyFrom(Step first) {
+    List<Step> batch = new ArrayList<>();
+    batch.add(first);
+    steps.drainTo(batch);
+    List<LoggedPayload> payloads = new ArrayList<>();
+    for (Step step : batch) {
+      for (Entry entry : step.entries()) {
+        if (entry.getKind() == Entry.Kind.DATA) {
+          payloads.add(new LoggedPayload(entry.getIndex(), entry.getPayload()));
+        }
+      }
+    }
+    Basis after = batch.getLast().after();
+    state.namespace().apply(payloads, after.getPosition().getIndex(), after.toByteArray());
+    core.execute(() -> batch.forEach(step -> step.done().run()));
+  }
+
+  private void pollFlush(Generation generation) {
+    if (flushWanted) {
+      flushWanted = false;
+      generation.namespace.requestFlush();
+    }
+    generation.flushedIndex =
+        Math.max(generation.flushedIndex, generation.namespace.flushedIndex());
+  }
+
+  /** Waits for the step in progress, so that the store can then be closed. */
+  @Override
+  public void close() {
+    closed = true;
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package quarry.meta.server.state;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.namespace.Audit;
+import quarry.meta.namespace.store.StoreException;
+
+/** Compares the stored records with the log's digest, again and again, using little of one core. */
+public final class Auditor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+
+  /** A fraction of a millisecond, so that no read waits long for the core. */
+  private static final int ROWS_PER_STEP = 500;
+
+  /** The audit rests this many times as long as it works. */
+  private static final int REST_FACTOR = 19;
+
+  private final LiveState state;
+  private final Duration interval;
+  private final Consumer<Throwable> onFailure;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final AtomicLong auditedIndex = new AtomicLong();
+
+  public Auditor(LiveState state, Duration interval, Consumer<Throwable> onFailure) {
+    this.state = state;
+    this.interval = interval;
+    this.onFailure = onFailure;
+    Thread.ofPlatform().name("audit").daemon().start(this::run);
+  }
+
+  /** The index of the last audit that matched; 0 if none has finished since the node started. */
+  public long auditedIndex() {
+    return auditedIndex.get();
+  }
+
+  private void run() {
+    try {
+      // A random first pause keeps the nodes of a cluster from all auditing at once.
+      long pauseNanos = ThreadLocalRandom.current().nextLong(interval.toNanos());
+      for (; rest(pauseNanos); pauseNanos = interval.toNanos()) {
+        audit();
+      }
+    } catch (InterruptedException | RuntimeException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  private void audit() throws InterruptedException {
+    try (Audit audit = state.namespace().startAudit()) {
+      Audit.Verdict verdict;
+      long workedNanos;
+      do {
+        long start = System.nanoTime();
+        verdict = audit.step(ROWS_PER_STEP);
+        workedNanos = Math.min(System.nanoTime() - start, TimeUnit.MILLISECONDS.toNanos(10));
+      } while (verdict == Audit.Verdict.RUNNING && rest(REST_FACTOR * workedNanos));
+      if (verdict == Audit.Verdict.DIFFERS) {
+        throw new StoreException(
+            "the records at index " + audit.index() + " differ from the log's digest", true, null);
+      }
+      if (verdict == Audit.Verdict.MATCHES) {
+        auditedIndex.set(audit.index());
+        LOG.debug("{} rows at index {} match the log's digest", audit.rowsRead(), audit.index());
+      }
+    }
+  }
+
+  /** Returns false once closed. */
+  private boolean rest(long nanos) throws InterruptedException {
+    return !closed.await(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+  }
+}

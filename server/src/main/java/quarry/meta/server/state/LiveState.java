@@ -1,0 +1,96 @@
+package quarry.meta.server.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** The node's current namespace, which installing a checkpoint replaces. Safe on any thread. */
+public final class LiveState implements AutoCloseable {
+  private static final Reply STOPPED = Replies.unavailable("this node's storage has failed");
+
+  /** One store, from its opening until it is replaced. */
+  static final class Generation {
+    final Namespace namespace;
+    final Basis openedAt;
+    volatile long flushedIndex;
+
+    private Generation(Namespace namespace) {
+      this.namespace = namespace;
+      try {
+        this.openedAt = Basis.parseFrom(namespace.basis());
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+      this.flushedIndex = openedAt.getPosition().getIndex();
+    }
+  }
+
+  private final NamespaceOptions options;
+  private final Consumer<Throwable> onFailure;
+  private volatile Generation current;
+  private volatile boolean stopped;
+
+  public LiveState(
+      OrderedStore store, String clusterId, long cacheBytes, Consumer<Throwable> onFailure) {
+    this.options =
+        new NamespaceOptions(clusterId, cacheBytes, System::nanoTime, new SecureRandom()::nextLong);
+    this.onFailure = onFailure;
+    this.current = new Generation(new Namespace(store, options));
+  }
+
+  /** Switches to an installed checkpoint, which is never behind the store that it replaces. */
+  public synchronized void replace(OrderedStore store) {
+    Generation previous = current;
+    current = new Generation(new Namespace(store, options));
+    previous.namespace.close();
+    if (stopped) {
+      close();
+    }
+  }
+
+  public Namespace namespace() {
+    return current.namespace;
+  }
+
+  public long appliedIndex() {
+    return namespace().appliedIndex();
+  }
+
+  /** May wait for the disk. */
+  public Reply read(Request request) {
+    try {
+      return stopped ? STOPPED : namespace().read(request);
+    } catch (RuntimeException | Error e) {
+      onFailure.accept(e);
+      return STOPPED;
+    }
+  }
+
+  public @Nullable Reply readCached(Request request) {
+    return stopped ? STOPPED : namespace().readCached(request);
+  }
+
+  /** Refuses every later read. */
+  public void stopReads() {
+    stopped = true;
+  }
+
+  Generation generation() {
+    return current;
+  }
+
+  @Override
+  public synchronized void close() {
+    stopReads();
+    namespace().close();
+  }
+}

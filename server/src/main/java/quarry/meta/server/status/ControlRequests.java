@@ -1,0 +1,89 @@
+package quarry.meta.server.status;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.server.loop.PolledLoop;
+
+/** Answers status, discovery and operators' requests, on the core thread. Safe on any thread. */
+public final class ControlRequests implements RequestHandler {
+  /** Keeps a crowd of callers from delaying the replica's own work. */
+  private static final int MAX_QUEUED = 256;
+
+  private static final Reply PONG = Replies.ok(0);
+  private static final Reply OVERLOADED = Replies.unavailable("too many status requests");
+
+  private final PolledLoop core;
+  private final StatusReporter reporter;
+  private final Discovery discovery;
+  private final @Nullable VoterReplica voter;
+  private final AtomicInteger queued = new AtomicInteger();
+
+  public ControlRequests(
+      PolledLoop core, StatusReporter reporter, Discovery discovery, @Nullable VoterReplica voter) {
+    this.core = core;
+    this.reporter = reporter;
+    this.discovery = discovery;
+    this.voter = voter;
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    if (request.getDiscover().getPing()) {
+      done.accept(PONG);
+    } else if (queued.incrementAndGet() > MAX_QUEUED) {
+      queued.decrementAndGet();
+      done.accept(OVERLOADED);
+    } else {
+      core.execute(
+          () -> {
+            queued.decrementAndGet();
+            done.accept(answer(request));
+          });
+    }
+  }
+
+  /** A refusal that names the leader, if one is known. */
+  public Reply notLeader() {
+    return discovery.notLeader();
+  }
+
+  private Reply answer(Request request) {
+    long index = reporter.appliedIndex();
+    return switch (request.getOperationCase()) {
+      case GET_STATUS -> Replies.ok(index, reporter.status(request.getGetStatus().getTree()));
+      case DISCOVER -> Replies.ok(index, discovery.directory());
+      default -> voter == null ? notLeader() : reply(administer(voter, request.getAdmin()), index);
+    };
+  }
+
+  private static Verdict administer(VoterReplica voter, Admin admin) {
+    return switch (admin.getActionCase()) {
+      case ADD_VOTER ->
+          voter.addVoter(new Peer(admin.getAddVoter().getId(), admin.getAddVoter().getAddress()));
+      case REMOVE_VOTER -> voter.removeVoter(admin.getRemoveVoter());
+      case TRANSFER_LEADER ->
+          voter.transferLeadership(
+              admin.getTransferLeader().isEmpty() ? null : admin.getTransferLeader());
+      case ACTION_NOT_SET -> new Verdict(Verdict.Outcome.REFUSED, "no action was given");
+    };
+  }
+
+  private Reply reply(Verdict verdict, long index) {
+    return switch (verdict.outcome()) {
+      case ACCEPTED -> Reply.newBuilder().setIndex(index).setMessage(verdict.message()).build();
+      case NOT_LEADER -> notLeader();
+      case BUSY -> Replies.unavailable(verdict.message());
+      case REFUSED -> Replies.error(ErrorCode.INVALID_ARGUMENT, verdict.message());
+    };
+  }
+}

@@ -1,0 +1,75 @@
+package quarry.meta.server.status;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+
+/** Tells clients where the leader and the listeners are, from what this node already knows. */
+public final class Discovery {
+  /** More than a client uses, and small enough to answer often. */
+  private static final int MAX_LISTENERS = 128;
+
+  private static final Reply NO_LEADER =
+      Replies.error(ErrorCode.NOT_LEADER, "this node is not ready to take writes");
+
+  private final Replica replica;
+  private final Peer self;
+  private @Nullable Peer leader;
+  private volatile Reply notLeader = NO_LEADER;
+
+  public Discovery(Replica replica, Peer self) {
+    this.replica = replica;
+    this.self = self;
+  }
+
+  /** Notes a change of leader. Called on the core thread after each poll. */
+  public void poll() {
+    Peer latest = replica.leader();
+    if (!Objects.equals(latest, leader)) {
+      leader = latest;
+      notLeader =
+          latest == null || latest.equals(self)
+              ? NO_LEADER
+              : Replies.error(ErrorCode.NOT_LEADER, "the leader is " + latest.id()).toBuilder()
+                  .setBody(addressOf(latest).toByteString())
+                  .build();
+    }
+  }
+
+  /** Safe on any thread. */
+  Reply notLeader() {
+    return notLeader;
+  }
+
+  /** Called on the core thread. */
+  Directory directory() {
+    ReplicaStatus status = replica.status();
+    Directory.Builder directory = Directory.newBuilder().setTerm(status.term());
+    if (status.leader() != null) {
+      directory.setLeader(addressOf(status.leader()));
+    }
+    status.voters().forEach(voter -> directory.addVoters(addressOf(voter)));
+    List<NodeInfo> serving = new ArrayList<>(replica.directory());
+    serving.removeIf(node -> node.getRole() != NodeInfo.Role.LISTENER || !node.getServing());
+    Collections.shuffle(serving);
+    for (NodeInfo node : serving.subList(0, Math.min(serving.size(), MAX_LISTENERS))) {
+      directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress())));
+    }
+    return directory.build();
+  }
+
+  static NodeAddress addressOf(Peer peer) {
+    return NodeAddress.newBuilder().setId(peer.id()).setAddress(peer.address()).build();
+  }
+}

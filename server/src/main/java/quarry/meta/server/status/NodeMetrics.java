@@ -1,0 +1,99 @@
+package quarry.meta.server.status;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.server.request.RequestCounters;
+
+/** The metrics that are not part of the node's status. A scrape never waits for the core thread. */
+public final class NodeMetrics {
+  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record Sample(long nanos, ReplicaStatus.Counters totals) {}
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Replica replica;
+  private volatile Sample sample;
+
+  /** Called before the core thread starts polling. */
+  public NodeMetrics(Replica replica) {
+    this.replica = replica;
+    this.sample = new Sample(System.nanoTime(), replica.status().counters());
+    registerTraffic();
+    counter("cpu_seconds", "CPU time used by the process", NodeMetrics::cpuSeconds);
+    gauge("heap_bytes", "Heap in use", NodeMetrics::heapBytes);
+  }
+
+  public PrometheusRegistry registry() {
+    return registry;
+  }
+
+  /** Called on the core thread after each poll. */
+  public void poll() {
+    long now = System.nanoTime();
+    if (now - sample.nanos() >= SAMPLE_NANOS) {
+      sample = new Sample(now, replica.status().counters());
+    }
+  }
+
+  public void register(
+      RequestCounters requests, LongSupplier auditedIndex, LongSupplier peerBytes) {
+    counter("reads", "Reads let through the gate", requests.reads::sum);
+    counter("uncached_reads", "Reads that went to storage", requests.uncachedReads::sum);
+    counter("refused_reads", "Reads refused for lag or overload", requests.refusedReads::sum);
+    counter("writes", "Writes answered as leader", requests.writes::sum);
+    counter("refused_writes", "Writes refused for overload", requests.refusedWrites::sum);
+    counter("peer_sent_bytes", "Bytes sent to other nodes", peerBytes::getAsLong);
+    gauge("audited_index", "Index of the last clean audit, or 0", auditedIndex::getAsLong);
+  }
+
+  private void registerTraffic() {
+    counter("checks", "Read checks started", () -> totals().checksStarted());
+    counter("parent_changes", "Parents that have fed it", () -> totals().parentChanges());
+    counter("relayed_bytes", "Entry bytes passed to children", () -> totals().relayedBytes());
+    counter("snapshot_sent_bytes", "Checkpoint bytes sent", () -> totals().snapshotBytesSent());
+    counter(
+        "snapshot_received_bytes",
+        "Checkpoint bytes received",
+        () -> totals().snapshotBytesReceived());
+    counter("snapshots_installed", "Checkpoints installed", () -> totals().snapshotsInstalled());
+  }
+
+  private ReplicaStatus.Counters totals() {
+    return sample.totals();
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("quarry_meta_" + name)
+        .help(help)
+        .callback(out -> out.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name("quarry_meta_" + name + "_total")
+        .help(help)
+        .callback(out -> out.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .map(t -> t.toNanos() / 1e9)
+        .orElse(0.0);
+  }
+
+  private static double heapBytes() {
+    return (double) ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}

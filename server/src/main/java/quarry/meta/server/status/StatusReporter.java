@@ -1,0 +1,124 @@
+package quarry.meta.server.status;
+
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.wire.CatchUpStatus;
+import quarry.meta.protocol.wire.ListenerStatus;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+
+/** Describes this node, and says why it is not ready. Called on the core thread. */
+public final class StatusReporter {
+  private final String clusterId;
+  private final Replica replica;
+
+  public StatusReporter(String clusterId, Replica replica) {
+    this.clusterId = clusterId;
+    this.replica = replica;
+  }
+
+  long appliedIndex() {
+    return replica.gate().appliedIndex();
+  }
+
+  NodeStatus status(boolean withTree) {
+    ReplicaStatus status = replica.status();
+    NodeInfo self = status.self();
+    NodeStatus.Builder node =
+        NodeStatus.newBuilder()
+            .setId(self.getId())
+            .setRole(self.getRole().name().toLowerCase(Locale.ROOT))
+            .setClusterId(clusterId)
+            .setAddress(self.getAddress())
+            .setTerm(status.term())
+            .setCommitIndex(status.commitIndex())
+            .setAppliedIndex(self.getAppliedIndex())
+            .setFirstLogIndex(status.logBaseIndex() + 1)
+            .setStalenessMs(TimeUnit.NANOSECONDS.toMillis(replica.gate().stalenessNanos()))
+            .setParent(self.getParentId())
+            .addAllChildren(status.children());
+    if (status.leader() != null) {
+      node.setLeader(Discovery.addressOf(status.leader()));
+    }
+    if (self.getCatchingUp()) {
+      node.setCatchUp(CatchUpStatus.getDefaultInstance());
+    }
+    String problem = readProblem(status);
+    RaftStatus raft = replica instanceof VoterReplica voter ? voter.raftStatus() : null;
+    if (raft != null) {
+      node.setVerified(raft.verified());
+      raft.membership().getMembersList().forEach(m -> node.addVoters(voterStatus(m, raft, self)));
+      problem = voterProblem(raft, self, problem);
+    } else {
+      status.voters().forEach(v -> node.addVotersBuilder().setId(v.id()).setAddress(v.address()));
+    }
+    if (withTree) {
+      replica.directory().stream()
+          .filter(other -> other.getRole() == NodeInfo.Role.LISTENER)
+          .forEach(listener -> node.addListeners(listenerStatus(listener)));
+    }
+    return node.setReady(problem.isEmpty()).setProblem(problem).build();
+  }
+
+  private String readProblem(ReplicaStatus status) {
+    NodeInfo self = status.self();
+    if (replica.gate().isServing()) {
+      return "";
+    }
+    if (self.getCatchingUp()) {
+      return "It is copying a checkpoint from another node. No action is needed.";
+    }
+    if (self.getRole() == NodeInfo.Role.LISTENER && self.getParentId().isEmpty()) {
+      return "No node feeds it. Check that it can reach its seeds, and that the voters are up.";
+    }
+    if (status.commitIndex() > self.getAppliedIndex()) {
+      return "It is applying entries that it missed. If this lasts, check its disk and CPU.";
+    }
+    return "It cannot confirm that it is current. Check its network, and that there is a leader.";
+  }
+
+  private static String voterProblem(RaftStatus raft, NodeInfo self, String readProblem) {
+    if (!raft.obstacle().isEmpty()) {
+      return raft.obstacle();
+    }
+    return raft.verified() || self.getCatchingUp()
+        ? readProblem
+        : "It does not count toward a majority until it has caught up with a leader.";
+  }
+
+  private static VoterStatus voterStatus(Member member, RaftStatus raft, NodeInfo self) {
+    VoterStatus.Builder voter =
+        VoterStatus.newBuilder()
+            .setId(member.getId())
+            .setAddress(member.getAddress())
+            .setJoining(member.getJoining());
+    if (member.getId().equals(self.getId())) {
+      voter.setVerified(raft.verified()).setReachable(true).setMatchIndex(raft.lastIndex());
+    }
+    for (RaftStatus.FollowerStatus follower : raft.followers()) {
+      if (follower.id().equals(member.getId())) {
+        voter
+            .setVerified(follower.verified())
+            .setReachable(follower.reachable())
+            .setMatchIndex(follower.durableIndex());
+      }
+    }
+    return voter.build();
+  }
+
+  private static ListenerStatus listenerStatus(NodeInfo listener) {
+    return ListenerStatus.newBuilder()
+        .setId(listener.getId())
+        .setAddress(listener.getAddress())
+        .setParent(listener.getParentId())
+        .setAppliedIndex(listener.getAppliedIndex())
+        .setReady(listener.getServing())
+        .build();
+  }
+}
