@@ -1,0 +1,114 @@
+package quarry.meta.launcher;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.Peer;
+import quarry.meta.server.Node;
+import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.StorageOptions;
+
+/**
+ * A local cluster's folder, held against other launchers while open. Each process has a subfolder
+ * with its log and, for a node, its configuration and its data folder.
+ */
+final class ClusterFolder implements AutoCloseable {
+  final Path dir;
+  final ClusterShape shape;
+  private final FileChannel lock;
+
+  private ClusterFolder(Path dir, ClusterShape shape, FileChannel lock) {
+    this.dir = dir;
+    this.shape = shape;
+    this.lock = lock;
+  }
+
+  /** Writes every node's configuration, and creates the cluster if the folder has none. */
+  static ClusterFolder open(ClusterSpec spec) throws IOException {
+    boolean exists = ClusterShape.existsIn(spec.dir);
+    ClusterShape shape = exists ? ClusterShape.restart(spec) : ClusterShape.create(spec);
+    Files.createDirectories(spec.dir);
+    FileChannel lock =
+        FileChannel.open(
+            spec.dir.resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    ClusterFolder folder = new ClusterFolder(spec.dir, shape, lock);
+    try {
+      if (lock.tryLock() == null) {
+        throw new IOException("a cluster is already running in " + spec.dir);
+      }
+      Ports.requireFree(shape.basePort(), shape.nodes() * ClusterShape.PORTS_PER_NODE);
+      Files.deleteIfExists(ClusterFile.in(spec.dir));
+      folder.writeConfigs(spec);
+      for (int voter = 0; !exists && voter < shape.voters(); voter++) {
+        Node.format(NodeConfig.read(folder.config(shape.id(voter))));
+      }
+      shape.save(spec.dir);
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  Path config(String id) {
+    return dir.resolve(id).resolve("node.json");
+  }
+
+  Path data(String id) {
+    return dir.resolve(id).resolve("data");
+  }
+
+  Path log(String id) throws IOException {
+    return Files.createDirectories(dir.resolve(id)).resolve("output.log");
+  }
+
+  Path ledgerviewDatabase() {
+    return dir.resolve(LocalCluster.LEDGERVIEW).resolve("ledgerview.db");
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      Files.deleteIfExists(ClusterFile.in(dir));
+    }
+  }
+
+  /** Also deletes the voters' start marks, which are kept on tmpfs. */
+  void delete() throws IOException {
+    for (int voter = 0; voter < shape.voters(); voter++) {
+      String mark = StorageOptions.markName(shape.clusterId(), shape.id(voter));
+      Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));
+    }
+    Disk.deleteTree(dir);
+  }
+
+  private void writeConfigs(ClusterSpec spec) throws IOException {
+    List<Peer> peers = new ArrayList<>();
+    for (int node = 0; node < shape.nodes(); node++) {
+      String id = shape.id(node);
+      peers.add(new Peer(id, spec.advertise.apply(id, shape.address(node, 0))));
+    }
+    for (int node = 0; node < shape.nodes(); node++) {
+      String id = shape.id(node);
+      NodeConfig config =
+          new NodeConfig(
+              NodeConfig.VERSION,
+              id,
+              node < shape.voters() ? NodeConfig.Role.VOTER : NodeConfig.Role.LISTENER,
+              shape.clusterId(),
+              shape.address(node, 0),
+              peers.get(node).address(),
+              data(id).getFileName().toString(),
+              peers.subList(0, shape.voters()),
+              null,
+              NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));
+      Files.createDirectories(dir.resolve(id));
+      spec.configure.apply(config).write(config(id));
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package quarry.meta.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.NodeStatus;
+
+/**
+ * A cluster on loopback, with one process for each node and one for Ledgerview. Nothing is
+ * restarted unless asked. The processes stop on {@link #close}, or when this JVM exits.
+ * Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** The id of Ledgerview's process. */
+  public static final String LEDGERVIEW = "ledgerview";
+
+  private final ClusterFolder folder;
+  private final ClusterShape shape;
+  private final Readiness readiness;
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+  private boolean closed;
+
+  private LocalCluster(ClusterFolder folder) {
+    this.folder = folder;
+    shape = folder.shape;
+    readiness = new Readiness(addresses(shape.nodes()));
+  }
+
+  /**
+   * Creates or restarts a cluster. Returns once every node serves and Ledgerview's tables exist,
+   * having written {@code cluster.json}.
+   */
+  public static LocalCluster start(ClusterSpec spec) throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec));
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-cluster"));
+    try {
+      cluster.spawnAll(spec);
+      cluster.awaitReady();
+      JsonFiles.write(ClusterFile.in(spec.dir), cluster.describe());
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** What {@code cluster.json} holds, with the current process ids. */
+  public ClusterFile describe() {
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (int node = 0; node < shape.nodes(); node++) {
+      Child child = children.get(node);
+      nodes.add(
+          new ClusterFile.Node(
+              child.id(),
+              node < shape.voters() ? "voter" : "listener",
+              child.handle().pid(),
+              shape.address(node, 0),
+              "http://" + shape.address(node, 1),
+              "http://" + shape.address(node, 2),
+              folder.data(child.id()).toString(),
+              child.command()));
+    }
+    Child mirror = mirror();
+    return new ClusterFile(
+        nodes,
+        mirror == null
+            ? null
+            : new ClusterFile.Ledgerview(
+                mirror.handle().pid(), folder.ledgerviewDatabase().toString(), mirror.command()),
+        null);
+  }
+
+  /** Voters, then listeners, then Ledgerview. */
+  public List<Child> processes() {
+    return List.copyOf(children);
+  }
+
+  /** The process called {@code voter-1}, {@code listener-1}, {@link #LEDGERVIEW} and so on. */
+  public Child process(String id) {
+    return children.stream()
+        .filter(child -> child.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no process is called " + id));
+  }
+
+  /** A node's own account of itself, or null if it does not answer promptly. */
+  public @Nullable NodeStatus status(String id) {
+    return readiness.status(describe().node(id).address());
+  }
+
+  /** Waits until a voter says that it leads, and returns its process. */
+  public Child awaitLeader() throws IOException, InterruptedException {
+    return process(readiness.awaitLeader(addresses(shape.voters())));
+  }
+
+  /** Waits until every process is ready, and fails as soon as one has ended. */
+  public void awaitReady() throws IOException, InterruptedException {
+    for (int node = 0; node < shape.nodes(); node++) {
+      readiness.awaitNode(children.get(node), shape.address(node, 0), children);
+    }
+    Child mirror = mirror();
+    if (mirror != null) {
+      Readiness.awaitMirror(mirror, folder.ledgerviewDatabase());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    children.stream().map(Child::stop).toList().forEach(CompletableFuture::join);
+    readiness.close();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Kills the processes and deletes the cluster's folder. */
+  public void discard() throws IOException {
+    children.forEach(Child::kill);
+    close();
+    folder.delete();
+  }
+
+  private synchronized void spawnAll(ClusterSpec spec) throws IOException {
+    if (closed) {
+      throw new IOException("the cluster was stopped while it started");
+    }
+    for (int node = 0; node < shape.nodes(); node++) {
+      String id = shape.id(node);
+      String cores =
+          node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
+      String profile = spec.small ? "small" : "node";
+      String config = folder.config(id).toString();
+      spawn(id, Commands.build(cores, profile, spec.jvmFlags, "node", "--config", config));
+    }
+    if (spec.ledgerview) {
+      spawn(
+          LEDGERVIEW,
+          Commands.build(
+              spec.cores.ledgerview(),
+              spec.small ? "small" : "ledgerview",
+              List.of(),
+              "ledgerview",
+              "run",
+              "--seeds",
+              String.join(",", addresses(shape.voters())),
+              "--database",
+              folder.ledgerviewDatabase().toString()));
+    }
+  }
+
+  private void spawn(String id, List<String> command) throws IOException {
+    children.add(new Child(id, command, folder.log(id)));
+  }
+
+  private @Nullable Child mirror() {
+    return children.size() > shape.nodes() ? children.getLast() : null;
+  }
+
+  private List<String> addresses(int firstNodes) {
+    return IntStream.range(0, firstNodes).mapToObj(node -> shape.address(node, 0)).toList();
+  }
+}
