@@ -55,7 +55,8 @@ class UpTest {
   }
 
   private Process up(String... options) throws IOException {
-    List<String> command = new ArrayList<>(Commands.small("up", "--small", "--dir", dir.toString()));
+    List<String> command =
+        new ArrayList<>(Commands.small("up", "--small", "--dir", dir.toString()));
     command.addAll(List.of(options));
     started.add(
         new ProcessBuilder(command)

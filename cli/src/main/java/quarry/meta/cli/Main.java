@@ -11,6 +11,9 @@ import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import quarry.meta.bench.BenchCommand;
+import quarry.meta.bench.DemoCommand;
+import quarry.meta.launcher.UpCommand;
 import quarry.meta.ledgerview.cli.LedgerviewCommand;
 
 /** Runs one subcommand. */
@@ -28,6 +31,9 @@ public final class Main {
   private static Map<String, Class<?>> commands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     // Running a cluster
+    commands.put("demo", DemoCommand.class);
+    commands.put("up", UpCommand.class);
+    commands.put("bench", BenchCommand.class);
 
     // Buckets and objects
 

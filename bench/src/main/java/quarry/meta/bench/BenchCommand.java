@@ -1,0 +1,175 @@
+package quarry.meta.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import quarry.meta.bench.data.Dataset;
+import quarry.meta.bench.load.Clients;
+import quarry.meta.bench.load.LedgerviewTables;
+import quarry.meta.bench.load.Loader;
+import quarry.meta.bench.load.Plan;
+import quarry.meta.bench.load.Run;
+import quarry.meta.bench.load.Sessions;
+import quarry.meta.bench.load.Workload;
+import quarry.meta.bench.report.Result;
+import quarry.meta.bench.report.Totals;
+
+/** {@code quarry-meta bench}. Its options are stable, so that versions can be compared. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    subcommands = MergeCommand.class,
+    description = {
+      "Load a running cluster, then time and check open-loop reads and writes.",
+      "Keys that an earlier run loaded are reused. Exits with 1 if any answer was wrong."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final int LONGEST_DEFAULT_WARM_UP_SECONDS = 20;
+  private static final int MAX_SECONDS = 3600;
+  private static final int MAX_RATE = 100_000_000;
+
+  @Spec CommandSpec command;
+  @Mixin TargetOptions target;
+
+  @Option(names = "--keys", paramLabel = "N", description = "Keys to load. Default: 1000000.")
+  int keys = 1_000_000;
+
+  @Option(names = "--reads", paramLabel = "R", description = "Reads per second. Default: 20000.")
+  int reads = 20_000;
+
+  @Option(names = "--writes", paramLabel = "W", description = "Writes per second. Default: 2000.")
+  int writes = 2000;
+
+  @Option(names = "--seconds", paramLabel = "S", description = "Time to measure. Default: 30.")
+  int seconds = 30;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "S",
+      description = "Untimed seconds first. Default: as --seconds, up to 20.")
+  @Nullable Integer warmUp;
+
+  @Option(names = "--workload", paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
+  Workload workload = Workload.MIX;
+
+  @Option(names = "--seed", description = "Default: a fresh one, or one drawn from --start-at.")
+  @Nullable Long seed;
+
+  @Option(names = "--load-only", description = "Load the keys and stop.")
+  boolean loadOnly;
+
+  @Option(
+      names = "--search",
+      description = "Find the highest read rate that keeps every p99 limit, starting at --reads.")
+  boolean search;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "K/N",
+      description =
+          "Be process K, from 0, of N that share the rates. Shard 0 loads the keys. Needs"
+              + " --start-at; combine the --result files with 'bench merge'.")
+  String shard = "0/1";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_SECONDS",
+      description = "When the warm-up begins, as printed by date +%%s.")
+  @Nullable Long startAt;
+
+  @Option(names = "--connections", paramLabel = "N", description = "For reads. Default: 200.")
+  int connections = 200;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "I/O threads for reads; half as many send. Default: from the cores and rate.")
+  @Nullable Integer threads;
+
+  @Mixin OutputOptions output;
+
+  @Option(names = "--result", paramLabel = "FILE", description = "Save everything measured.")
+  @Nullable Path resultFile;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    validate();
+    PrintWriter err = command.commandLine().getErr();
+    Plan plan = plan();
+    try (LedgerviewTables ledgerview = loadOnly ? null : target.openLedgerview();
+        Clients clients = new Clients(target.client(), connections, ioThreads())) {
+      Sessions sessions = clients.sessions();
+      Totals loaded = new Loader(plan.dataset(), sessions, err::println).loadOrAwait(plan.shard());
+      if (loadOnly) {
+        return 0;
+      }
+      CpuUse cpu = new CpuUse(target.processes(), seconds, err::println);
+      RateSearch.Trial trial =
+          (rate, first) ->
+              new Run(plan.withReads(rate), sessions, ledgerview, err::println)
+                  .run(first ? loaded : null, cpu);
+      Result result =
+          search ? RateSearch.highest(reads, trial, err::println) : trial.run(reads, true);
+      if (resultFile != null) {
+        result.write(resultFile);
+      }
+      return output.present(result, command.commandLine().getOut());
+    }
+  }
+
+  private Plan plan() {
+    Instant begin = startAt == null ? null : Instant.ofEpochSecond(startAt);
+    return new Plan(
+        workload,
+        new Dataset(workload.layout(), keys),
+        reads,
+        writes,
+        Objects.requireNonNullElse(warmUp, Math.min(seconds, LONGEST_DEFAULT_WARM_UP_SECONDS)),
+        seconds,
+        seed != null ? seed : startAt != null ? startAt : new SecureRandom().nextLong(1L << 53),
+        Plan.Shard.parse(shard),
+        Math.ceilDiv(ioThreads(), 2),
+        begin);
+  }
+
+  private int ioThreads() {
+    return threads != null ? threads : Clients.threadsFor(search ? MAX_RATE : reads);
+  }
+
+  private void validate() {
+    target.validate(command.commandLine());
+    requireRange("--keys", keys, 1, Integer.MAX_VALUE);
+    requireRange("--reads", reads, search ? 1 : 0, MAX_RATE);
+    requireRange("--writes", writes, 0, MAX_RATE);
+    requireRange("--seconds", seconds, 1, MAX_SECONDS);
+    requireRange("--warm-up", Objects.requireNonNullElse(warmUp, 0), 0, MAX_SECONDS);
+    requireRange("--connections", connections, 1, 60_000);
+    requireRange("--threads", ioThreads(), 1, 256);
+    require(
+        Plan.Shard.parse(shard).count() == 1 || loadOnly || startAt != null,
+        "--shard needs --start-at, the same for every shard");
+    require(!search || startAt == null, "--search cannot be sharded or given a start time");
+  }
+
+  private void requireRange(String option, int value, int min, int max) {
+    require(value >= min && value <= max, option + " must be from " + min + " to " + max);
+  }
+
+  private void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new ParameterException(command.commandLine(), problem);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package quarry.meta.bench.load;
+
+import java.util.SplittableRandom;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Chooses key numbers and other random values, for one thread. */
+final class KeyPicker {
+  private static final double ZIPF_EXPONENT = 0.99;
+
+  /** A prime above any key count, so multiplying by it scatters ranks over all keys. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  final SplittableRandom random;
+  private final int keys;
+  private final long hottest;
+  private final Workload.Skew skew;
+  private final DiscreteSampler ranks;
+
+  /** The seed decides which keys are hot, so all threads and shards of a run agree on that. */
+  KeyPicker(int keys, Workload.Skew skew, long seed, SplittableRandom random) {
+    this.keys = keys;
+    this.skew = skew;
+    this.random = random;
+    hottest = Math.floorMod(seed, keys);
+    ranks = RejectionInversionZipfSampler.of(random::nextLong, keys, ZIPF_EXPONENT);
+  }
+
+  int popular() {
+    return switch (skew) {
+      case ZIPF -> (int) ((hottest + (ranks.sample() - 1) * SCATTER) % keys);
+      case UNIFORM -> uniform();
+      case ONE_KEY -> 0;
+    };
+  }
+
+  /** A fifth of the mix's stats ignore popularity. */
+  int forStat() {
+    return skew == Workload.Skew.ZIPF && random.nextInt(5) == 0 ? uniform() : popular();
+  }
+
+  int uniform() {
+    return random.nextInt(keys);
+  }
+}

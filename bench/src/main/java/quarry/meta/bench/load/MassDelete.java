@@ -1,0 +1,66 @@
+package quarry.meta.bench.load;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import quarry.meta.bench.check.WrongAnswer;
+import quarry.meta.bench.report.Op;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * A job commit: a million keys under one prefix are deleted, and the prefix is listed at once and
+ * then repeatedly. The keys are written during the warm-up, and deleted when timing starts. The
+ * subject's maximum is the worst list behind the deletes.
+ */
+record MassDelete(Traffic traffic) implements Subject {
+  private static final int DELETED_BATCHES = 1000;
+  private static final int LISTED_KEYS = 100;
+  private static final Duration LIST_PAUSE = Duration.ofMillis(20);
+
+  @Override
+  public void run() throws IOException, InterruptedException {
+    ScratchKeys keys = new ScratchKeys("jobs/" + UUID.randomUUID() + "/_temporary/");
+    BulkWriter writer = new BulkWriter(traffic.sessions);
+    writer.send(Requests.createBucket(SCRATCH_BUCKET)).finish();
+    for (int batch = 0; batch <= DELETED_BATCHES; batch++) {
+      writer.send(keys.putBatch(batch));
+    }
+    writer.finish();
+    Thread.sleep(Duration.ofNanos(traffic.schedule.startNanos() - System.nanoTime()));
+    for (int batch = 0; batch < DELETED_BATCHES; batch++) {
+      writer.send(keys.deleteBatch(batch));
+    }
+    long deleted = writer.finish();
+    if (System.nanoTime() - traffic.schedule.endNanos() >= 0) {
+      throw new IOException("the run ended before a million keys were deleted; make it longer");
+    }
+    // Each list differs from the last, so that no cache of pages can answer it.
+    for (int round = 0; System.nanoTime() - traffic.schedule.endNanos() < 0; round++) {
+      list(keys, round == 0 ? "" : keys.name(round), deleted);
+      Thread.sleep(LIST_PAUSE);
+    }
+  }
+
+  private void list(ScratchKeys keys, String after, long floor) {
+    long sent = System.nanoTime();
+    Reply reply =
+        traffic.sessions.call(
+            Requests.list(SCRATCH_BUCKET, keys.prefix(), "/", after, LISTED_KEYS));
+    traffic.onRead(Op.SUBJECT, sent, floor, reply, answer -> checkSurvivors(keys, answer));
+  }
+
+  private static int checkSurvivors(ScratchKeys keys, Reply reply)
+      throws InvalidProtocolBufferException {
+    int first = DELETED_BATCHES * Limits.BATCH_KEYS;
+    List<String> listed =
+        Traffic.page(reply).getObjectsList().stream().map(o -> o.getKey().toStringUtf8()).toList();
+    if (!listed.equals(IntStream.range(first, first + LISTED_KEYS).mapToObj(keys::name).toList())) {
+      throw new WrongAnswer("the list behind the deletes has the wrong keys");
+    }
+    return listed.size();
+  }
+}

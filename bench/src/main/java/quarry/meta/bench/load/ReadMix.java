@@ -1,0 +1,43 @@
+package quarry.meta.bench.load;
+
+import java.util.SplittableRandom;
+
+/** How often each kind of read is sent. */
+enum ReadMix {
+  /** 75% hits, 2 of them recent; 15% misses; 4% probes; 5.8% delimiter lists; 0.2% pages. */
+  PUBLIC(7300, 200, 1500, 400, 522, 58, 20, 0),
+  WITHOUT_SUBDIRECTORIES(7300, 200, 1500, 400, 580, 0, 20, 0),
+  STATS(10_000, 0, 0, 0, 0, 0, 0, 0),
+  ONE_DIRECTORY(2500, 0, 1500, 1000, 5000, 0, 0, 0),
+  SUBDIRECTORIES(8980, 0, 0, 0, 0, 1000, 0, 20);
+
+  /** In the order of the weights above. */
+  enum Kind {
+    HIT,
+    RECENTLY_WRITTEN,
+    MISS,
+    PROBE,
+    FILES,
+    SUBDIRECTORIES,
+    PAGE,
+    PAGE_OF_SUBDIRECTORIES
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final int TOTAL_WEIGHT = 10_000;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Never written.
+  private final int[] weights;
+
+  ReadMix(int... weights) {
+    this.weights = weights;
+  }
+
+  Kind draw(SplittableRandom random) {
+    int kind = 0;
+    for (int left = random.nextInt(TOTAL_WEIGHT); left >= weights[kind]; kind++) {
+      left -= weights[kind];
+    }
+    return KINDS[kind];
+  }
+}

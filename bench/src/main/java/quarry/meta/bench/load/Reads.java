@@ -1,0 +1,139 @@
+package quarry.meta.bench.load;
+
+import quarry.meta.bench.check.Checker;
+import quarry.meta.bench.check.TrackedKey;
+import quarry.meta.bench.check.WrongAnswer;
+import quarry.meta.bench.data.Directory;
+import quarry.meta.bench.report.Op;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.Request;
+
+/** Sends a workload's reads from one thread. Their answers are checked on the client's threads. */
+final class Reads {
+  private static final int PROBE_KEYS = 2;
+  private static final int SMALL_LIST_KEYS = 20;
+
+  /** Tries to find a place with a whole page after it. Small datasets may have none. */
+  private static final int PAGE_DRAWS = 20;
+
+  private final Traffic traffic;
+  private final KeyPicker picker;
+
+  Reads(Traffic traffic, KeyPicker picker) {
+    this.traffic = traffic;
+    this.picker = picker;
+  }
+
+  void send(long due) {
+    switch (traffic.plan.workload().reads.draw(picker.random)) {
+      case HIT -> hit(due);
+      case RECENTLY_WRITTEN -> recentlyWritten(due);
+      case MISS -> miss(due);
+      case PROBE -> files(due, PROBE_KEYS);
+      case FILES -> files(due, Limits.PAGE_KEYS);
+      case SUBDIRECTORIES -> subdirectories(due, Op.SMALL_LIST, SMALL_LIST_KEYS);
+      case PAGE -> page(due);
+      case PAGE_OF_SUBDIRECTORIES -> subdirectories(due, Op.PAGE, Limits.PAGE_KEYS);
+    }
+  }
+
+  private void hit(long due) {
+    int key = picker.forStat();
+    Directory directory = traffic.dataset.directoryOf(key);
+    read(
+        Op.STAT,
+        due,
+        Requests.stat(directory.bucket(), directory.fileKey(key)),
+        traffic.expectFile(directory, key));
+  }
+
+  private void recentlyWritten(long due) {
+    TrackedKey key = traffic.recent.pick(picker.random);
+    if (key == null) {
+      hit(due);
+      return;
+    }
+    read(
+        Op.STAT,
+        due,
+        Requests.stat(key.directory().bucket(), key.name()),
+        reply -> {
+          traffic.checker.tracked(key, Traffic.record(reply), reply.getIndex());
+          return reply.getError() == ErrorCode.OK ? 1 : 0;
+        });
+  }
+
+  private void miss(long due) {
+    int key = picker.forStat();
+    Directory directory = traffic.dataset.directoryOf(key);
+    String name = directory.missingKey(key);
+    read(
+        Op.STAT,
+        due,
+        Requests.stat(directory.bucket(), name),
+        reply -> {
+          if (reply.getError() == ErrorCode.OK) {
+            throw new WrongAnswer(name + " exists, but was never written");
+          }
+          return 0;
+        });
+  }
+
+  private void files(long due, int maxKeys) {
+    Directory directory = popularDirectory();
+    Request list = Requests.list(directory.bucket(), directory.prefix(), "/", "", maxKeys);
+    read(Op.SMALL_LIST, due, list, objects(directory, false, maxKeys));
+  }
+
+  private void page(long due) {
+    Directory start = popularDirectory();
+    for (int draw = 1; draw < PAGE_DRAWS && start.keysFromHere() < Limits.PAGE_KEYS; draw++) {
+      start = popularDirectory();
+    }
+    Request list = Requests.list(start.bucket(), "", "", start.prefix(), Limits.PAGE_KEYS);
+    read(Op.PAGE, due, list, objects(start, true, Limits.PAGE_KEYS));
+  }
+
+  /** Lists a whole parent if it is small, and otherwise a page from somewhere within it. */
+  private void subdirectories(long due, Op op, int pageKeys) {
+    Directory picked = popularDirectory();
+    Directory first = picked.firstSibling();
+    boolean whole = first.siblingsFromHere() <= pageKeys;
+    Directory start = whole ? first : picked;
+    int maxKeys = whole ? Limits.PAGE_KEYS : pageKeys;
+    String parent = start.parentPrefix();
+    String child = start.siblingPrefix(parent, 0);
+    String after = whole ? "" : child.substring(0, child.length() - 1);
+    read(
+        op,
+        due,
+        Requests.list(start.bucket(), parent, "/", after, maxKeys),
+        reply -> {
+          ObjectPage page = Traffic.page(reply);
+          Checker.subdirectories(start, maxKeys, page, reply.getIndex());
+          return page.getPrefixesCount();
+        });
+  }
+
+  private Traffic.Check objects(Directory start, boolean wholeBucket, int maxKeys) {
+    return reply -> {
+      ObjectPage page = Traffic.page(reply);
+      traffic.checker.objects(start, wholeBucket, maxKeys, page, reply.getIndex());
+      return page.getObjectsCount();
+    };
+  }
+
+  private Directory popularDirectory() {
+    return traffic.dataset.directoryOf(picker.popular());
+  }
+
+  private void read(Op op, long due, Request request, Traffic.Check check) {
+    long floor = traffic.history.acknowledgedIndex();
+    traffic
+        .sessions
+        .reader()
+        .handle(request, reply -> traffic.onRead(op, due, floor, reply, check));
+  }
+}

@@ -1,0 +1,59 @@
+package quarry.meta.bench.load;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import quarry.meta.bench.data.Layout;
+
+/** The shapes of traffic that can be run. All but {@link #MIX} stress one thing. */
+public enum Workload {
+  MIX(Layout.LAKE, Skew.ZIPF, ReadMix.PUBLIC),
+  FLAT(Layout.FLAT, Skew.UNIFORM, ReadMix.WITHOUT_SUBDIRECTORIES),
+  HOT_KEY(Layout.LAKE, Skew.ONE_KEY, ReadMix.STATS),
+  HERD(Layout.LAKE, Skew.ONE_KEY, ReadMix.ONE_DIRECTORY),
+  LONG_KEYS(Layout.LONG, Skew.ZIPF, ReadMix.WITHOUT_SUBDIRECTORIES),
+  WIDE_DIRECTORY(Layout.WIDE, Skew.UNIFORM, ReadMix.SUBDIRECTORIES),
+  BATCHES(BatchWrites::new),
+  MASS_DELETE(MassDelete::new),
+  MANY_CONNECTIONS(ManyConnections::new),
+  SINGLE_CALLER(SingleCaller::new),
+  JSON(JsonCallers::new);
+
+  /** Which keys are popular. */
+  enum Skew {
+    ZIPF,
+    UNIFORM,
+    ONE_KEY
+  }
+
+  private final Layout layout;
+  final Skew skew;
+  final ReadMix reads;
+
+  @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of constructors.
+  final List<Function<Traffic, Subject>> subjects;
+
+  Workload(Layout layout, Skew skew, ReadMix reads) {
+    this.layout = layout;
+    this.skew = skew;
+    this.reads = reads;
+    subjects = List.of();
+  }
+
+  /** The mix, with something else going on beside it. */
+  Workload(Function<Traffic, Subject> subject) {
+    layout = Layout.LAKE;
+    skew = Skew.ZIPF;
+    reads = ReadMix.PUBLIC;
+    subjects = List.of(subject);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,67 @@
+package quarry.meta.bench.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DatasetTest {
+  @Test
+  void fiftyMillionKeysHaveThePublishedShape() {
+    Dataset dataset = new Dataset(Layout.LAKE, 50_000_000);
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    IntSummaryStatistics depths = new IntSummaryStatistics();
+    for (int key = 0; key < dataset.keys(); key += 997) {
+      String name = dataset.directoryOf(key).fileKey(key);
+      lengths.accept(name.length());
+      depths.accept(name.split("/", -1).length);
+    }
+    assertThat(dataset.buckets()).hasSize(40_000);
+    assertThat((double) dataset.keysIn(0) / dataset.keysIn(99)).isBetween(99.9, 100.1);
+    assertThat(lengths.getMin()).isGreaterThanOrEqualTo(60);
+    assertThat(lengths.getMax()).isLessThanOrEqualTo(200);
+    assertThat(lengths.getAverage()).isBetween(98.0, 102.0);
+    assertThat(List.of(depths.getMin(), depths.getMax())).containsExactly(4, 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keysSortInTheOrderOfTheirNumbers(Layout layout) {
+    Dataset dataset = new Dataset(layout, layout == Layout.LAKE ? 2_000_000 : 20_000);
+    List<String> names = new ArrayList<>();
+    for (Directory at = dataset.directoryOf(0); at != null; at = at.next()) {
+      names.add(at.fileKey(at.firstKey()));
+      names.add(at.taskKey(1));
+    }
+    assertThat(names).isSorted().allMatch(name -> name.length() <= 1024);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 24, 50, 1001, 1_000_000})
+  void everyBucketHoldsAKeyAndEveryKeyHasOneDirectory(int keys) {
+    Dataset dataset = new Dataset(Layout.LAKE, keys);
+    int next = 0;
+    for (String bucket : dataset.buckets()) {
+      assertThat(dataset.directoryOf(next).bucket()).isEqualTo(bucket);
+      for (Directory at = dataset.directoryOf(next); at != null; at = at.next()) {
+        assertThat(at.firstKey()).isEqualTo(next);
+        next += at.files();
+      }
+    }
+    assertThat(next).isEqualTo(keys);
+  }
+
+  @Test
+  void aRecordChecksOutOnlyUnderItsOwnKey() {
+    var record = Records.create("key", 7, 42);
+    assertThat(Records.stampOf(record, 7, false)).isEqualTo(42);
+    assertThat(Records.stampOf(record, 8, false)).isEqualTo(Records.CORRUPT);
+    assertThat(Records.stampOf(record.toBuilder().setSize(1).build(), 7, false))
+        .isEqualTo(Records.CORRUPT);
+  }
+}
