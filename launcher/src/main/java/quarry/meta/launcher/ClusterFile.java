@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code cluster.json}: how to reach a running local cluster, and how to restart its processes. */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ClusterFile(
-    List<Node> nodes, @Nullable Ledgerview ledgerview, @Nullable S3Credentials s3Credentials) {
+    List<Node> nodes, @Nullable Ledgerview ledgerview, S3Credentials s3Credentials) {
   /**
    * One voter or listener.
    *

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.NodeConfig;
 
 /**
  * A cluster on loopback, with one process for each node and one for Ledgerview. Nothing is
@@ -72,7 +73,7 @@ public final class LocalCluster implements AutoCloseable {
             ? null
             : new ClusterFile.Ledgerview(
                 mirror.handle().pid(), folder.ledgerviewDatabase().toString(), mirror.command()),
-        null);
+        new ClusterFile.S3Credentials(NodeConfig.LOCAL_S3_ACCESS_KEY, shape.clusterId()));
   }
 
   /** Voters, then listeners, then Ledgerview. */
