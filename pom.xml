@@ -276,6 +276,13 @@
         </plugins>
       </build>
     </profile>
+    <!-- The comparison with other systems, which peers/run.sh builds. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
     <!-- -Dquick builds the jars alone, without tests or static checks. -->
     <profile>
       <id>quick</id>
