@@ -37,7 +37,6 @@ public final class Raft {
    * Starts as a follower.
    *
    * @param random must never repeat across starts, because start ids are drawn from it
-   * @param entries wholly durable
    * @param basis where the state machine stands, which the log must hold
    */
   public Raft(

@@ -32,7 +32,6 @@ final class RaftLog {
     this.log = log;
     this.clock = clock;
     this.startupMembership = startupMembership;
-    this.durableIndex = log.last().getIndex();
     rebase(basis);
   }
 

@@ -36,7 +36,7 @@ final class Lane {
   private ChangeFeed feed;
   private SourceReader.@Nullable Call<ScanPage> scanCall;
   private SourceReader.@Nullable Answer<ScanPage> page;
-  private long nextFetchMs;
+  private long nextFetchMs = Long.MIN_VALUE;
   private long currentAtMs;
 
   private boolean uncommitted;

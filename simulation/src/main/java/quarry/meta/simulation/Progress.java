@@ -1,0 +1,100 @@
+package quarry.meta.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import quarry.meta.namespace.Audit;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.fault.Operator;
+import quarry.meta.simulation.load.Requests;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/**
+ * The checker for progress. Once the faults have stopped, a write must succeed, every voter must be
+ * verified, and every node must answer a default read and pass its audit, all within a deadline.
+ */
+final class Progress {
+  private static final long DEADLINE_NANOS = 30 * World.SECONDS;
+  private static final long STEP_NANOS = 50 * World.MILLIS;
+
+  private final Cluster cluster;
+  private final Operator operator;
+  private final long deadline;
+
+  Progress(Cluster cluster, Operator operator) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.deadline = cluster.world().now() + DEADLINE_NANOS;
+  }
+
+  /** Runs the world until the condition holds. */
+  void await(String what, BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Violation.unless(
+          cluster.world().now() < deadline,
+          "progress",
+          () -> "never saw " + what + cluster.describe());
+      operator.repair();
+      cluster.world().runFor(STEP_NANOS);
+    }
+  }
+
+  /** Makes a request again and again, until one attempt succeeds. */
+  void awaitSuccess(String what, Consumer<Consumer<Reply>> attempt) {
+    List<Reply> replies = new ArrayList<>();
+    await(
+        what,
+        () -> {
+          if (replies.stream().anyMatch(reply -> reply.getError() == ErrorCode.OK)) {
+            return true;
+          }
+          attempt.accept(replies::add);
+          return false;
+        });
+  }
+
+  void awaitEveryNode() {
+    await("the end of a membership change", () -> !operator.isBusy());
+    for (Machine machine : cluster.voters()) {
+      await(machine.id() + " verified", () -> holds(machine, Node::isVerified));
+    }
+    List<Machine> unread = new ArrayList<>(cluster.inService());
+    await(
+        "a read at every node",
+        () -> {
+          List.copyOf(unread).forEach(machine -> read(machine, () -> unread.remove(machine)));
+          return unread.isEmpty();
+        });
+    for (Machine machine : cluster.inService()) {
+      Violation.unless(
+          holds(machine, node -> node.namespace().startAudit().step(1000) == Audit.Verdict.MATCHES),
+          "P6 one history",
+          () -> machine.id() + " fails its audit");
+    }
+  }
+
+  private static void read(Machine machine, Runnable onAnswer) {
+    Node node = machine.node();
+    if (node != null) {
+      node.handle(
+          Requests.list(),
+          reply -> {
+            if (reply.getError() == ErrorCode.OK) {
+              onAnswer.run();
+            }
+          });
+    }
+  }
+
+  private static boolean holds(Machine machine, Predicate<Node> test) {
+    Node node = machine.node();
+    return node != null && test.test(node);
+  }
+}

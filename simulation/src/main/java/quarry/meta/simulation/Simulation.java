@@ -1,0 +1,80 @@
+package quarry.meta.simulation;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.fault.Nemesis;
+import quarry.meta.simulation.load.Mirrors;
+import quarry.meta.simulation.load.Requests;
+import quarry.meta.simulation.load.SimClient;
+import quarry.meta.simulation.load.Workload;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/** One run: a random cluster under load and faults for some seconds, then healed. */
+public final class Simulation {
+  private Simulation() {}
+
+  /**
+   * Runs a seed to its end, and returns its world.
+   *
+   * @param trace takes the story of the run, line by line
+   * @throws AssertionError naming the seed, if a promise was broken or any code threw
+   */
+  public static World run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed, trace);
+    try {
+      run(world);
+      return world;
+    } catch (Violation | RuntimeException e) {
+      throw new AssertionError(
+          "seed %d failed at %d ms: %s".formatted(seed, world.now() / World.MILLIS, e), e);
+    }
+  }
+
+  private static void run(World world) {
+    Dice dice = world.dice();
+    Setup setup = Setup.random(dice);
+    world.trace(setup.toString());
+    Cluster cluster = new Cluster(world, setup);
+    Nemesis nemesis = new Nemesis(cluster);
+    SimClient client = dice.chance(0.4) ? new SimClient(cluster) : null;
+    Workload workload = new Workload(cluster, new Requests(dice), client);
+    Mirrors mirrors = client != null && dice.chance(0.6) ? new Mirrors(cluster, client) : null;
+    if (mirrors != null) {
+      nemesis.offer(mirrors::disturb);
+    }
+    if (client != null) {
+      client.setBreakChance(dice.chance(0.5) ? 0.1 : 0);
+    }
+
+    workload.start();
+    world.runFor(dice.around(400 * World.MILLIS));
+    nemesis.start();
+    world.runFor(dice.scale(World.SECONDS, 8 * World.SECONDS));
+    nemesis.heal();
+    workload.stop();
+
+    Progress progress = new Progress(cluster, nemesis.operator());
+    progress.awaitSuccess(
+        "a write succeed",
+        done ->
+            cluster
+                .leaders()
+                .forEach(node -> workload.writeAt(node, workload.putOrCreateBucket(), done)));
+    if (client != null) {
+      client.setBreakChance(0);
+      progress.awaitSuccess(
+          "the client write",
+          done -> workload.writeThrough(client, workload.putOrCreateBucket(), done));
+    }
+    progress.awaitEveryNode();
+    if (mirrors != null) {
+      mirrors.heal();
+      long index = cluster.checkers().history().lastIndex();
+      progress.await("the view catch up", () -> cluster.checkers().views().highestIndex() >= index);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package quarry.meta.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.World;
+
+/** Runs a range of seeds on every core, and adds up what they reached. */
+public final class Sweep {
+  /** A broken build fails most seeds, and the first few say enough. */
+  private static final int MAX_FAILURES = 20;
+
+  private final Map<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
+  private final Map<Probe, Long> seedsByProbe = new ConcurrentHashMap<>();
+  private final LongAdder passed = new LongAdder();
+  private final LongAdder events = new LongAdder();
+  private final LongAdder simulatedNanos = new LongAdder();
+
+  /** Runs the seeds from {@code first} on. */
+  public Sweep(long first, long count) {
+    LongStream.range(first, first + count).parallel().forEach(this::run);
+  }
+
+  /** With one argument, prints the story of that seed. With two, runs that many from the first. */
+  public static void main(String[] args) {
+    if (args.length == 1) {
+      Simulation.run(Long.parseLong(args[0]), System.out::println);
+    } else if (args.length == 2) {
+      Sweep sweep = new Sweep(Long.parseLong(args[0]), Long.parseLong(args[1]));
+      System.out.print(sweep.report());
+      System.exit(sweep.failures().isEmpty() ? 0 : 1);
+    } else {
+      System.err.println("usage: simulate SEED | simulate FIRST_SEED COUNT");
+      System.exit(2);
+    }
+  }
+
+  /** In order of seed. */
+  public List<AssertionError> failures() {
+    return List.copyOf(failures.values());
+  }
+
+  public List<Probe> unreached() {
+    return Stream.of(Probe.values()).filter(probe -> !seedsByProbe.containsKey(probe)).toList();
+  }
+
+  public String report() {
+    StringBuilder text = new StringBuilder();
+    for (Probe probe : Probe.values()) {
+      text.append("%9d seeds  %s%n".formatted(seedsByProbe.getOrDefault(probe, 0L), probe));
+    }
+    failures.values().forEach(failure -> text.append(failure.getMessage()).append('\n'));
+    return text
+        + "%d seeds passed, %d failed; %d events, %d simulated seconds%n"
+            .formatted(
+                passed.sum(), failures.size(), events.sum(), simulatedNanos.sum() / World.SECONDS);
+  }
+
+  private void run(long seed) {
+    if (failures.size() >= MAX_FAILURES) {
+      return;
+    }
+    try {
+      World world = Simulation.run(seed, null);
+      world.probes().forEach(probe -> seedsByProbe.merge(probe, 1L, Long::sum));
+      passed.increment();
+      events.add(world.eventCount());
+      simulatedNanos.add(world.now());
+    } catch (AssertionError failure) {
+      failures.put(seed, failure);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package quarry.meta.simulation.check;
+
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.simulation.disk.Disk;
+import quarry.meta.simulation.world.World;
+
+/** Shows each event of a run to the checkers that it concerns. */
+public final class Checkers {
+  private final History history;
+  private final DurableWrites durableWrites;
+  private final ExactViews exactViews;
+  private final OneHistory oneHistory;
+  private final ExactlyOnce exactlyOnce;
+  private final long maxLagNanos;
+
+  public Checkers(World world, Membership founders, long maxLagNanos) {
+    this.maxLagNanos = maxLagNanos;
+    history = new History(world, founders);
+    durableWrites = new DurableWrites(history);
+    exactViews = new ExactViews(history);
+    oneHistory = new OneHistory(world, history);
+    exactlyOnce = new ExactlyOnce(history);
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public ExactViews views() {
+    return exactViews;
+  }
+
+  public ExactlyOnce writes() {
+    return exactlyOnce;
+  }
+
+  /** The highest term that has had a leader. */
+  public long highestLedTerm() {
+    return oneHistory.highestLedTerm();
+  }
+
+  public void onAppended(Entry entry) {
+    durableWrites.onAppended(entry);
+  }
+
+  public void onDurable(String node, Entry entry) {
+    durableWrites.onDurable(node, entry);
+  }
+
+  /** A node has acted on an entry as committed. */
+  public void onCommitted(String node, Entry entry) {
+    if (entry.getIndex() == history.lastIndex() + 1) {
+      durableWrites.beforeCommit(entry);
+      History.Step step = history.add(entry);
+      oneHistory.checkChanges(step);
+      exactlyOnce.onCommitted(entry.getIndex(), step);
+    } else {
+      oneHistory.requireCommitted(node, entry.getIndex(), entry.getHash());
+    }
+  }
+
+  public void onInstalled(String node, Position position) {
+    oneHistory.requireCommitted(node, position.getIndex(), position.getHash());
+  }
+
+  public void onSent(String node, RaftMessage message, Disk disk) {
+    oneHistory.onSent(node, message, disk);
+  }
+
+  public void onServed(ServedRead read) {
+    FreshReads.check(read);
+    BoundedStaleness.check(read, history);
+    LagLimit.check(read, history, maxLagNanos);
+    oneHistory.checkAnswer(read);
+  }
+}

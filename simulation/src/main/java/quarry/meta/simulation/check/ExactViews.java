@@ -1,0 +1,45 @@
+package quarry.meta.simulation.check;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.simulation.world.Violation;
+
+/** P4: a published view equals the log up to the index that it reports, and never goes back. */
+public final class ExactViews {
+  private static final String NAME = "P4 exact views";
+
+  private final History history;
+  private long highestIndex;
+
+  ExactViews(History history) {
+    this.history = history;
+  }
+
+  /** Checks {@code bucket_usage} as an SQL reader would see it after a transaction. */
+  public void onPublished(long index, Collection<Row> rows) {
+    Violation.unless(
+        index >= highestIndex, NAME, () -> "the view fell from " + highestIndex + " to " + index);
+    highestIndex = index;
+    History.Contents contents = history.contentsAt(index);
+    Set<Row> expected = new HashSet<>();
+    for (String bucket : contents.buckets()) {
+      Collection<ObjectRecord> objects = contents.in(bucket).values();
+      long bytes = objects.stream().mapToLong(ObjectRecord::getSize).sum();
+      if (!objects.isEmpty()) {
+        expected.add(new Row(List.of(bucket, "STANDARD"), List.of((long) objects.size(), bytes)));
+      }
+    }
+    Violation.unless(
+        expected.equals(new HashSet<>(rows)),
+        NAME,
+        () -> "at index " + index + " the view has " + rows + " and not " + expected);
+  }
+
+  public long highestIndex() {
+    return highestIndex;
+  }
+}

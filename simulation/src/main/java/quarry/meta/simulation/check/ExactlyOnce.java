@@ -1,0 +1,133 @@
+package quarry.meta.simulation.check;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.simulation.world.Violation;
+
+/**
+ * P7: a write takes effect at most once, under its conditions, and its caller is told the truth.
+ * Every put has an etag of its own, by which it is recognised in the log.
+ */
+public final class ExactlyOnce {
+  private static final String NAME = "P7 exactly once";
+
+  private final History history;
+  private final Map<String, Put> putsByEtag = new HashMap<>();
+  private final Map<String, Long> indexByEtag = new HashMap<>();
+  private final Set<String> refusedEtags = new HashSet<>();
+
+  ExactlyOnce(History history) {
+    this.history = history;
+  }
+
+  public void onSubmitted(Write write) {
+    puts(write).forEach(put -> putsByEtag.put(put.getRecord().getEtag(), put));
+  }
+
+  /** Takes what the caller was finally told. */
+  public void onOutcome(Write write, Reply reply) {
+    switch (reply.getError()) {
+      case OUTCOME_UNKNOWN -> {}
+      case UNAVAILABLE, NOT_LEADER -> requireNoEffect(write);
+      case OK -> {
+        requireDecision(write, reply);
+        for (Put put : puts(write)) {
+          Long index = indexByEtag.get(put.getRecord().getEtag());
+          Violation.unless(
+              Objects.equals(index, reply.getIndex()),
+              NAME,
+              () -> "a put acknowledged at " + reply.getIndex() + " is in the log at " + index);
+        }
+      }
+      default -> {
+        requireDecision(write, reply);
+        requireNoEffect(write);
+      }
+    }
+  }
+
+  void onCommitted(long index, History.Step step) {
+    for (Change change : step.changes()) {
+      String etag = change.getAfter().getEtag();
+      Put put = putsByEtag.get(etag);
+      // A rename carries the etag to another key.
+      if (put != null && put.getRecord().getKey().equals(change.getKey())) {
+        Violation.unless(
+            indexByEtag.put(etag, index) == null, NAME, () -> "put " + etag + " took effect twice");
+        Violation.unless(
+            !refusedEtags.contains(etag), NAME, () -> "put " + etag + " was refused, yet happened");
+        Violation.unless(
+            decide(put, change.getBefore().getEtag()) == ErrorCode.OK,
+            NAME,
+            () -> "put " + etag + " took effect against its condition");
+      }
+    }
+  }
+
+  private void requireNoEffect(Write write) {
+    for (Put put : puts(write)) {
+      String etag = put.getRecord().getEtag();
+      refusedEtags.add(etag);
+      Violation.unless(
+          !indexByEtag.containsKey(etag), NAME, () -> "put " + etag + " happened, yet was refused");
+    }
+  }
+
+  /** The reply must be the right one at some point within the entry that it names. */
+  private void requireDecision(Write write, Reply reply) {
+    Violation.unless(
+        history.step(reply.getIndex()).stages().stream()
+            .anyMatch(contents -> decide(write, contents) == reply.getError()),
+        NAME,
+        () -> reply.getError() + " at " + reply.getIndex() + " is not the outcome of " + write);
+  }
+
+  private static ErrorCode decide(Write write, History.Contents contents) {
+    String bucket = write.getBucket();
+    boolean exists = contents.buckets().contains(bucket);
+    if (write.hasCreateBucket()) {
+      return exists ? ErrorCode.BUCKET_ALREADY_EXISTS : ErrorCode.OK;
+    }
+    if (!exists) {
+      return ErrorCode.NO_SUCH_BUCKET;
+    }
+    if (write.hasDeleteBucket() && !contents.in(bucket).isEmpty()) {
+      return ErrorCode.BUCKET_NOT_EMPTY;
+    }
+    if (write.hasRename() && contents.etag(bucket, write.getRename().getKey()).isEmpty()) {
+      return ErrorCode.NO_SUCH_KEY;
+    }
+    return puts(write).stream()
+        .map(put -> decide(put, contents.etag(bucket, put.getRecord().getKey())))
+        .filter(code -> code != ErrorCode.OK)
+        .findFirst()
+        .orElse(ErrorCode.OK);
+  }
+
+  private static ErrorCode decide(Put put, String currentEtag) {
+    if (put.hasIfMatch() && currentEtag.isEmpty()) {
+      return ErrorCode.NO_SUCH_KEY;
+    }
+    boolean holds =
+        put.hasIfMatch()
+            ? put.getIfMatch().equals(currentEtag)
+            : !put.getIfAbsent() || currentEtag.isEmpty();
+    return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
+  }
+
+  private static List<Put> puts(Write write) {
+    return write.hasPut()
+        ? List.of(write.getPut())
+        : write.getBatch().getOpsList().stream().map(BatchOp::getPut).toList();
+  }
+}

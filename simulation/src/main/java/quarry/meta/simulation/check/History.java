@@ -1,0 +1,112 @@
+package quarry.meta.simulation.check;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.namespace.Changes;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/** The committed log, as first seen on any node, and the objects that exist at each index. */
+public final class History {
+  /**
+   * The namespace at one index.
+   *
+   * @param objects by {@link #path}
+   */
+  public record Contents(Set<String> buckets, NavigableMap<String, ObjectRecord> objects) {
+    Contents after(Change change) {
+      Contents next = new Contents(new TreeSet<>(buckets), new TreeMap<>(objects));
+      String path = path(change.getBucket(), change.getKey());
+      switch (change.getKind()) {
+        case BUCKET_CREATED -> next.buckets.add(change.getBucket());
+        case BUCKET_DELETED -> next.buckets.remove(change.getBucket());
+        default ->
+            next.objects.compute(path, (_, _) -> change.hasAfter() ? change.getAfter() : null);
+      }
+      return next;
+    }
+
+    /** The objects of a bucket, in order. */
+    NavigableMap<String, ObjectRecord> in(String bucket) {
+      return objects.subMap(bucket + "/", true, bucket + "0", false);
+    }
+
+    /** Empty for a missing object. */
+    String etag(String bucket, ByteString key) {
+      return objects.getOrDefault(path(bucket, key), ObjectRecord.getDefaultInstance()).getEtag();
+    }
+  }
+
+  /**
+   * One committed entry.
+   *
+   * @param stages the contents before its first change, and after each
+   */
+  record Step(long hash, long seenAt, List<Change> changes, List<Contents> stages) {}
+
+  private final World world;
+  private final List<Step> steps = new ArrayList<>();
+  private Membership membership;
+
+  History(World world, Membership founders) {
+    this.world = world;
+    this.membership = founders;
+    steps.add(new Step(0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>()))));
+  }
+
+  static String path(String bucket, ByteString key) {
+    return bucket + "/" + key.toStringUtf8();
+  }
+
+  public long lastIndex() {
+    return steps.size() - 1L;
+  }
+
+  /** The newest committed membership. */
+  public Membership membership() {
+    return membership;
+  }
+
+  public Contents contentsAt(long index) {
+    return step(index).stages().getLast();
+  }
+
+  Step step(long index) {
+    Violation.unless(
+        index <= lastIndex(), OneHistory.NAME, () -> "index " + index + " was never committed");
+    return steps.get((int) index);
+  }
+
+  /** The highest index that was known to be committed before a time. */
+  long indexBefore(long time) {
+    int index = steps.size() - 1;
+    while (index > 0 && steps.get(index).seenAt() >= time) {
+      index--;
+    }
+    return index;
+  }
+
+  Step add(Entry entry) {
+    List<Change> changes =
+        entry.getKind() == Entry.Kind.DATA
+            ? Changes.decode(entry.getIndex(), entry.getPayload()).getChangesList()
+            : List.of();
+    List<Contents> stages = new ArrayList<>(List.of(contentsAt(lastIndex())));
+    changes.forEach(change -> stages.add(stages.getLast().after(change)));
+    if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+      membership = Chain.membershipOf(entry);
+    }
+    steps.add(new Step(entry.getHash(), world.now(), changes, stages));
+    return steps.getLast();
+  }
+}

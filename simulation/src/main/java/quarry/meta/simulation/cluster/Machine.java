@@ -1,0 +1,109 @@
+package quarry.meta.simulation.cluster;
+
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.simulation.disk.Disk;
+import quarry.meta.simulation.world.MachineClock;
+import quarry.meta.simulation.world.Probe;
+
+/** What outlives a node's process: its name, clock, disk and place on the network. */
+public final class Machine {
+  private final Cluster cluster;
+  private final Peer peer;
+  private final boolean voter;
+  private final int host;
+  private final MachineClock clock;
+  private final Disk disk;
+  private @Nullable Node node;
+  private boolean powered = true;
+
+  Machine(Cluster cluster, String id, boolean voter) {
+    this.cluster = cluster;
+    this.peer = new Peer(id, id);
+    this.voter = voter;
+    this.host = cluster.network().addHost();
+    this.clock = new MachineClock(cluster.world());
+    this.disk = new Disk(cluster.world(), id);
+  }
+
+  public String id() {
+    return peer.id();
+  }
+
+  public Peer peer() {
+    return peer;
+  }
+
+  /** Whether it runs as a voter, whatever the membership says. */
+  public boolean isVoter() {
+    return voter;
+  }
+
+  public int host() {
+    return host;
+  }
+
+  public MachineClock clock() {
+    return clock;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  /** Null while it is down. */
+  public @Nullable Node node() {
+    return node;
+  }
+
+  /** A machine with power refuses connections to a dead process; one without is silent. */
+  public boolean isPowered() {
+    return powered;
+  }
+
+  /** Starts the node, unless it runs. */
+  public void start() {
+    start(false);
+  }
+
+  public void start(boolean trustDisk) {
+    if (node == null) {
+      cluster.world().trace(id() + " starts");
+      powered = true;
+      node = new Node(cluster, this, trustDisk);
+    }
+  }
+
+  /** Kills the process. Its connections close, and its start mark survives. */
+  public void kill() {
+    if (stop(Probe.PROCESS_CRASH)) {
+      cluster.machines().forEach(this::closeConnectionTo);
+    }
+  }
+
+  /** Cuts the power. Nobody is told, and the start mark is lost. */
+  public void cutPower() {
+    stop(Probe.POWER_LOSS);
+    powered = false;
+    disk.loseMark();
+  }
+
+  /** Tells the node on another machine that its connection to this one has closed. */
+  public void closeConnectionTo(Machine other) {
+    Node told = other.node;
+    if (told != null && !other.equals(this)) {
+      Runnable notice = () -> told.process().run(() -> told.replica().onDisconnected(peer));
+      cluster.network().carryOnce(host, other.host, 0, notice);
+    }
+  }
+
+  private boolean stop(Probe probe) {
+    if (node == null) {
+      return false;
+    }
+    cluster.world().hit(probe, id());
+    node.crash();
+    node = null;
+    return true;
+  }
+}

@@ -1,0 +1,252 @@
+package quarry.meta.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.ListenerReplica;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaEvents;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.disk.Drive;
+import quarry.meta.simulation.disk.SimLog;
+import quarry.meta.simulation.disk.SimSnapshots;
+import quarry.meta.simulation.disk.SimState;
+import quarry.meta.simulation.disk.SimVoterStore;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.SimProcess;
+import quarry.meta.simulation.world.World;
+
+/** One run of a node's process, from its start to its death. */
+public final class Node {
+  private final Cluster cluster;
+  private final Machine machine;
+  private final SimProcess process;
+  private final SimLog log;
+  private final SimVoterStore voterStore;
+  private final SimState state;
+  private final SimSnapshots snapshots;
+  private final List<Peer> configuredVoters;
+  private final Replica replica;
+  private final WritePath writes;
+  private final ReadPath reads;
+  private final List<Runnable> onDeath = new ArrayList<>();
+
+  Node(Cluster cluster, Machine machine, boolean trustDisk) {
+    this.cluster = cluster;
+    this.machine = machine;
+    World world = cluster.world();
+    Setup setup = cluster.setup();
+    process = new SimProcess(world, machine.clock());
+    Drive drive = new Drive(world, machine.id(), process, machine.disk(), setup.syncNanos());
+    voterStore = new SimVoterStore(drive);
+    log =
+        new SimLog(
+            drive,
+            setup.cachedEntries(),
+            this::onAppended,
+            entry -> cluster.checkers().onDurable(machine.id(), entry));
+    RandomGenerator random = world.dice().fork();
+    NamespaceOptions options =
+        new NamespaceOptions(
+            Cluster.ID, world.dice().scale(1, 1 << 16), machine.clock()::nanos, random::nextLong);
+    state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
+    snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
+    configuredVoters = cluster.voters().stream().map(Machine::peer).toList();
+    PeerTransport transport = new PeerTransport(cluster, machine);
+    replica =
+        newReplica(
+            new Host(machine.clock(), random, transport, log, state, snapshots, new Events()),
+            trustDisk);
+    writes = new WritePath(cluster, this);
+    reads = new ReadPath(cluster, this);
+    process.start(this::poll);
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public SimProcess process() {
+    return process;
+  }
+
+  public Replica replica() {
+    return replica;
+  }
+
+  public Namespace namespace() {
+    return state.namespace();
+  }
+
+  public List<Peer> configuredVoters() {
+    return configuredVoters;
+  }
+
+  /** Only for a node that runs as a voter. */
+  public VoterReplica voter() {
+    return (VoterReplica) replica;
+  }
+
+  /** Null for a listener, and for a voter that is starting or catching up. */
+  public @Nullable RaftStatus raftStatus() {
+    return machine.isVoter() ? voter().raftStatus() : null;
+  }
+
+  public boolean isVerified() {
+    RaftStatus status = raftStatus();
+    return status != null && status.verified();
+  }
+
+  /** Whether it is deciding writes. */
+  public boolean isLeading() {
+    return writes.isLeading();
+  }
+
+  /** Takes a client's request. The answer never comes if the process dies first. */
+  public void handle(Request request, Consumer<Reply> done) {
+    process.run(
+        () -> {
+          switch (request.getOperationCase()) {
+            case WRITE -> writes.submit(request, done);
+            case DISCOVER -> done.accept(Replies.ok(0, directory()));
+            default -> reads.submit(request, done);
+          }
+        });
+  }
+
+  public void whenDead(Runnable action) {
+    onDeath.add(action);
+  }
+
+  public void stallDisk(long nanos) {
+    log.stall(nanos);
+    voterStore.stall(nanos);
+  }
+
+  public void stallApply(long nanos) {
+    state.stall(nanos);
+  }
+
+  String describe() {
+    ReplicaStatus status = replica.status();
+    RaftStatus raft = raftStatus();
+    return "%s term %d log %d-%d commit %d | %s | %s"
+        .formatted(
+            machine.id(),
+            status.term(),
+            log.base().getIndex(),
+            log.last().getIndex(),
+            status.commitIndex(),
+            PeerTransport.brief(status.self()),
+            raft == null ? "" : (raft.verified() ? "" : "unverified ") + raft.waitingFor());
+  }
+
+  SimLog log() {
+    return log;
+  }
+
+  void receive(Machine from, PeerMessage message) {
+    process.run(
+        () -> {
+          reads.onHeardFromPeer();
+          replica.onMessage(from.peer(), from.isVoter(), message);
+        });
+  }
+
+  void onCommitted(Entry entry) {
+    cluster.checkers().onCommitted(machine.id(), entry);
+  }
+
+  NodeAddress leaderAddress() {
+    Peer leader = replica.status().leader();
+    return leader == null ? NodeAddress.getDefaultInstance() : address(leader.address());
+  }
+
+  void crash() {
+    process.kill();
+    log.crash();
+    voterStore.crash();
+    snapshots.crash();
+    onDeath.forEach(Runnable::run);
+  }
+
+  private Replica newReplica(Host host, boolean trustDisk) {
+    Setup setup = cluster.setup();
+    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters);
+    return machine.isVoter()
+        ? new VoterReplica(
+            settings, host, voterStore, setup.raft(machine.peer(), configuredVoters, trustDisk))
+        : new ListenerReplica(settings, host);
+  }
+
+  private long poll() {
+    writes.poll();
+    long deadline = replica.poll();
+    return Math.min(deadline, reads.pollChanges());
+  }
+
+  private void onAppended(Entry entry) {
+    if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+      cluster.world().hit(Probe.MEMBERSHIP_APPENDED, machine.id());
+    }
+    cluster.checkers().onAppended(entry);
+  }
+
+  private void onInstalled() {
+    Probe probe =
+        machine.isVoter() ? Probe.VOTER_INSTALLED_SNAPSHOT : Probe.LISTENER_INSTALLED_SNAPSHOT;
+    cluster.world().hit(probe, machine.id());
+    cluster.checkers().onInstalled(machine.id(), state.basis().getPosition());
+  }
+
+  private Directory directory() {
+    ReplicaStatus status = replica.status();
+    Directory.Builder directory =
+        Directory.newBuilder().setTerm(status.term()).setLeader(leaderAddress());
+    status.voters().forEach(voter -> directory.addVoters(address(voter.address())));
+    for (NodeInfo info : replica.directory()) {
+      if (info.getRole() == NodeInfo.Role.LISTENER && info.getServing()) {
+        directory.addListeners(address(info.getAddress()));
+      }
+    }
+    return directory.build();
+  }
+
+  private static NodeAddress address(String address) {
+    return NodeAddress.newBuilder().setId(address).setAddress(address).build();
+  }
+
+  private final class Events implements ReplicaEvents {
+    @Override
+    public void leading(long epoch) {
+      writes.lead(epoch);
+    }
+
+    @Override
+    public void notLeading() {
+      writes.stepDown();
+    }
+
+    @Override
+    public void readsAdvanced() {
+      reads.release();
+    }
+  }
+}

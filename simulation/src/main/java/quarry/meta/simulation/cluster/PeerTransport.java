@@ -1,0 +1,73 @@
+package quarry.meta.simulation.cluster;
+
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.TextFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/** One node's messages to its peers, shown to the checkers as they leave. */
+final class PeerTransport implements Transport {
+  private static final List<Lane> LANES = List.of(Lane.values());
+
+  private final Cluster cluster;
+  private final Machine self;
+
+  PeerTransport(Cluster cluster, Machine self) {
+    this.cluster = cluster;
+    this.self = self;
+  }
+
+  @Override
+  public void send(Peer to, Lane lane, PeerMessage message) {
+    if (message.hasRaft()) {
+      Violation.unless(self.isVoter(), "P1 durable writes", () -> "a listener takes part in Raft");
+      cluster.checkers().onSent(self.id(), message.getRaft(), self.disk());
+    }
+    if (message.getRaft().hasTakeOver()) {
+      cluster.world().hit(Probe.HANDOVER, self.id());
+    }
+    Machine target = cluster.machine(to.address());
+    Node meant = target.node();
+    cluster
+        .network()
+        .carry(
+            self.host(), target.host(), LANES.indexOf(lane), () -> deliver(target, meant, message));
+  }
+
+  /** One line, without the start ids, hashes and payloads that would bury the rest. */
+  static String brief(MessageOrBuilder message) {
+    return TextFormat.printer()
+        .emittingSingleLine(true)
+        .printToString(message)
+        .replaceAll("(payload|data|\\w*start_ids?): \"(\\\\.|[^\"\\\\])*+\" ", "")
+        .replaceAll("(hash|address|asker_run|\\w*membership\\w*): \\S+ ", "");
+  }
+
+  private void deliver(Machine target, @Nullable Node meant, PeerMessage message) {
+    Node node = target.node();
+    if (node == null) {
+      if (target.isPowered()) {
+        target.closeConnectionTo(self);
+      }
+      return;
+    }
+    World world = cluster.world();
+    if (meant != null && !meant.equals(node)) {
+      world.hit(Probe.MESSAGE_REPLAYED_TO_LATER_START, target.id());
+    }
+    if (message.getRaft().hasAck()
+        && message.getRaft().getTerm() < cluster.checkers().highestLedTerm()) {
+      world.hit(Probe.MESSAGE_REPLAYED_IN_LATER_TERM, target.id());
+    }
+    if (world.isTracing()) {
+      world.trace(self.id() + " > " + target.id() + " " + brief(message));
+    }
+    node.receive(self, message);
+  }
+}

@@ -1,0 +1,85 @@
+package quarry.meta.simulation.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.World;
+
+/**
+ * The shape and settings of one run's cluster. Limits are tiny, so that compaction, catch-up and
+ * full windows come up all the time.
+ */
+public record Setup(
+    int voters,
+    int listeners,
+    long latencyNanos,
+    long syncNanos,
+    long heartbeatNanos,
+    long maxLagNanos,
+    long retentionBytes,
+    int batchBytes,
+    int cachedEntries,
+    int maxChildren,
+    long snapshotBytesPerSecond,
+    WriteLimits writeLimits) {
+
+  public static Setup random(Dice dice) {
+    return new Setup(
+        dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5)),
+        dice.pick(List.of(0, 0, 1, 1, 1, 2, 2, 3, 5)),
+        dice.scale(50 * World.MICROS, 8 * World.MILLIS),
+        dice.scale(100 * World.MICROS, 15 * World.MILLIS),
+        RaftOptions.DEFAULT_HEARTBEAT_NANOS,
+        dice.pick(List.of(500, 1000, 2000)) * World.MILLIS,
+        dice.scale(16, 16_000),
+        (int) dice.scale(64, 4_000),
+        (int) dice.scale(1, 256) - 1,
+        dice.between(1, 3),
+        dice.scale(4_000, 1_000_000),
+        new WriteLimits(
+            (int) dice.scale(4, 256),
+            1 << 20,
+            (int) dice.scale(64, 4_000),
+            dice.between(1, 4),
+            (int) dice.scale(2, 16),
+            (int) dice.scale(4, 256),
+            1024,
+            Duration.ofNanos(dice.scale(500 * World.MILLIS, 60 * World.SECONDS))));
+  }
+
+  /** A data centre with ordinary settings, for scripted stories. */
+  public static Setup plain(int voters, int listeners) {
+    return new Setup(
+        voters,
+        listeners,
+        500 * World.MICROS,
+        2 * World.MILLIS,
+        RaftOptions.DEFAULT_HEARTBEAT_NANOS,
+        2 * World.SECONDS,
+        1 << 20,
+        4_000,
+        256,
+        4,
+        1_000_000,
+        WriteLimits.DEFAULT);
+  }
+
+  ReplicaSettings replica(Peer self, List<Peer> seeds) {
+    return new ReplicaSettings(
+        self,
+        seeds,
+        retentionBytes,
+        Duration.ofNanos(maxLagNanos),
+        maxChildren,
+        snapshotBytesPerSecond,
+        batchBytes);
+  }
+
+  RaftOptions raft(Peer self, List<Peer> voters, boolean trustDisk) {
+    return new RaftOptions(self, voters, trustDisk, heartbeatNanos, batchBytes, 4 * batchBytes);
+  }
+}

@@ -1,0 +1,66 @@
+package quarry.meta.simulation.disk;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/** A run of entries after a base, in memory or on a disk. */
+final class LogContents {
+  private Position base = Position.getDefaultInstance();
+  private final List<Entry> entries = new ArrayList<>();
+
+  LogContents copy() {
+    LogContents copy = new LogContents();
+    copy.base = base;
+    copy.entries.addAll(entries);
+    return copy;
+  }
+
+  Position base() {
+    return base;
+  }
+
+  long lastIndex() {
+    return base.getIndex() + entries.size();
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  Entry get(long index) {
+    return entries.get(countUpTo(index) - 1);
+  }
+
+  Position positionAt(long index) {
+    return index == base.getIndex() ? base : Chain.positionOf(get(index));
+  }
+
+  void append(Entry entry) {
+    if (entry.getIndex() != lastIndex() + 1) {
+      throw new IllegalArgumentException(entry.getIndex() + " does not follow " + lastIndex());
+    }
+    entries.add(entry);
+  }
+
+  void truncateAfter(long index) {
+    entries.subList(countUpTo(index), entries.size()).clear();
+  }
+
+  void dropUpTo(long index) {
+    Position newBase = positionAt(index);
+    entries.subList(0, countUpTo(index)).clear();
+    base = newBase;
+  }
+
+  void reset(Position newBase) {
+    entries.clear();
+    base = newBase;
+  }
+
+  private int countUpTo(long index) {
+    return Math.toIntExact(index - base.getIndex());
+  }
+}

@@ -1,0 +1,165 @@
+package quarry.meta.simulation.disk;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.SnapshotFile;
+import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.simulation.disk.DiskImage.StagedFile;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.WorkQueue;
+
+/** Checkpoints of a {@link SimState}. Staged bytes outlive a crash, less an unsynced tail. */
+public final class SimSnapshots implements Snapshots {
+  private final Drive drive;
+  private final SimState state;
+  private final BooleanSupplier corrupts;
+  private final Runnable onInstall;
+  private final WorkQueue source;
+  private final WorkQueue receiver;
+  private final RandomGenerator ids;
+  private final Map<Long, List<ByteString>> checkpoints = new HashMap<>();
+
+  /** A chunk is corrupted on its way to the disk whenever {@code corrupts} says so. */
+  public SimSnapshots(Drive drive, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
+    this.drive = drive;
+    this.state = state;
+    this.corrupts = corrupts;
+    this.onInstall = onInstall;
+    this.source = drive.queue(1);
+    this.receiver = drive.queue(1);
+    this.ids = drive.world().dice().fork();
+  }
+
+  public void crash() {
+    Dice dice = drive.world().dice();
+    staged()
+        .replaceAll(
+            held ->
+                dice.chance(0.7)
+                    ? held
+                    : new StagedFile(
+                        held.file(),
+                        held.bytes().substring(0, dice.between(0, held.bytes().size()))));
+  }
+
+  @Override
+  public void create(Consumer<SnapshotManifest> done) {
+    source.submit(
+        () -> {
+          MemoryStore checkpoint = state.checkpoint();
+          List<ByteString> files = CheckpointFiles.write(checkpoint);
+          SnapshotManifest.Builder manifest =
+              SnapshotManifest.newBuilder()
+                  .setId(ids.nextLong())
+                  .setBasis(SimState.basisOf(checkpoint));
+          for (ByteString file : files) {
+            manifest.addFiles(
+                SnapshotFile.newBuilder()
+                    .setName("rows-" + manifest.getFilesCount())
+                    .setSize(file.size())
+                    .setChecksum(CheckpointFiles.checksum(file)));
+          }
+          checkpoints.put(manifest.getId(), files);
+          done.accept(manifest.build());
+        });
+  }
+
+  @Override
+  public void read(ChunkRequest range, Consumer<ByteString> done) {
+    List<ByteString> files =
+        Objects.requireNonNull(checkpoints.get(range.getSnapshotId()), "a released checkpoint");
+    int offset = Math.toIntExact(range.getOffset());
+    ByteString chunk = files.get(range.getFile()).substring(offset, offset + range.getLength());
+    source.submit(() -> done.accept(chunk));
+  }
+
+  @Override
+  public void release(long snapshotId) {
+    checkpoints.remove(snapshotId);
+  }
+
+  @Override
+  public void stage(SnapshotManifest manifest, Consumer<List<Long>> done) {
+    receiver.submit(
+        () -> {
+          List<StagedFile> kept = manifest.getFilesList().stream().map(this::keep).toList();
+          drive.disk().image().staged = new ArrayList<>(kept);
+          done.accept(kept.stream().map(held -> (long) held.bytes().size()).toList());
+        });
+  }
+
+  @Override
+  public void write(int file, long offset, ByteString data, Runnable done) {
+    receiver.submit(
+        () -> {
+          StagedFile held = staged().get(file);
+          if (held.bytes().size() != offset) {
+            throw new IllegalArgumentException("a chunk at " + offset + " is out of place");
+          }
+          staged()
+              .set(file, new StagedFile(held.file(), held.bytes().concat(perhapsCorrupt(data))));
+          drive.hit(Probe.CHUNK_STAGED);
+          done.run();
+        });
+  }
+
+  @Override
+  public void install(Consumer<Boolean> done) {
+    receiver.submit(
+        () -> {
+          boolean intact = staged().stream().allMatch(SimSnapshots::isIntact);
+          if (intact) {
+            state.install(CheckpointFiles.read(staged().stream().map(StagedFile::bytes).toList()));
+            staged().clear();
+            drive.hit(Probe.SNAPSHOT_INSTALLED);
+            onInstall.run();
+          } else {
+            drive.hit(Probe.SNAPSHOT_REJECTED);
+            staged().removeIf(held -> !isIntact(held));
+          }
+          receiver.submit(() -> done.accept(intact));
+        });
+  }
+
+  private static boolean isIntact(StagedFile held) {
+    return held.bytes().size() == held.file().getSize()
+        && CheckpointFiles.checksum(held.bytes()) == held.file().getChecksum();
+  }
+
+  private StagedFile keep(SnapshotFile file) {
+    for (StagedFile held : staged()) {
+      if (held.file().getSize() == file.getSize()
+          && held.file().getChecksum() == file.getChecksum()
+          && !held.bytes().isEmpty()) {
+        drive.hit(Probe.SNAPSHOT_RESUMED);
+        return new StagedFile(file, held.bytes());
+      }
+    }
+    return new StagedFile(file, ByteString.EMPTY);
+  }
+
+  private ByteString perhapsCorrupt(ByteString data) {
+    if (data.isEmpty() || !corrupts.getAsBoolean()) {
+      return data;
+    }
+    drive.hit(Probe.CHUNK_CORRUPTED);
+    byte[] bytes = data.toByteArray();
+    bytes[0] ^= 1;
+    return ByteString.copyFrom(bytes);
+  }
+
+  private List<StagedFile> staged() {
+    return drive.disk().image().staged;
+  }
+}

@@ -1,0 +1,225 @@
+package quarry.meta.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.Network;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.World;
+
+/**
+ * Injects faults until it is told to heal. Each run uses its own few kinds, often, which goes
+ * deeper than a little of everything. Some faults wait for a delicate moment to strike.
+ */
+public final class Nemesis {
+  private static final List<Probe> DELICATE_MOMENTS =
+      List.of(
+          Probe.VOTE_SAVED,
+          Probe.ELECTED,
+          Probe.UNVERIFIED_LEADER,
+          Probe.VERIFIED,
+          Probe.LOST_DISK_VERIFIED,
+          Probe.WRITE_COMMITTED,
+          Probe.MEMBERSHIP_APPENDED,
+          Probe.LOG_TRUNCATED,
+          Probe.LOG_RESET,
+          Probe.CHUNK_STAGED,
+          Probe.SNAPSHOT_INSTALLED,
+          Probe.HANDOVER);
+
+  private static final List<Probe> DISK_HARMS =
+      List.of(
+          Probe.DISK_ROLLED_BACK,
+          Probe.DISK_ROLLED_BACK,
+          Probe.DISK_ROLLED_BACK,
+          Probe.DISK_WIPED,
+          Probe.LOG_DAMAGED,
+          Probe.STATE_DAMAGED);
+
+  private final Cluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final NetworkFaults network;
+  private final DiskFaults disks;
+  private final Operator operator;
+  private final List<Consumer<Machine>> faults = new ArrayList<>();
+  private final long meanGapNanos;
+  private final long longestNanos;
+
+  /** A clock that both misses a suspension and steps back can hide any amount of time. */
+  private final boolean suspends;
+
+  private boolean healed;
+
+  public Nemesis(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+    dice = world.dice();
+    network = new NetworkFaults(cluster);
+    disks = new DiskFaults(cluster);
+    operator = new Operator(cluster, disks);
+    meanGapNanos = dice.scale(40 * World.MILLIS, 600 * World.MILLIS);
+    longestNanos = dice.scale(300 * World.MILLIS, 3 * World.SECONDS);
+    suspends = dice.chance(0.5);
+  }
+
+  public Operator operator() {
+    return operator;
+  }
+
+  /** Adds a fault outside the nodes to those that this run may use. */
+  public void offer(Runnable fault) {
+    faults.add(_ -> fault.run());
+  }
+
+  public void start() {
+    for (Consumer<Machine> fault : repertoire()) {
+      for (int weight = dice.between(-2, 2); weight > 0; weight--) {
+        faults.add(fault);
+      }
+    }
+    faults.add(this::crash);
+    if (dice.chance(0.6)) {
+      network.changeWeather();
+    }
+    cluster.setChunkCorruption(dice.chance(0.2) ? 0.03 : 0);
+    scheduleNext();
+  }
+
+  /** Mends the network, and injects nothing more. Pauses and stalls run their course. */
+  public void heal() {
+    world.trace("healing");
+    healed = true;
+    cluster.network().heal();
+    cluster.network().setWeather(Network.Weather.CALM);
+    cluster.setChunkCorruption(0);
+  }
+
+  private List<Consumer<Machine>> repertoire() {
+    return List.of(
+        machine -> forAWhile(() -> network.partition(machine, false)),
+        machine -> forAWhile(() -> network.partition(machine, true)),
+        _ -> forAWhile(network::cutSomeLinks),
+        machine -> forAWhile(() -> network.slowDown(machine)),
+        _ -> network.changeWeather(),
+        this::disconnectFalsely,
+        this::pause,
+        this::stepClock,
+        this::stall,
+        this::crash,
+        machine -> takeDown(machine, true, null),
+        _ -> cutSitePower(),
+        machine -> takeDown(machine, dice.chance(0.6), Probe.DISK_ROLLED_BACK),
+        machine -> takeDown(machine, dice.chance(0.5), dice.pick(DISK_HARMS)),
+        _ -> operator.changeMembership(),
+        _ -> operator.transferLeadership());
+  }
+
+  private void scheduleNext() {
+    if (healed) {
+      return;
+    }
+    disks.copyAll();
+    Consumer<Machine> fault = dice.pick(faults);
+    if (dice.chance(0.4)) {
+      world.afterNext(dice.pick(DELICATE_MOMENTS), id -> strike(fault, cluster.machine(id)));
+    } else {
+      world.after(dice.around(meanGapNanos / 2), () -> strike(fault, victim()));
+    }
+    world.after(dice.around(meanGapNanos), this::scheduleNext);
+  }
+
+  private void strike(Consumer<Machine> fault, Machine machine) {
+    if (!healed) {
+      fault.accept(machine);
+    }
+  }
+
+  private Machine victim() {
+    List<Node> leaders = cluster.leaders();
+    return !leaders.isEmpty() && dice.chance(0.4)
+        ? dice.pick(leaders).machine()
+        : dice.pick(cluster.inService());
+  }
+
+  private long duration() {
+    return dice.scale(longestNanos / 64, longestNanos);
+  }
+
+  private void forAWhile(Runnable networkFault) {
+    networkFault.run();
+    world.after(dice.scale(longestNanos / 4, longestNanos), cluster.network()::heal);
+  }
+
+  private void disconnectFalsely(Machine machine) {
+    world.hit(Probe.FALSE_DISCONNECT, machine.id());
+    cluster.machines().stream().filter(_ -> dice.chance(0.7)).forEach(machine::closeConnectionTo);
+  }
+
+  private void pause(Machine machine) {
+    Node node = machine.node();
+    if (node != null) {
+      world.hit(suspends ? Probe.SUSPEND : Probe.PAUSE, machine.id());
+      node.process().pause(dice.scale(longestNanos / 8, longestNanos), suspends);
+    }
+  }
+
+  private void stepClock(Machine machine) {
+    world.hit(Probe.CLOCK_STEP, machine.id());
+    long step = dice.scale(10 * World.MILLIS, 100 * World.SECONDS);
+    machine.clock().stepWall(suspends || dice.chance(0.3) ? step : -step);
+  }
+
+  private void stall(Machine machine) {
+    Node node = machine.node();
+    if (node != null && dice.chance(0.6)) {
+      world.hit(Probe.DISK_STALL, machine.id());
+      node.stallDisk(2 * duration());
+    } else if (node != null) {
+      world.hit(Probe.APPLY_STALL, machine.id());
+      node.stallApply(duration());
+    }
+  }
+
+  private void crash(Machine machine) {
+    takeDown(machine, false, null);
+  }
+
+  private void cutSitePower() {
+    // Any more often, and nothing else would get the time to happen.
+    if (dice.chance(0.3)) {
+      world.hit(Probe.SITE_POWER_LOSS, "site");
+      for (Machine machine : cluster.machines()) {
+        takeDown(machine, true, dice.chance(0.5) ? dice.pick(DISK_HARMS) : null);
+      }
+    }
+  }
+
+  private void takeDown(Machine machine, boolean cutPower, @Nullable Probe harm) {
+    if (machine.node() == null) {
+      return;
+    }
+    if (cutPower) {
+      machine.cutPower();
+    } else {
+      machine.kill();
+    }
+    if (harm != null) {
+      disks.harm(machine, harm);
+    }
+    world.after(duration() / 2, () -> restart(machine));
+  }
+
+  private void restart(Machine machine) {
+    boolean trust = machine.isVoter() && disks.isTrustworthy(machine) && dice.chance(0.1);
+    if (trust) {
+      world.hit(Probe.DISK_TRUSTED, machine.id());
+    }
+    machine.start(trust);
+  }
+}

@@ -1,0 +1,116 @@
+package quarry.meta.simulation.fault;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.World;
+
+/** Adds and removes voters, one at a time, asking again until the change is committed. */
+public final class Operator {
+  private static final long RETRY_NANOS = 120 * World.MILLIS;
+
+  private final Cluster cluster;
+  private final World world;
+  private final DiskFaults disks;
+  private boolean busy;
+
+  Operator(Cluster cluster, DiskFaults disks) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.disks = disks;
+  }
+
+  public boolean isBusy() {
+    return busy;
+  }
+
+  void changeMembership() {
+    List<Machine> outside =
+        cluster.machines().stream().filter(m -> m.isVoter() && !cluster.isMember(m)).toList();
+    if (busy) {
+      return;
+    }
+    if (!outside.isEmpty() && world.dice().chance(0.5)) {
+      add(world.dice().pick(outside));
+    } else if (cluster.voters().size() > 1 && disks.beginRemoval()) {
+      remove(world.dice().pick(cluster.voters()));
+    }
+  }
+
+  void transferLeadership() {
+    String target = world.dice().chance(0.3) ? null : world.dice().pick(cluster.voters()).id();
+    askLeaders(voter -> voter.transferLeadership(target));
+  }
+
+  /**
+   * Starts what is down, and does what the status advises: restarts an unverified voter whose
+   * configuration still names one that was removed.
+   */
+  public void repair() {
+    for (Machine machine : cluster.inService()) {
+      Node node = machine.node();
+      if (node != null && machine.isVoter() && !node.isVerified() && hasOldConfiguration(node)) {
+        machine.kill();
+      }
+      machine.start();
+    }
+  }
+
+  private boolean hasOldConfiguration(Node node) {
+    return !cluster.voters().stream()
+        .map(Machine::peer)
+        .toList()
+        .containsAll(node.configuredVoters());
+  }
+
+  private void add(Machine machine) {
+    world.trace("operator adds " + machine.id());
+    persist(
+        voter -> {
+          machine.start();
+          voter.addVoter(machine.peer());
+        },
+        () -> cluster.voters().contains(machine),
+        () -> world.hit(Probe.VOTER_ADDED, machine.id()));
+  }
+
+  /** The removed node is often left running, to do what harm it can. */
+  private void remove(Machine machine) {
+    world.trace("operator removes " + machine.id());
+    Node node = machine.node();
+    Probe probe = node != null && node.isLeading() ? Probe.LEADER_REMOVED : Probe.VOTER_REMOVED;
+    persist(
+        voter -> voter.removeVoter(machine.id()),
+        () -> !cluster.isMember(machine),
+        () -> {
+          world.hit(probe, machine.id());
+          disks.endRemoval();
+          if (world.dice().chance(0.5)) {
+            machine.kill();
+          }
+        });
+  }
+
+  private void persist(Consumer<VoterReplica> request, BooleanSupplier isDone, Runnable then) {
+    busy = !isDone.getAsBoolean();
+    if (busy) {
+      askLeaders(request);
+      world.after(RETRY_NANOS, () -> persist(request, isDone, then));
+    } else {
+      then.run();
+    }
+  }
+
+  private void askLeaders(Consumer<VoterReplica> request) {
+    for (Node leader : cluster.leaders()) {
+      if (leader.process().isRunning()) {
+        leader.process().run(() -> request.accept(leader.voter()));
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package quarry.meta.simulation.load;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.Pacing;
+import quarry.meta.ledgerview.mirror.Source;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewMirror;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.MachineClock;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.SimProcess;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/** One or two production mirrors that keep {@code bucket_usage} in the same database. */
+public final class Mirrors {
+  private final World world;
+  private final SimClient client;
+  private final View view = new BucketUsage();
+  private final MemoryViewStore store;
+  private final List<SimProcess> processes = new ArrayList<>();
+
+  public Mirrors(Cluster cluster, SimClient client) {
+    this.world = cluster.world();
+    this.client = client;
+    store = new MemoryViewStore(world, view.table(), cluster.checkers().views());
+    store.setFailureChance(world.dice().chance(0.3) ? 0.02 : 0);
+    for (int count = world.dice().between(1, 2); count > 0; count--) {
+      processes.add(start());
+    }
+  }
+
+  /** Crashes or pauses a mirror, or asks for the view to be built again. */
+  public void disturb() {
+    Dice dice = world.dice();
+    int victim = dice.between(0, processes.size() - 1);
+    switch (dice.between(0, 2)) {
+      case 0 -> {
+        world.hit(Probe.MIRROR_CRASH, "mirror");
+        processes.get(victim).kill();
+        processes.set(victim, start());
+      }
+      case 1 -> processes.get(victim).pause(dice.around(World.SECONDS), false);
+      default -> store.startBuild(view.definition());
+    }
+  }
+
+  public void heal() {
+    store.setFailureChance(0);
+  }
+
+  private SimProcess start() {
+    MachineClock clock = new MachineClock(world);
+    SimProcess process = new SimProcess(world, clock);
+    Dice dice = world.dice();
+    ViewMirror mirror =
+        new ViewMirror(
+            view,
+            new SourceReader(source(process)),
+            store,
+            new Pacing(dice.scale(20, 200), dice.scale(1, 100), dice.between(1, 3)),
+            () -> Instant.ofEpochMilli(clock.wallMillis()),
+            new MirrorEvents() {
+              @Override
+              public void failed(RuntimeException problem) {
+                Violation.unless(
+                    problem instanceof MemoryViewStore.Outage || problem instanceof QuarryException,
+                    "P4 exact views",
+                    () -> "the mirror failed with " + problem);
+              }
+            });
+    process.start(() -> mirror.poll(Math.floorDiv(clock.nanos(), World.MILLIS)) * World.MILLIS);
+    return process;
+  }
+
+  private Source source(SimProcess process) {
+    return new Source() {
+      @Override
+      public String clusterId() {
+        return Cluster.ID;
+      }
+
+      @Override
+      public CompletableFuture<Reply> send(Request request) {
+        CompletableFuture<Reply> future = new CompletableFuture<>();
+        client.send(request, 2 * World.SECONDS, reply -> process.run(() -> future.complete(reply)));
+        return future;
+      }
+    };
+  }
+}

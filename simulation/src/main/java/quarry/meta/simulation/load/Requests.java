@@ -1,0 +1,116 @@
+package quarry.meta.simulation.load;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.simulation.world.Dice;
+
+/** Makes requests on a few keys, so that they conflict. Each put has its own etag and size. */
+public final class Requests {
+  public static final String BUCKET = "main";
+  private static final String PASSING_BUCKET = "passing";
+
+  private final Dice dice;
+  private final int keys;
+  private long puts;
+
+  /** By key: the last etag that was sent, and so one that an {@code ifMatch} might match. */
+  private final Map<ByteString, String> lastEtags = new HashMap<>();
+
+  public Requests(Dice dice) {
+    this.dice = dice;
+    this.keys = dice.between(2, 10);
+  }
+
+  public static Request createBucket() {
+    return request(
+        Write.newBuilder().setBucket(BUCKET).setCreateBucket(CreateBucket.getDefaultInstance()));
+  }
+
+  /** A default read of everything in the main bucket. */
+  public static Request list() {
+    return Request.newBuilder().setListObjects(ListObjects.newBuilder().setBucket(BUCKET)).build();
+  }
+
+  public Request plainPut() {
+    return request(Write.newBuilder().setBucket(BUCKET).setPut(put(key(), false)));
+  }
+
+  Request anyWrite() {
+    Write.Builder write = Write.newBuilder().setBucket(BUCKET);
+    switch (dice.between(0, 11)) {
+      case 0, 1 -> write.setDelete(Delete.newBuilder().setKey(key()));
+      case 2 -> write.setRename(Rename.newBuilder().setKey(key()).setTo(bytes("renamed")));
+      case 3 -> {
+        int first = dice.between(1, keys - 1);
+        write.setBatch(
+            Batch.newBuilder()
+                .addOps(BatchOp.newBuilder().setPut(put(bytes("k" + first), false)))
+                .addOps(BatchOp.newBuilder().setPut(put(bytes("k" + (first + 1)), true))));
+      }
+      case 4 -> onPassingBucket(write.setBucket(PASSING_BUCKET));
+      default -> write.setPut(put(key(), dice.chance(0.5)));
+    }
+    return request(write);
+  }
+
+  /** A stat or a listing, default or bounded-stale, for a session that has seen an index. */
+  Request anyRead(long sessionIndex) {
+    Request.Builder read =
+        dice.chance(0.3)
+            ? list().toBuilder()
+            : Request.newBuilder().setStat(Stat.newBuilder().setBucket(BUCKET).setKey(key()));
+    if (dice.chance(0.4)) {
+      read.setMaxStalenessMs((int) dice.scale(1, 8_000));
+      read.setMinIndex(dice.chance(0.5) ? sessionIndex : 0);
+    }
+    return read.build();
+  }
+
+  private void onPassingBucket(Write.Builder write) {
+    switch (dice.between(0, 3)) {
+      case 0 -> write.setCreateBucket(CreateBucket.getDefaultInstance());
+      case 1 -> write.setDeleteBucket(DeleteBucket.getDefaultInstance());
+      case 2 -> write.setDelete(Delete.newBuilder().setKey(bytes("only")));
+      default -> write.setPut(put(bytes("only"), false));
+    }
+  }
+
+  private Put put(ByteString key, boolean conditional) {
+    String etag = "e" + ++puts;
+    Put.Builder put =
+        Put.newBuilder()
+            .setRecord(ObjectRecord.newBuilder().setKey(key).setEtag(etag).setSize(puts * puts));
+    String last = lastEtags.put(key, etag);
+    if (conditional && last != null && dice.chance(0.6)) {
+      put.setIfMatch(last);
+    } else {
+      put.setIfAbsent(conditional);
+    }
+    return put.build();
+  }
+
+  private ByteString key() {
+    return bytes("k" + dice.between(1, keys));
+  }
+
+  private static ByteString bytes(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+
+  private static Request request(Write.Builder write) {
+    return Request.newBuilder().setWrite(write).build();
+  }
+}

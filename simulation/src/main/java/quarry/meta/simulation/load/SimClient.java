@@ -1,0 +1,134 @@
+package quarry.meta.simulation.load;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.routing.Call;
+import quarry.meta.client.routing.ClusterIdentity;
+import quarry.meta.client.routing.Dispatcher;
+import quarry.meta.client.routing.Network;
+import quarry.meta.client.routing.RoutingOptions;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.world.MachineClock;
+import quarry.meta.simulation.world.SimProcess;
+import quarry.meta.simulation.world.World;
+
+/** The production client's routing and retries, on a host of its own. */
+public final class SimClient {
+  /** Client traffic keeps its order apart from the three lanes between nodes. */
+  private static final int LANE = 3;
+
+  private final Cluster cluster;
+  private final int host;
+  private final MachineClock clock;
+  private final SimProcess process;
+  private final Dispatcher dispatcher;
+  private double breakChance;
+
+  public SimClient(Cluster cluster) {
+    this.cluster = cluster;
+    World world = cluster.world();
+    host = cluster.network().addHost();
+    clock = new MachineClock(world);
+    process = new SimProcess(world, clock);
+    List<String> seeds = cluster.machines().stream().map(Machine::id).toList();
+    dispatcher =
+        new Dispatcher(
+            RoutingOptions.of(seeds),
+            new ClusterIdentity(),
+            Connection::new,
+            clock::nanos,
+            world.dice().fork());
+    process.start(() -> clock.nanos() + dispatcher.poll());
+  }
+
+  /** Sets the chance that a connection breaks just as a request has arrived. */
+  public void setBreakChance(double chance) {
+    breakChance = chance;
+  }
+
+  public void send(Request request, long timeoutNanos, Consumer<Reply> done) {
+    Call call =
+        new Call(request, timeoutNanos) {
+          @Override
+          protected void complete(Reply reply, String address) {
+            cluster.world().after(0, () -> done.accept(reply));
+          }
+        };
+    process.run(() -> dispatcher.submit(call));
+  }
+
+  /** A connection belongs to the process that accepted it. */
+  private final class Connection implements Network.Connection {
+    private final Machine machine;
+    private final Network.Events events;
+    private @Nullable Node node;
+    private boolean closed;
+
+    Connection(String address, Network.Events events) {
+      this.machine = cluster.machine(address);
+      this.events = events;
+      toNode(this::accept);
+    }
+
+    @Override
+    public void send(long id, Request request) {
+      toNode(() -> receive(id, request));
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void accept() {
+      node = machine.node();
+      if (node == null) {
+        reset();
+      } else {
+        node.whenDead(() -> cluster.world().after(0, this::reset));
+        node.process().run(() -> toClient(() -> events.onOpen(Cluster.ID)));
+      }
+    }
+
+    private void receive(long id, Request request) {
+      if (node == null || !node.process().isAlive()) {
+        reset();
+        return;
+      }
+      if (cluster.world().dice().chance(breakChance)) {
+        reset();
+      }
+      node.handle(
+          request, reply -> toClient(() -> events.onReply(reply.toBuilder().setId(id).build())));
+    }
+
+    private void reset() {
+      if (machine.isPowered()) {
+        toClient(
+            () -> {
+              closed = true;
+              events.onClosed("reset");
+            });
+      }
+    }
+
+    private void toNode(Runnable delivery) {
+      cluster.network().carryOnce(host, machine.host(), LANE, delivery);
+    }
+
+    private void toClient(Runnable event) {
+      Runnable unlessClosed =
+          () -> {
+            if (!closed) {
+              event.run();
+            }
+          };
+      cluster.network().carryOnce(machine.host(), host, LANE, () -> process.run(unlessClosed));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package quarry.meta.simulation.load;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.check.History;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.world.Dice;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.World;
+
+/**
+ * Writes and reads without pause. Some go through the production client. The rest go straight to a
+ * node, even one that is cut off or deposed, which a client would soon learn to avoid.
+ */
+public final class Workload {
+  private final Cluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final Requests requests;
+  private final @Nullable SimClient client;
+  private long sessionIndex;
+  private boolean stopped;
+
+  public Workload(Cluster cluster, Requests requests, @Nullable SimClient client) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.dice = world.dice();
+    this.requests = requests;
+    this.client = client;
+  }
+
+  public void start() {
+    repeat(dice.scale(8 * World.MILLIS, 200 * World.MILLIS), this::write);
+    repeat(dice.scale(8 * World.MILLIS, 200 * World.MILLIS), this::read);
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  /** Makes one attempt at one node, and has its outcome checked. */
+  public void writeAt(Node node, Request request, Consumer<Reply> done) {
+    node.handle(request, checked(request, done));
+  }
+
+  /** Writes through the client, and has the outcome checked. */
+  public void writeThrough(SimClient through, Request request, Consumer<Reply> done) {
+    long timeout = dice.scale(200 * World.MILLIS, 5 * World.SECONDS);
+    through.send(request, timeout, checked(request, done));
+  }
+
+  /** A put, or the creation of the bucket while there is none. */
+  public Request putOrCreateBucket() {
+    return hasBucket() ? requests.plainPut() : Requests.createBucket();
+  }
+
+  private void repeat(long meanGapNanos, Runnable action) {
+    world.after(
+        // Bursts make requests overlap.
+        dice.around(dice.chance(0.4) ? World.MILLIS : meanGapNanos),
+        () -> {
+          if (!stopped) {
+            action.run();
+            repeat(meanGapNanos, action);
+          }
+        });
+  }
+
+  private void write() {
+    Request request = hasBucket() ? requests.anyWrite() : Requests.createBucket();
+    List<Node> leaders = cluster.leaders();
+    if (client != null && dice.chance(0.6)) {
+      writeThrough(client, request, this::afterWrite);
+    } else if (!leaders.isEmpty()) {
+      writeAt(dice.pick(leaders), request, this::afterWrite);
+    }
+  }
+
+  /** The moment after an acknowledgement is when a stale read is likeliest. */
+  private void afterWrite(Reply reply) {
+    if (dice.chance(0.3)) {
+      world.after(0, this::read);
+    }
+  }
+
+  private void read() {
+    Request request = requests.anyRead(sessionIndex);
+    Node node = dice.pick(cluster.machines()).node();
+    if (client != null && dice.chance(0.2)) {
+      client.send(request, World.SECONDS, this::advanceSession);
+    } else if (node != null) {
+      node.handle(request, this::advanceSession);
+    }
+  }
+
+  private Consumer<Reply> checked(Request request, Consumer<Reply> done) {
+    cluster.checkers().writes().onSubmitted(request.getWrite());
+    return reply -> {
+      cluster.checkers().writes().onOutcome(request.getWrite(), reply);
+      if (reply.getError() == ErrorCode.OUTCOME_UNKNOWN) {
+        world.hit(Probe.OUTCOME_UNKNOWN, "client");
+      } else if (reply.getError() == ErrorCode.PRECONDITION_FAILED) {
+        world.hit(Probe.CONDITION_FAILED, "client");
+      }
+      advanceSession(reply);
+      done.accept(reply);
+    };
+  }
+
+  private void advanceSession(Reply reply) {
+    sessionIndex = Math.max(sessionIndex, reply.getIndex());
+  }
+
+  private boolean hasBucket() {
+    History history = cluster.checkers().history();
+    return history.contentsAt(history.lastIndex()).buckets().contains(Requests.BUCKET);
+  }
+}

@@ -1,0 +1,92 @@
+package quarry.meta.simulation.world;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Carries deliveries between numbered hosts. Each lane of each link keeps its order, except as the
+ * weather decides: deliveries are lost, repeated, overtaken, or repeated seconds later.
+ */
+public final class Network {
+  public static final int MAX_HOSTS = 32;
+  private static final int LANES = 4;
+
+  /** The chance of each mishap, per delivery. */
+  public record Weather(double loss, double duplication, double reordering, double replay) {
+    public static final Weather CALM = new Weather(0, 0, 0, 0);
+  }
+
+  private final World world;
+  private final long latencyNanos;
+  private final boolean[] cut = new boolean[MAX_HOSTS * MAX_HOSTS];
+  private final long[] extraNanos = new long[MAX_HOSTS];
+  private final long[] lastArrival = new long[MAX_HOSTS * MAX_HOSTS * LANES];
+  private Weather weather = Weather.CALM;
+  private int hosts;
+
+  public Network(World world, long latencyNanos) {
+    this.world = world;
+    this.latencyNanos = latencyNanos;
+  }
+
+  /** Returns the new host's number. */
+  public int addHost() {
+    return Objects.checkIndex(hosts++, MAX_HOSTS);
+  }
+
+  public int hostCount() {
+    return hosts;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Cuts or mends one direction of a link. */
+  public void setCut(int from, int to, boolean isCut) {
+    cut[from * MAX_HOSTS + to] = isCut && from != to;
+  }
+
+  /** Delays everything that a host sends or receives. */
+  public void setExtraDelay(int host, long nanos) {
+    extraNanos[host] = nanos;
+  }
+
+  public void heal() {
+    Arrays.fill(cut, false);
+    Arrays.fill(extraNanos, 0);
+  }
+
+  /** Carries a message between nodes, which may meet any mishap. */
+  public void carry(int from, int to, int lane, Runnable delivery) {
+    Dice dice = world.dice();
+    if (dice.chance(weather.replay())) {
+      world.after(dice.scale(50 * World.MILLIS, 4 * World.SECONDS), delivery);
+    }
+    if (dice.chance(weather.duplication())) {
+      world.hit(Probe.MESSAGE_DUPLICATED, "network");
+      carryOnce(from, to, lane, delivery);
+    }
+    carryOnce(from, to, lane, delivery);
+  }
+
+  /** Carries something that may be lost or late, but is never repeated. */
+  public void carryOnce(int from, int to, int lane, Runnable delivery) {
+    Dice dice = world.dice();
+    int link = from * MAX_HOSTS + to;
+    if (cut[link]) {
+      return;
+    }
+    long delay = latencyNanos + dice.around(latencyNanos / 2) + extraNanos[from] + extraNanos[to];
+    if (dice.chance(weather.loss())) {
+      world.hit(Probe.MESSAGE_LOST, "network");
+    } else if (dice.chance(weather.reordering())) {
+      world.hit(Probe.MESSAGE_REORDERED, "network");
+      world.after(delay + dice.scale(World.MILLIS, 300 * World.MILLIS), delivery);
+    } else {
+      int stream = link * LANES + lane;
+      lastArrival[stream] = Math.max(lastArrival[stream], world.now() + delay);
+      world.after(lastArrival[stream] - world.now(), delivery);
+    }
+  }
+}
