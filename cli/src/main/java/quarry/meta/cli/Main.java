@@ -33,6 +33,7 @@ public final class Main {
     // Running a cluster
     commands.put("demo", DemoCommand.class);
     commands.put("up", UpCommand.class);
+    commands.put("node", NodeCommand.class);
     commands.put("bench", BenchCommand.class);
 
     // Buckets and objects

@@ -1,0 +1,26 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import quarry.meta.server.Node;
+
+/** {@code quarry-meta node}. */
+@Command(name = "node", description = "Run one voter or listener until it is stopped.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Its settings.")
+  Path config;
+
+  @Option(
+      names = "--trust-disk",
+      description = "Vouch that this voter's data folder is current, and not a restored copy.")
+  boolean trustDisk;
+
+  @Override
+  public Integer call() throws IOException {
+    Node.run(config, trustDisk);
+    return 0;
+  }
+}
