@@ -99,7 +99,6 @@ public final class Validation {
   }
 
   private static void scan(Scan scan) throws InvalidRequest {
-    require(scan.getPinId() != 0, "A scan needs a pin");
     FieldRules.length("from", scan.getFrom().size(), Limits.TOKEN_BYTES);
     FieldRules.length("to", scan.getTo().size(), Limits.TOKEN_BYTES);
   }
