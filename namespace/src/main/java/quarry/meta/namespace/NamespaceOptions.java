@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * What a {@link Namespace} needs from its host.
  *
  * @param clusterId binds continuation tokens to this cluster
- * @param cacheBytes heap for cached records and pages, claimed as they fill
+ * @param cacheBytes heap for cached records and pages, claimed as the namespace grows
  * @param nanoClock monotonic; times the leases of pins
  * @param random names pins, so it must differ between nodes and between restarts
  */

@@ -1,32 +1,29 @@
 package quarry.meta.namespace.cache;
 
-import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * Hot rows, and keys known to be absent. They live in a few large arrays, so the collector has
- * nothing to trace. Any thread may call it.
+ * Hot rows, and keys known to be absent. Any thread may read and fill it.
+ *
+ * <p>Invariant: an entry gives its row's value at every index from its own up to the newest
+ * published one.
  */
 public final class RowCache {
   /** Stands for an absent row. No stored value is empty. */
-  static final byte[] ABSENT = {};
+  private static final byte[] ABSENT = {};
 
-  /**
-   * Enough that two threads rarely meet, and that few fills coincide with a write to their shard.
-   */
-  private static final int MAX_SHARDS = 256;
+  private static final int BYTES_PER_SLOT = 88;
 
-  private static final int MIN_SHARD_BYTES = 64 << 10;
-  private static final int MAX_SHARD_BYTES = 1 << 30;
+  /** Room for every object, even with long keys and many misses. */
+  private static final int WANTED_BYTES_PER_OBJECT = 400;
 
-  private final RowShard[] shards;
+  private final Shards shards;
 
-  public RowCache(long bytes) {
-    shards =
-        new RowShard[Integer.highestOneBit(Math.clamp(bytes / MIN_SHARD_BYTES, 1, MAX_SHARDS))];
-    int shardBytes = Math.clamp(bytes / shards.length, 0, MAX_SHARD_BYTES);
-    Arrays.setAll(shards, _ -> new RowShard(shardBytes));
+  public RowCache(long maxBytes, long objects) {
+    shards = new Shards(maxBytes, BYTES_PER_SLOT, objects * WANTED_BYTES_PER_OBJECT);
   }
 
   /**
@@ -34,7 +31,10 @@ public final class RowCache {
    * #valueOf}. The index must have been published.
    */
   public byte @Nullable [] get(RowKey key, long index) {
-    return shard(key).get(key, index);
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      return shard.ring.get(key, 0, index);
+    }
   }
 
   /** Returns the value in a result of {@link #get}, or null if the row is known to be absent. */
@@ -42,17 +42,26 @@ public final class RowCache {
     return cached.length == 0 ? null : cached;
   }
 
-  /** Offers what the store held at {@code index}. It is dropped if it may be out of date. */
+  /** Offers what the store held at {@code index}. */
   public void fill(RowKey key, byte @Nullable [] value, long index) {
-    shard(key).fill(key, value == null ? ABSENT : value, index);
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      // A later change may have been to this key, and have found no entry to correct.
+      if (shard.lastChangeIndex <= index) {
+        shard.ring.put(key, value == null ? ABSENT : value, index);
+      }
+    }
   }
 
-  /** Notes a change that readers will see from {@code index} on. */
-  public void changed(RowKey key, byte @Nullable [] value, long index) {
-    shard(key).changed(key, value == null ? ABSENT : value, index);
-  }
-
-  private RowShard shard(RowKey key) {
-    return shards[(int) key.hash() & (shards.length - 1)];
+  /** Notes changes that readers will see from {@code index} on. On the apply thread. */
+  public void apply(List<Effect> effects, long index, long objects) {
+    for (Effect effect : effects) {
+      Shards.Shard shard = shards.of(effect.key());
+      synchronized (shard) {
+        shard.lastChangeIndex = index;
+        shard.ring.replace(effect.key(), effect.after() == null ? ABSENT : effect.after(), index);
+      }
+    }
+    shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 }

@@ -1,8 +1,10 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.cache.PageCache;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
@@ -57,8 +59,7 @@ public final class Reads {
     long index = state.views().position().index();
     return switch (request.getOperationCase()) {
       case STAT -> cachedStat(index, request.getStat());
-      case READ_INDEX -> Replies.ok(index);
-      default -> null;
+      case LIST_OBJECTS -> cachedList(index, request.getListObjects()); case READ_INDEX -> Replies.ok(index); default -> null;
     };
   }
 
@@ -99,9 +100,19 @@ public final class Reads {
     if (record != null) {
       return ok(index, Records.toWire(record));
     }
-    byte[] cachedBucket = state.rowCache().get(new RowKey(Keys.bucket(bucket)), index);
-    return cachedBucket == null ? null : missing(index, RowCache.valueOf(cachedBucket) != null);
-  }
+    return isBucketCached(index, bucket) ? missing(index, true) : null; }
+
+ private @Nullable Reply cachedList(long index, ListObjects request) {
+   byte[] page = request.getPinId() == 0 ? state.pageCache().get(query(request), index) : null;
+   if (page == null || (page.length == 0 && !isBucketCached(index, request.getBucketBytes()))) { return null; }
+   return ok(index, UnsafeByteOperations.unsafeWrap(page));
+ }
+
+ /** Returns true only if the cache knows that the bucket exists. */
+ private boolean isBucketCached(long index, ByteString name) {
+   byte[] cached = state.rowCache().get(new RowKey(Keys.bucket(name)), index);
+   return cached != null && RowCache.valueOf(cached) != null;
+ }
 
   private Reply statMany(View view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
@@ -136,13 +147,28 @@ public final class Reads {
           ErrorCode.INVALID_ARGUMENT,
           "the continuation token is damaged, or belongs to another cluster, bucket or pin");
     }
-    ByteString page = new Listing(request, tokens).page(view.rows(), startAfter);
+    ByteString page = page(view, request, startAfter);
     return page.isEmpty() && bucketRow(view, request.getBucketBytes()) == null
         ? noSuchBucket(view.index())
         : ok(view.index(), page);
   }
 
-  private Reply openPin(View view, OpenPin request) {
+  private ByteString page(View view, ListObjects request, ByteString startAfter) {
+  if (request.getPinId() != 0) { return new Listing(request, tokens).page(view.rows(), startAfter); }
+  PageCache.Query query = query(request);
+  byte[] cached = state.pageCache().get(query, view.index());
+  if (cached != null) { return UnsafeByteOperations.unsafeWrap(cached); }
+  state.pageCache().prepareFill(query);
+  ByteString page = new Listing(request, tokens).page(view.rows(), startAfter);
+  state.pageCache().fill(query, page, view.index());
+  return page;
+ }
+
+ private static PageCache.Query query(ListObjects request) {
+  return PageCache.Query.of(request.toByteArray(), Keys.object(request.getBucketBytes(), request.getPrefix()));
+ }
+
+ private Reply openPin(View view, OpenPin request) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
     long id = pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
     if (id == 0) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.cache.PageCache;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
@@ -19,7 +20,7 @@ import quarry.meta.namespace.store.StoreView;
  */
 public final class AppliedState {
   private final OrderedStore store;
-  private final RowCache rowCache;
+  private final RowCache rowCache; private final PageCache pageCache;
   private final Views views;
 
   /** Guards itself, because a new leader copies the table from its own thread. */
@@ -30,11 +31,11 @@ public final class AppliedState {
 
   public AppliedState(OrderedStore store, long cacheBytes) {
     this.store = store;
-    this.rowCache = new RowCache(cacheBytes);
+    
     StoreView rows = store.view();
     try {
       Position position = Position.decode(rows.get(Position.key()));
-      this.journal = new SessionJournal(rows, position.journalRows());
+      long pageBytes = cacheBytes / 3; this.rowCache = new RowCache(cacheBytes - pageBytes, position.totals().objects()); this.pageCache = new PageCache(pageBytes, position.totals().objects()); this.journal = new SessionJournal(rows, position.journalRows());
       this.views = new Views(new View(position, rows));
     } catch (RuntimeException e) {
       rows.close();
@@ -68,8 +69,9 @@ public final class AppliedState {
   }
 
   public RowCache rowCache() {
-    return rowCache;
-  }
+    return rowCache; }
+
+ public PageCache pageCache() { return pageCache; }
 
   /** Applies payloads, by index, as one step that readers see whole. On the apply thread. */
   public void apply(List<Map.Entry<Long, Payload>> payloads, long lastIndex, byte[] basis) {
@@ -83,9 +85,7 @@ public final class AppliedState {
       Position position = new Position(lastIndex, basis, totals, journal.rows());
       batch.add(position.toRow());
       store.write(batch);
-      for (Effect effect : effects) {
-        rowCache.changed(effect.key(), effect.after(), lastIndex);
-      }
+      rowCache.apply(effects, lastIndex, totals.objects()); pageCache.apply(effects, lastIndex, totals.objects());
       views.publish(new View(position, store.view()));
     }
   }

@@ -1,28 +1,66 @@
 package quarry.meta.storage.rocks;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import quarry.meta.namespace.store.Cursor;
 
-/** A RocksDB iterator. Its upper bound keeps it from wading through deletes beyond the range. */
+/**
+ * A RocksDB iterator that is used for one range after another, because making one costs as much as a
+ * short listing. Its upper bound keeps it from wading through deletes beyond the range.
+ */
 final class RocksCursor implements Cursor {
-  private final Slice upperBound;
+  /** Longer than any stored key, so a longer bound can be cut to this with the same effect. */
+  private static final int MAX_BOUND_BYTES = 2048;
+
+  /** Stepping over this many rows costs about as much as one seek through every level. */
+  private static final int MAX_STEPS = 32;
+
+  /** After stepping has failed, this many skips go straight to a seek. */
+  private static final int SEEKS_AFTER_FAILED_STEPS = 16;
+
+  private final CursorPool pool;
+  private final ByteBuffer boundBytes = ByteBuffer.allocateDirect(MAX_BOUND_BYTES);
+  private final DirectSlice bound = new DirectSlice(boundBytes, 0);
   private final ReadOptions options;
   private final RocksIterator iterator;
-  private byte @Nullable [] from;
-  private byte[] key = {};
-  private byte @Nullable [] value;
 
-  RocksCursor(RocksDB db, Snapshot snapshot, byte[] from, byte[] to) {
+  /** Where the first move goes; null once it has been made. */
+  private byte @Nullable [] from;
+
+  private final byte[] key = new byte[MAX_BOUND_BYTES];
+  private byte[] value = new byte[256];
+  private int keyLength;
+
+  /** Negative until the value has been fetched. */
+  private int valueLength;
+
+  private int seeksBeforeStepping;
+
+  RocksCursor(RocksDB db, CursorPool pool) {
+    this.pool = pool;
+    options = new ReadOptions().setIterateUpperBound(bound);
+    iterator = db.newIterator(options);
+  }
+
+  void start(Snapshot snapshot, byte[] from, byte[] to) {
+    int length = Math.min(to.length, MAX_BOUND_BYTES);
+    boundBytes.put(0, to, 0, length);
+    bound.setLength(length);
     this.from = from;
-    this.upperBound = new Slice(to);
-    this.options = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
-    this.iterator = db.newIterator(options);
+    seeksBeforeStepping = 0;
+    try {
+      iterator.refresh(snapshot);
+    } catch (RocksDBException e) {
+      destroy();
+      throw RocksStore.failure("scan", e);
+    }
   }
 
   @Override
@@ -36,6 +74,17 @@ final class RocksCursor implements Cursor {
 
   @Override
   public boolean seek(byte[] target) {
+    if (from == null && --seeksBeforeStepping < 0) {
+      for (int step = 0; step < MAX_STEPS; step++) {
+        if (!next()) {
+          return false;
+        }
+        if (Arrays.compareUnsigned(key, 0, keyLength, target, 0, target.length) >= 0) {
+          return true;
+        }
+      }
+      seeksBeforeStepping = SEEKS_AFTER_FAILED_STEPS;
+    }
     from = null;
     iterator.seek(target);
     return arrive();
@@ -48,33 +97,45 @@ final class RocksCursor implements Cursor {
 
   @Override
   public int keyLength() {
-    return key.length;
+    return keyLength;
   }
 
   @Override
   public byte[] valueBuffer() {
-    if (value == null) {
-      value = iterator.value();
-    }
+    fetchValue();
     return value;
   }
 
   @Override
   public int valueLength() {
-    return valueBuffer().length;
+    fetchValue();
+    return valueLength;
   }
 
   @Override
   public void close() {
+    pool.giveBack(this);
+  }
+
+  void destroy() {
     iterator.close();
     options.close();
-    upperBound.close();
+    bound.close();
+  }
+
+  private void fetchValue() {
+    if (valueLength < 0) {
+      valueLength = iterator.value(value);
+      if (valueLength > value.length) {
+        value = iterator.value();
+      }
+    }
   }
 
   private boolean arrive() {
     if (iterator.isValid()) {
-      key = iterator.key();
-      value = null;
+      keyLength = iterator.key(key);
+      valueLength = -1;
       return true;
     }
     try {

@@ -1,43 +1,43 @@
 package quarry.meta.storage.rocks;
 
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.HyperClockCache;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Properties;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 
-/** How RocksDB is configured, and the native objects that the configuration owns. */
-final class RocksSettings implements AutoCloseable {
+/**
+ * How RocksDB is configured. The fixed settings are in two properties files beside this class, with
+ * their reasons, because the Java binding has no setters for several of them.
+ */
+final class RocksSettings {
   private static final long MIB = 1 << 20;
 
-  final Options options = new Options();
-  private final BloomFilter filter = new BloomFilter(10);
-  private final HyperClockCache blockCache;
+  private RocksSettings() {}
 
   /** A quarter of the budget goes to each of two write buffers, and the rest to the block cache. */
-  RocksSettings(long memoryBytes) {
+  static Options options(long memoryBytes) throws IOException {
     long writeBufferBytes = Math.clamp(memoryBytes / 4, 2 * MIB, 64 * MIB);
-    blockCache =
-        new HyperClockCache(Math.max(MIB, memoryBytes - 2 * writeBufferBytes), 0, -1, false);
-    options
-        .setTableFormatConfig(
-            new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter))
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setWriteBufferSize(writeBufferBytes)
-        .setMemtableWholeKeyFiltering(true)
-        .setMemtablePrefixBloomSizeRatio(0.02)
-        .setAllowConcurrentMemtableWrite(false)
-        .setMaxBackgroundJobs(3)
-        .setAvoidUnnecessaryBlockingIO(true)
-        .setBytesPerSync(MIB)
-        .setMaxLogFileSize(4 * MIB)
-        .setKeepLogFileNum(2);
+    long blockCacheBytes = Math.max(MIB, memoryBytes - 2 * writeBufferBytes);
+    Properties tables = load("tables.properties");
+    tables.setProperty("write_buffer_size", Long.toString(writeBufferBytes));
+    tables.setProperty("block_based_table_factory.block_cache", Long.toString(blockCacheBytes));
+    Properties database = load("database.properties");
+    try (DBOptions dbOptions = requireNonNull(DBOptions.getDBOptionsFromProps(database));
+        ColumnFamilyOptions tableOptions =
+            requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables))) {
+      return new Options(dbOptions, tableOptions);
+    }
   }
 
-  @Override
-  public void close() {
-    options.close();
-    filter.close();
-    blockCache.close();
+  private static Properties load(String name) throws IOException {
+    try (InputStream in = RocksSettings.class.getResourceAsStream(name)) {
+      Properties properties = new Properties();
+      properties.load(in);
+      return properties;
+    }
   }
 }

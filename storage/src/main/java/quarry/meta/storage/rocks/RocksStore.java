@@ -36,8 +36,10 @@ public final class RocksStore implements OrderedStore {
   /** A memory budget for nodes with about 256 MiB in all. */
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
-  static {
-    RocksDB.loadLibrary();
+  /** Idle cursors hold on to old files, so they are dropped about once a second under load. */
+ private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
+
+ static { RocksDB.loadLibrary();
   }
 
   private enum Mode {
@@ -46,20 +48,20 @@ public final class RocksStore implements OrderedStore {
     READ_ONLY
   }
 
-  private final RocksSettings settings;
-  private final RocksDB db;
+  private final Options options;
+  private final RocksDB db; private final CursorPool cursors;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
-  private final WriteBatch batch = new WriteBatch();
+  private final WriteBatch batch = new WriteBatch(); private long views;
 
   /** Guarded by this, which keeps a close from overlapping a checkpoint. */
   private boolean closed;
 
-  private RocksStore(RocksSettings settings, RocksDB db) {
-    this.settings = settings;
-    this.db = db;
+  private RocksStore(Options options, RocksDB db) {
+    this.options = options;
+    this.db = db; this.cursors = new CursorPool(db);
   }
 
   /**
@@ -130,7 +132,7 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public StoreView view() {
-    return new RocksView(db);
+    if (++views % VIEWS_PER_CURSOR_SWEEP == 0) { cursors.clear(); } return new RocksView(db, cursors);
   }
 
   @Override
@@ -171,9 +173,9 @@ public final class RocksStore implements OrderedStore {
   @Override
   public synchronized void close() {
     if (!closed) {
-      closed = true;
+      closed = true; cursors.clear();
       List.of(db, batch, unlogged, flushedOnly, inBackground).forEach(RocksObject::close);
-      settings.close();
+      options.close();
     }
   }
 
@@ -188,18 +190,17 @@ public final class RocksStore implements OrderedStore {
     if (mode != Mode.CREATE && !Files.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
-    RocksSettings settings = new RocksSettings(memoryBytes);
-    Options options = settings.options;
+    Options options = RocksSettings.options(memoryBytes);
     options.setCreateIfMissing(mode == Mode.CREATE).setErrorIfExists(mode == Mode.CREATE);
     try {
       String path = folder.toString();
       return new RocksStore(
-          settings,
+          options,
           mode == Mode.READ_ONLY
               ? RocksDB.openReadOnly(options, path)
               : RocksDB.open(options, path));
     } catch (RocksDBException e) {
-      settings.close();
+      options.close();
       StoreException failure = failure("open " + folder, e);
       if (String.valueOf(e.getMessage()).contains("No such file")) {
         throw new DamagedDataException(String.valueOf(failure.getMessage()), e);

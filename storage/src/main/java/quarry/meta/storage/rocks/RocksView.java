@@ -10,12 +10,11 @@ import quarry.meta.namespace.store.StoreView;
 
 /** A RocksDB snapshot. */
 final class RocksView implements StoreView {
-  private final RocksDB db;
+  private final RocksDB db; private final CursorPool cursors;
   private final Snapshot snapshot;
   private final ReadOptions options;
 
-  RocksView(RocksDB db) {
-    this.db = db;
+  RocksView(RocksDB db, CursorPool cursors) { this.db = db; this.cursors = cursors;
     this.snapshot = db.getSnapshot();
     this.options = new ReadOptions().setSnapshot(snapshot);
   }
@@ -31,7 +30,7 @@ final class RocksView implements StoreView {
 
   @Override
   public Cursor cursor(byte[] from, byte[] to) {
-    return new RocksCursor(db, snapshot, from, to);
+    return cursors.take(snapshot, from, to);
   }
 
   @Override

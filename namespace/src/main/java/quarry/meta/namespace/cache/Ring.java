@@ -8,23 +8,20 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * One part of the {@link RowCache}: a ring of entries, in which the newest overwrites the oldest,
- * and a set-associative table that points into it. A hit on an entry that is near its end copies it
- * to the front, so hot rows stay.
- *
- * <p>Invariant: an entry that the table points to gives the row's value at every index from the
- * entry's own up to the newest published one.
+ * Entries in a ring, in which the newest overwrites the oldest, and a set-associative table that
+ * points into it. A hit on an entry that is near its end copies it to the front, so hot ones stay.
+ * Each entry has the log index from which it holds. Not thread-safe.
  */
-final class RowShard {
+final class Ring {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle CHAR =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   // An entry is its index, the two lengths, the key and the value.
   private static final int KEY_LENGTH = 8;
-  private static final int VALUE_LENGTH = 10;
-  private static final int HEADER = 12;
+  private static final int VALUE_LENGTH = 12;
+  private static final int HEADER = 16;
 
   // A slot is 0, or 16 bits of the key's hash above the entry's position.
   private static final int POSITION_BITS = 48;
@@ -33,77 +30,66 @@ final class RowShard {
   /** One cache line of slots. */
   private static final int WAYS = 8;
 
-  /** Ring bytes per slot. Entries average 160 bytes, so the table stays about half full. */
-  private static final int BYTES_PER_SLOT = 88;
-
   private final int capacity;
   private final int sets;
+  private final byte[] ring;
+  private final long[] slots;
 
-  // Allocated by the first fill, because most voters never serve a read.
-  private byte[] ring = {};
-  private long[] slots = {};
-
-  // Positions count bytes ever written. They start one lap in, so that a slot of 0 is never live.
+  // Positions count bytes ever written. They start two laps in, so that a slot of 0 is never live.
   private long head;
   private long lapStart;
-  private long lastChangeIndex;
 
-  RowShard(int bytes) {
-    sets = Math.max(1, bytes / (BYTES_PER_SLOT + Long.BYTES) / WAYS);
-    capacity = sets * WAYS * BYTES_PER_SLOT;
+  Ring(int bytes, int bytesPerSlot) {
+    sets = Math.max(1, bytes / (bytesPerSlot + Long.BYTES) / WAYS);
+    capacity = sets * WAYS * bytesPerSlot;
+    ring = new byte[capacity];
+    slots = new long[sets * WAYS];
     lapStart = 2L * capacity;
     head = lapStart;
   }
 
-  synchronized byte @Nullable [] get(RowKey key, long index) {
+  /** Returns the key's value if its entry's index is in the inclusive range. */
+  byte @Nullable [] get(RowKey key, long minIndex, long maxIndex) {
     int slot = find(key);
     if (slot < 0) {
       return null;
     }
     long position = slots[slot] & POSITION_MASK;
     int entry = offset(position);
-    long since = (long) LONG.get(ring, entry);
-    if (since > index) {
+    long index = (long) LONG.get(ring, entry);
+    if (index < minIndex || index > maxIndex) {
       return null;
     }
     int start = entry + HEADER + key.bytes().length;
     byte[] value = Arrays.copyOfRange(ring, start, start + valueLength(entry));
     if (head - position > capacity - capacity / 4) {
-      store(slot, key, value, since);
+      append(slot, key, value, index);
     }
     return value;
   }
 
-  synchronized void fill(RowKey key, byte[] value, long index) {
-    // A later change may have been to this key, and it found no entry to correct.
-    if (lastChangeIndex > index || find(key) >= 0) {
-      return;
+  void put(RowKey key, byte[] value, long index) {
+    if (!replace(key, value, index)) {
+      append(oldestSlot(key), key, value, index);
     }
-    if (slots.length == 0) {
-      ring = new byte[capacity];
-      slots = new long[sets * WAYS];
-    }
-    store(oldestSlot(key), key, value, index);
   }
 
-  synchronized void changed(RowKey key, byte[] value, long index) {
-    lastChangeIndex = index;
+  /** Changes the key's entry, and returns false if it has none. */
+  boolean replace(RowKey key, byte[] value, long index) {
     int slot = find(key);
     if (slot < 0) {
-      return;
+      return false;
     }
     int entry = offset(slots[slot] & POSITION_MASK);
     if (value.length <= valueLength(entry)) {
       writeValue(entry, key, value, index);
     } else {
-      store(slot, key, value, index);
+      append(slot, key, value, index);
     }
+    return true;
   }
 
   private int find(RowKey key) {
-    if (slots.length == 0) {
-      return -1;
-    }
     int first = firstSlot(key);
     for (int slot = first; slot < first + WAYS; slot++) {
       long position = slots[slot] ^ tag(key);
@@ -125,10 +111,10 @@ final class RowShard {
     return oldest;
   }
 
-  /** Appends an entry and points a slot at it. A row that would crowd out many is dropped. */
-  private void store(int slot, RowKey key, byte[] value, long index) {
+  /** Writes an entry and points a slot at it. One that would crowd out too many is dropped. */
+  private void append(int slot, RowKey key, byte[] value, long index) {
     int size = HEADER + key.bytes().length + value.length;
-    if (size > Math.min(capacity / 4, Character.MAX_VALUE)) {
+    if (size > capacity / 4) {
       slots[slot] = 0;
       return;
     }
@@ -136,7 +122,7 @@ final class RowShard {
       startLap();
     }
     int entry = offset(head);
-    CHAR.set(ring, entry + KEY_LENGTH, (char) key.bytes().length);
+    INT.set(ring, entry + KEY_LENGTH, key.bytes().length);
     System.arraycopy(key.bytes(), 0, ring, entry + HEADER, key.bytes().length);
     writeValue(entry, key, value, index);
     slots[slot] = tag(key) | head;
@@ -154,18 +140,19 @@ final class RowShard {
 
   private void writeValue(int entry, RowKey key, byte[] value, long index) {
     LONG.set(ring, entry, index);
-    CHAR.set(ring, entry + VALUE_LENGTH, (char) value.length);
+    INT.set(ring, entry + VALUE_LENGTH, value.length);
     System.arraycopy(value, 0, ring, entry + HEADER + key.bytes().length, value.length);
   }
 
   private boolean holds(int entry, RowKey key) {
     int start = entry + HEADER;
-    int length = (char) CHAR.get(ring, entry + KEY_LENGTH);
-    return Arrays.equals(ring, start, start + length, key.bytes(), 0, key.bytes().length);
+    int length = key.bytes().length;
+    return (int) INT.get(ring, entry + KEY_LENGTH) == length
+        && Arrays.equals(ring, start, start + length, key.bytes(), 0, length);
   }
 
   private int valueLength(int entry) {
-    return (char) CHAR.get(ring, entry + VALUE_LENGTH);
+    return (int) INT.get(ring, entry + VALUE_LENGTH);
   }
 
   private boolean isLive(long position) {

@@ -1,0 +1,53 @@
+package quarry.meta.storage.rocks;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Snapshot;
+import quarry.meta.namespace.store.Cursor;
+
+/** Idle cursors. Any thread may take and give back. */
+final class CursorPool {
+  /** More than a node has reading threads. */
+  private static final int MAX_IDLE = 32;
+
+  private final RocksDB db;
+
+  /** The last one used comes first, since its memory is likeliest to be in the processor's cache. */
+  private final Deque<RocksCursor> idle = new ArrayDeque<>();
+
+  CursorPool(RocksDB db) {
+    this.db = db;
+  }
+
+  Cursor take(Snapshot snapshot, byte[] from, byte[] to) {
+    RocksCursor cursor = poll();
+    if (cursor == null) {
+      cursor = new RocksCursor(db, this);
+    }
+    cursor.start(snapshot, from, to);
+    return cursor;
+  }
+
+  void giveBack(RocksCursor cursor) {
+    synchronized (this) {
+      if (idle.size() < MAX_IDLE) {
+        idle.push(cursor);
+        return;
+      }
+    }
+    cursor.destroy();
+  }
+
+  /** Lets go of the write buffers and files that idle cursors last saw. */
+  void clear() {
+    for (RocksCursor cursor = poll(); cursor != null; cursor = poll()) {
+      cursor.destroy();
+    }
+  }
+
+  private synchronized @Nullable RocksCursor poll() {
+    return idle.poll();
+  }
+}
