@@ -8,8 +8,8 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * Listing pages in wire form. A page is good for as long as nothing changes under the directory that
- * its prefix lies in, so applying a write never has to find the pages that it spoils.
+ * Listing pages in wire form. A page is good for as long as nothing changes under the directory
+ * that its prefix lies in, so applying a write never has to find the pages that it spoils.
  */
 public final class PageCache {
   private static final int BYTES_PER_SLOT = 512;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * Spreads keys over locked {@link Ring}s. Those are a few large arrays, so the collector has nothing
- * to trace.
+ * Spreads keys over locked {@link Ring}s. Those are a few large arrays, so the collector has
+ * nothing to trace.
  *
  * <p>The rings grow with the namespace, not with reads. A small namespace then takes little memory,
  * and no reader waits for the system to supply fresh pages.
@@ -43,7 +43,8 @@ final class Shards {
   /** Choose {@code bytesPerSlot} as about half of a typical entry. */
   Shards(long maxBytes, int bytesPerSlot, long wantedBytes) {
     this.bytesPerSlot = bytesPerSlot;
-    shards = new Shard[Integer.highestOneBit(Math.clamp(maxBytes / MIN_SHARD_BYTES, 1, MAX_SHARDS))];
+    shards =
+        new Shard[Integer.highestOneBit(Math.clamp(maxBytes / MIN_SHARD_BYTES, 1, MAX_SHARDS))];
     maxShardBytes = Math.clamp(maxBytes / shards.length, 0, MAX_SHARD_BYTES);
     shardBytes = shardBytesFor(wantedBytes);
     Arrays.setAll(shards, _ -> new Shard(new Ring(shardBytes, bytesPerSlot)));

@@ -59,7 +59,9 @@ public final class Reads {
     long index = state.views().position().index();
     return switch (request.getOperationCase()) {
       case STAT -> cachedStat(index, request.getStat());
-      case LIST_OBJECTS -> cachedList(index, request.getListObjects()); case READ_INDEX -> Replies.ok(index); default -> null;
+      case LIST_OBJECTS -> cachedList(index, request.getListObjects());
+      case READ_INDEX -> Replies.ok(index);
+      default -> null;
     };
   }
 
@@ -71,7 +73,7 @@ public final class Reads {
       case STAT_BUCKET -> statBucket(view, request.getStatBucket().getBucketBytes());
       case LIST_OBJECTS -> list(view, request.getListObjects());
       case LIST_BUCKETS -> Replies.ok(index, Scans.buckets(view.rows(), request.getListBuckets()));
-      case SCAN -> ok(index, Scans.objects(view.rows(), request.getScan()));
+      case SCAN -> ok(index, Scans.objects(view, request.getScan()));
       case OPEN_PIN -> openPin(view, request.getOpenPin());
       case CLOSE_PIN -> {
         pins.release(request.getClosePin().getPinId());
@@ -100,19 +102,22 @@ public final class Reads {
     if (record != null) {
       return ok(index, Records.toWire(record));
     }
-    return isBucketCached(index, bucket) ? missing(index, true) : null; }
+    return isBucketCached(index, bucket) ? missing(index, true) : null;
+  }
 
- private @Nullable Reply cachedList(long index, ListObjects request) {
-   byte[] page = request.getPinId() == 0 ? state.pageCache().get(query(request), index) : null;
-   if (page == null || (page.length == 0 && !isBucketCached(index, request.getBucketBytes()))) { return null; }
-   return ok(index, UnsafeByteOperations.unsafeWrap(page));
- }
+  private @Nullable Reply cachedList(long index, ListObjects request) {
+    byte[] page = request.getPinId() == 0 ? state.pageCache().get(query(request), index) : null;
+    if (page == null || (page.length == 0 && !isBucketCached(index, request.getBucketBytes()))) {
+      return null;
+    }
+    return ok(index, UnsafeByteOperations.unsafeWrap(page));
+  }
 
- /** Returns true only if the cache knows that the bucket exists. */
- private boolean isBucketCached(long index, ByteString name) {
-   byte[] cached = state.rowCache().get(new RowKey(Keys.bucket(name)), index);
-   return cached != null && RowCache.valueOf(cached) != null;
- }
+  /** Returns true only if the cache knows that the bucket exists. */
+  private boolean isBucketCached(long index, ByteString name) {
+    byte[] cached = state.rowCache().get(new RowKey(Keys.bucket(name)), index);
+    return cached != null && RowCache.valueOf(cached) != null;
+  }
 
   private Reply statMany(View view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
@@ -154,21 +159,26 @@ public final class Reads {
   }
 
   private ByteString page(View view, ListObjects request, ByteString startAfter) {
-  if (request.getPinId() != 0) { return new Listing(request, tokens).page(view.rows(), startAfter); }
-  PageCache.Query query = query(request);
-  byte[] cached = state.pageCache().get(query, view.index());
-  if (cached != null) { return UnsafeByteOperations.unsafeWrap(cached); }
-  state.pageCache().prepareFill(query);
-  ByteString page = new Listing(request, tokens).page(view.rows(), startAfter);
-  state.pageCache().fill(query, page, view.index());
-  return page;
- }
+    if (request.getPinId() != 0) {
+      return new Listing(request, tokens).page(view.rows(), startAfter);
+    }
+    PageCache.Query query = query(request);
+    byte[] cached = state.pageCache().get(query, view.index());
+    if (cached != null) {
+      return UnsafeByteOperations.unsafeWrap(cached);
+    }
+    state.pageCache().prepareFill(query);
+    ByteString page = new Listing(request, tokens).page(view.rows(), startAfter);
+    state.pageCache().fill(query, page, view.index());
+    return page;
+  }
 
- private static PageCache.Query query(ListObjects request) {
-  return PageCache.Query.of(request.toByteArray(), Keys.object(request.getBucketBytes(), request.getPrefix()));
- }
+  private static PageCache.Query query(ListObjects request) {
+    return PageCache.Query.of(
+        request.toByteArray(), Keys.object(request.getBucketBytes(), request.getPrefix()));
+  }
 
- private Reply openPin(View view, OpenPin request) {
+  private Reply openPin(View view, OpenPin request) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
     long id = pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
     if (id == 0) {

@@ -5,6 +5,7 @@ import java.util.List;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreView;
@@ -51,14 +52,14 @@ final class Scans {
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
-  static ByteString objects(StoreView rows, Scan request) {
+  static ByteString objects(View view, Scan request) {
     long asked = Integer.toUnsignedLong(request.getMaxBytes());
     int limit = asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
     ByteWriter out = new ByteWriter(limit + PAGE_SLACK_BYTES);
-    try (Cursor cursor = rows.cursor(from, to)) {
+    try (Cursor cursor = view.rows().cursor(from, to)) {
       boolean more = cursor.next();
       while (more && out.size() < limit) {
         more = writeBucket(cursor, request.getFullRecords(), limit, out);
@@ -66,6 +67,9 @@ final class Scans {
       if (more) {
         out.bytesField(ScanPage.NEXT_FIELD_NUMBER, cursor.keyBuffer(), 1, cursor.keyLength() - 1);
       }
+    }
+    if (request.getFrom().isEmpty()) {
+      out.varintField(ScanPage.ESTIMATED_OBJECTS_FIELD_NUMBER, view.position().totals().objects());
     }
     return out.finish();
   }

@@ -20,7 +20,8 @@ import quarry.meta.namespace.store.StoreView;
  */
 public final class AppliedState {
   private final OrderedStore store;
-  private final RowCache rowCache; private final PageCache pageCache;
+  private final RowCache rowCache;
+  private final PageCache pageCache;
   private final Views views;
 
   /** Guards itself, because a new leader copies the table from its own thread. */
@@ -31,11 +32,14 @@ public final class AppliedState {
 
   public AppliedState(OrderedStore store, long cacheBytes) {
     this.store = store;
-    
+
     StoreView rows = store.view();
     try {
       Position position = Position.decode(rows.get(Position.key()));
-      long pageBytes = cacheBytes / 3; this.rowCache = new RowCache(cacheBytes - pageBytes, position.totals().objects()); this.pageCache = new PageCache(pageBytes, position.totals().objects()); this.journal = new SessionJournal(rows, position.journalRows());
+      long pageBytes = cacheBytes / 3;
+      this.rowCache = new RowCache(cacheBytes - pageBytes, position.totals().objects());
+      this.pageCache = new PageCache(pageBytes, position.totals().objects());
+      this.journal = new SessionJournal(rows, position.journalRows());
       this.views = new Views(new View(position, rows));
     } catch (RuntimeException e) {
       rows.close();
@@ -69,9 +73,12 @@ public final class AppliedState {
   }
 
   public RowCache rowCache() {
-    return rowCache; }
+    return rowCache;
+  }
 
- public PageCache pageCache() { return pageCache; }
+  public PageCache pageCache() {
+    return pageCache;
+  }
 
   /** Applies payloads, by index, as one step that readers see whole. On the apply thread. */
   public void apply(List<Map.Entry<Long, Payload>> payloads, long lastIndex, byte[] basis) {
@@ -85,7 +92,8 @@ public final class AppliedState {
       Position position = new Position(lastIndex, basis, totals, journal.rows());
       batch.add(position.toRow());
       store.write(batch);
-      rowCache.apply(effects, lastIndex, totals.objects()); pageCache.apply(effects, lastIndex, totals.objects());
+      rowCache.apply(effects, lastIndex, totals.objects());
+      pageCache.apply(effects, lastIndex, totals.objects());
       views.publish(new View(position, store.view()));
     }
   }

@@ -14,7 +14,9 @@ final class CursorPool {
 
   private final RocksDB db;
 
-  /** The last one used comes first, since its memory is likeliest to be in the processor's cache. */
+  /**
+   * The last one used comes first, since its memory is likeliest to be in the processor's cache.
+   */
   private final Deque<RocksCursor> idle = new ArrayDeque<>();
 
   CursorPool(RocksDB db) {

@@ -12,8 +12,8 @@ import org.rocksdb.Snapshot;
 import quarry.meta.namespace.store.Cursor;
 
 /**
- * A RocksDB iterator that is used for one range after another, because making one costs as much as a
- * short listing. Its upper bound keeps it from wading through deletes beyond the range.
+ * A RocksDB iterator that is used for one range after another, because making one costs as much as
+ * a short listing. Its upper bound keeps it from wading through deletes beyond the range.
  */
 final class RocksCursor implements Cursor {
   /** Longer than any stored key, so a longer bound can be cut to this with the same effect. */

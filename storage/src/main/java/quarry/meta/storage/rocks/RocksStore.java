@@ -37,9 +37,10 @@ public final class RocksStore implements OrderedStore {
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
   /** Idle cursors hold on to old files, so they are dropped about once a second under load. */
- private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
+  private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
 
- static { RocksDB.loadLibrary();
+  static {
+    RocksDB.loadLibrary();
   }
 
   private enum Mode {
@@ -49,19 +50,22 @@ public final class RocksStore implements OrderedStore {
   }
 
   private final Options options;
-  private final RocksDB db; private final CursorPool cursors;
+  private final RocksDB db;
+  private final CursorPool cursors;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
-  private final WriteBatch batch = new WriteBatch(); private long views;
+  private final WriteBatch batch = new WriteBatch();
+  private long views;
 
   /** Guarded by this, which keeps a close from overlapping a checkpoint. */
   private boolean closed;
 
   private RocksStore(Options options, RocksDB db) {
     this.options = options;
-    this.db = db; this.cursors = new CursorPool(db);
+    this.db = db;
+    this.cursors = new CursorPool(db);
   }
 
   /**
@@ -132,7 +136,10 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public StoreView view() {
-    if (++views % VIEWS_PER_CURSOR_SWEEP == 0) { cursors.clear(); } return new RocksView(db, cursors);
+    if (++views % VIEWS_PER_CURSOR_SWEEP == 0) {
+      cursors.clear();
+    }
+    return new RocksView(db, cursors);
   }
 
   @Override
@@ -173,7 +180,8 @@ public final class RocksStore implements OrderedStore {
   @Override
   public synchronized void close() {
     if (!closed) {
-      closed = true; cursors.clear();
+      closed = true;
+      cursors.clear();
       List.of(db, batch, unlogged, flushedOnly, inBackground).forEach(RocksObject::close);
       options.close();
     }

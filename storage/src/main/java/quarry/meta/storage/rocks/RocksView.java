@@ -10,11 +10,14 @@ import quarry.meta.namespace.store.StoreView;
 
 /** A RocksDB snapshot. */
 final class RocksView implements StoreView {
-  private final RocksDB db; private final CursorPool cursors;
+  private final RocksDB db;
+  private final CursorPool cursors;
   private final Snapshot snapshot;
   private final ReadOptions options;
 
-  RocksView(RocksDB db, CursorPool cursors) { this.db = db; this.cursors = cursors;
+  RocksView(RocksDB db, CursorPool cursors) {
+    this.db = db;
+    this.cursors = cursors;
     this.snapshot = db.getSnapshot();
     this.options = new ReadOptions().setSnapshot(snapshot);
   }
