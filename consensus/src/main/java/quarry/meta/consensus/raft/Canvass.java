@@ -79,6 +79,7 @@ final class Canvass {
         everyVoter.addAll(standing.getConfiguredVotersList());
       }
     }
+    everyVoter.remove(voter.log().membership().getLastRemoved());
     return everyVoter.stream().filter(id -> standingOf(id, false) == null).toList();
   }
 

@@ -49,12 +49,17 @@ final class Members {
         return membership.toBuilder().setMembers(i, member).build();
       }
     }
-    return membership.toBuilder().addMembers(member).build();
+    Membership.Builder next = membership.toBuilder().addMembers(member);
+    if (member.getId().equals(membership.getLastRemoved())) {
+      next.clearLastRemoved();
+    }
+    return next.build();
   }
 
   static Membership without(Membership membership, Member member) {
     return membership.toBuilder()
         .removeMembers(membership.getMembersList().indexOf(member))
+        .setLastRemoved(member.getJoining() ? membership.getLastRemoved() : member.getId())
         .build();
   }
 }

@@ -40,7 +40,7 @@ public final class Quorum {
         verified += isVerified(member, standing) ? 1 : 0;
         lost += standing.getLost() ? 1 : 0;
         for (String id : standing.getConfiguredVotersList()) {
-          configuredAgree &= agreeing.apply(id) != null;
+          configuredAgree &= agreeing.apply(id) != null || id.equals(membership.getLastRemoved());
         }
       }
     }
