@@ -39,6 +39,8 @@ public final class Main {
     // Buckets and objects
 
     // Operating
+    commands.put("init", InitCommand.class);
+    commands.put("listener", ListenerCommand.class);
     commands.put("ledgerview", LedgerviewCommand.class);
     return commands;
   }

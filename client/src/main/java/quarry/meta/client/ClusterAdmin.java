@@ -57,6 +57,11 @@ public final class ClusterAdmin {
     run(Admin.newBuilder().setTransferLeader(id));
   }
 
+  /** Hands the cluster a signed list of revoked credentials, which spreads to every node. */
+  public void revoke(String signedList) {
+    run(Admin.newBuilder().setRevocations(signedList));
+  }
+
   private void run(Admin.Builder action) {
     scope.await(() -> scope.call(scope.request().setAdmin(action), (reply, from) -> reply));
   }

@@ -5,18 +5,13 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.TypeConversionException;
 
 /** {@code quarry-meta up}. */
 @Command(
@@ -50,7 +45,7 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--log-retention",
       paramLabel = "SIZE",
-      converter = Size.class,
+      converter = SizeConverter.class,
       description = "Log to keep for replicas that fall behind, such as 64MiB or 2g.")
   @Nullable Long logRetention;
 
@@ -100,23 +95,5 @@ public final class UpCommand implements Callable<Integer> {
       new CountDownLatch(1).await();
     }
     return 0;
-  }
-
-  /** Bytes, with an optional binary suffix: 4096, 64k, 64KB and 64KiB are all accepted. */
-  static final class Size implements ITypeConverter<Long> {
-    private static final Pattern FORM = Pattern.compile("(\\d{1,15}) ?(?:([kmgt])i?)?b?");
-
-    @Override
-    public Long convert(String text) {
-      Matcher size = FORM.matcher(text.toLowerCase(Locale.ROOT));
-      if (size.matches()) {
-        int shift = size.group(2) == null ? 0 : 10 * ("kmgt".indexOf(size.group(2)) + 1);
-        long count = Long.parseLong(size.group(1));
-        if (count > 0 && count <= Long.MAX_VALUE >> shift) {
-          return count << shift;
-        }
-      }
-      throw new TypeConversionException("'" + text + "' is not a size above zero, such as 64MiB");
-    }
   }
 }

@@ -34,13 +34,13 @@ class ClusterShapeTest {
   @ParameterizedTest
   @CsvSource({"4096,4096", "64k,65536", "1MB,1048576", "16MiB,16777216", "2 g,2147483648"})
   void sizesTakeBinarySuffixes(String text, long bytes) {
-    assertThat(new UpCommand.Size().convert(text)).isEqualTo(bytes);
+    assertThat(new SizeConverter().convert(text)).isEqualTo(bytes);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "0", "-1", "1.5g", "lots", "999999999999t"})
   void badSizesAreRefused(String text) {
-    assertThatThrownBy(() -> new UpCommand.Size().convert(text)).hasMessageContaining("not a size");
+    assertThatThrownBy(() -> new SizeConverter().convert(text)).hasMessageContaining("not a size");
   }
 
   private ClusterSpec spec() {

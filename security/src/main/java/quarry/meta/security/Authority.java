@@ -27,8 +27,6 @@ import quarry.meta.client.CredentialFolder;
  * issued; beside it lies one folder for each credential, to be copied to whoever uses it.
  */
 public final class Authority {
-  public static final Duration USUAL_LIFETIME = Duration.ofDays(365);
-
   /** Shell variables with a client's bearer token and S3 key pair. */
   public static final String KEYS_FILE = "keys.env";
 

@@ -1,10 +1,12 @@
 package quarry.meta.server;
 
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.consensus.Peer;
@@ -13,6 +15,7 @@ import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.server.access.Access;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
 import quarry.meta.server.request.ChangeFeed;
@@ -69,19 +72,25 @@ final class FrontEnds {
   }
 
   /** Binds the ports, and starts the replica. */
-  void start() throws IOException {
+  void start(Access access) throws IOException {
     Ports ports = new Ports(config.listen(), loops);
-    if (!ports.isLoopback()) {
-      throw new IllegalArgumentException("without credentials, a node listens on loopback only");
-    }
-    RequestHandler forwarder = new Forwarder(dispatcher, lifetime.keep(clientOfLeader()));
-    Credentials credentials =
-        Credentials.loopback(NodeConfig.LOCAL_S3_ACCESS_KEY, config.clusterId());
-    NativePort nativePort = new NativePort(config.clusterId(), config.id(), dispatcher, host.peers);
-    ports.open(Ports.HTTP, new JsonApi(forwarder, credentials, metrics.registry())::install);
-    ports.open(Ports.S3, new S3Api(forwarder, credentials, InstantSource.system())::install);
+    RequestHandler forwarder = new Forwarder(dispatcher, lifetime.keep(clientOfLeader(access)));
+    Credentials credentials = access.httpCredentials();
+    NativePort nativePort =
+        new NativePort(config.clusterId(), config.id(), dispatcher, host.peers, access);
+    ports.open(
+        Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
+    ports.open(
+        Ports.S3, http(access, new S3Api(forwarder, credentials, InstantSource.system())::install));
     ports.open(Ports.NATIVE, nativePort::install);
     host.start(this::afterPoll, dispatcher::wakeReads);
+  }
+
+  private static Consumer<ChannelPipeline> http(Access access, Consumer<ChannelPipeline> api) {
+    return pipeline -> {
+      access.protect(Access.Link.HTTP_IN, pipeline);
+      api.accept(pipeline);
+    };
   }
 
   private void afterPoll() {
@@ -90,11 +99,11 @@ final class FrontEnds {
     metrics.poll();
   }
 
-  private QuarryClient clientOfLeader() {
+  private QuarryClient clientOfLeader(Access access) {
     List<String> seeds =
         Stream.concat(Stream.of(config.self()), config.voters().stream())
             .map(Peer::address)
             .toList();
-    return QuarryClient.builder(seeds).timeout(FORWARD_TIMEOUT).build();
+    return access.identify(QuarryClient.builder(seeds)).timeout(FORWARD_TIMEOUT).build();
   }
 }

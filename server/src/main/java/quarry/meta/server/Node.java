@@ -5,11 +5,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.server.access.Access;
+import quarry.meta.server.backup.BackupInfo;
+import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.UnusableFolderException;
 
 /**
@@ -21,10 +26,15 @@ public final class Node {
 
   private static final Duration REOPEN_PAUSE = Duration.ofSeconds(2);
 
-  private final Path configFile;
+  private final NodeConfig firstConfig;
+
+  /** A voter reads this again for each life, since it keeps its list of voters there. */
+  private final @Nullable Path configFile;
+
   private final CompletableFuture<Boolean> stopAsked = new CompletableFuture<>();
 
-  private Node(Path configFile) {
+  private Node(NodeConfig firstConfig, @Nullable Path configFile) {
+    this.firstConfig = firstConfig;
     this.configFile = configFile;
   }
 
@@ -32,7 +42,29 @@ public final class Node {
    * Creates the data folder of a new cluster's voter. Neither a restart nor a lost disk needs it.
    */
   public static void format(NodeConfig config) throws IOException {
-    ReplicaStorage.format(new Sizing(config).storage());
+    ReplicaStorage.format(voterStorage(config), store -> {});
+  }
+
+  /**
+   * As {@link #format}, but the cluster begins with a backup's contents. Give every voter the same.
+   */
+  public static BackupInfo restore(NodeConfig config, Path backup) throws IOException {
+    BackupInfo info = BackupReader.verify(backup);
+    if (info.clusterId().equals(config.clusterId())) {
+      throw new IllegalArgumentException(
+          "a restored cluster needs a new identity; make one with 'quarry-meta init'");
+    }
+    ReplicaStorage.format(voterStorage(config), store -> BackupReader.load(backup, store));
+    return info;
+  }
+
+  private static StorageOptions voterStorage(NodeConfig config) {
+    if (config.voters().stream().noneMatch(voter -> voter.id().equals(config.id()))
+        || config.role() != NodeConfig.Role.VOTER) {
+      throw new IllegalArgumentException(
+          "only a new cluster's first voters are created; start " + config.id() + " as it is");
+    }
+    return new Sizing(config).storage();
   }
 
   /**
@@ -42,7 +74,15 @@ public final class Node {
    * @throws IOException if the configuration, the folder or a port cannot be used
    */
   public static void run(Path configFile, boolean trustDisk) throws IOException {
-    Node node = new Node(configFile);
+    run(new Node(NodeConfig.read(configFile), configFile), trustDisk);
+  }
+
+  /** Runs a listener, which needs no file, until the process is asked to stop. */
+  public static void runListener(NodeConfig config) throws IOException {
+    run(new Node(config, null), false);
+  }
+
+  private static void run(Node node, boolean trustDisk) throws IOException {
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -67,11 +107,12 @@ public final class Node {
 
   /** One life: from opening the folder until the node is stopped or fails. */
   private void live(boolean trustDisk) throws IOException {
-    NodeConfig config = NodeConfig.read(configFile);
+    NodeConfig config = configFile == null ? firstConfig : NodeConfig.read(configFile);
     try (Lifetime lifetime = new Lifetime()) {
+      Access access = lifetime.keep(AccessChoice.of(config));
       ReplicaHost host;
       try {
-        host = new ReplicaHost(config, trustDisk, lifetime);
+        host = new ReplicaHost(config, access, trustDisk, lifetime);
       } catch (UnusableFolderException e) {
         throw e;
       } catch (IOException | StoreException e) {
@@ -80,8 +121,8 @@ public final class Node {
       }
       Auditor auditor =
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
-      new FrontEnds(config, host, auditor, lifetime).start();
-      if (host.voter != null) {
+      new FrontEnds(config, host, auditor, lifetime).start(access);
+      if (host.voter != null && configFile != null) {
         lifetime.keep(new VoterList(configFile, config.voters(), host.core, host.voter));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());

@@ -13,6 +13,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.WritePath;
@@ -36,7 +37,8 @@ final class ReplicaHost {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private Runnable onReadsAdvanced = () -> {};
 
-  ReplicaHost(NodeConfig config, boolean trustDisk, Lifetime lifetime) throws IOException {
+  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, Lifetime lifetime)
+      throws IOException {
     Sizing sizing = new Sizing(config);
     core = new PolledLoop(lifetime.loops("core", 1).next(), this::fail);
     storage =
@@ -49,7 +51,8 @@ final class ReplicaHost {
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes = lifetime.keep(new WritePath(state, core, this::fail));
     peers =
-        new PeerNetwork(config.clusterId(), config.self(), core, lifetime.loops("bulk", 1).next());
+        new PeerNetwork(
+            config.clusterId(), config.self(), access, core, lifetime.loops("bulk", 1).next());
     // The core thread stops first, since it calls all of the above.
     lifetime.keep(() -> Lifetime.stop(core.eventLoop()));
     Host host =

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -78,13 +79,22 @@ final class DataFolder implements AutoCloseable {
     throw new UnusableFolderException(root + " is in use by another quarry-meta process");
   }
 
+  static Optional<Identity> identityIn(Path folder) throws IOException {
+    try {
+      return Optional.of(FORMAT.read(folder.resolve(IDENTITY)));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+
   Path path(String part) {
     return root.resolve(part);
   }
 
   void requireEmpty() throws IOException {
     if (PARTS.stream().anyMatch(part -> Files.exists(path(part)))) {
-      throw new UnusableFolderException(root + " already holds a replica");
+      throw new UnusableFolderException(
+          root + " already holds a replica, so there is nothing to create");
     }
   }
 

@@ -18,8 +18,15 @@ final class LiveStore implements LiveState, AutoCloseable {
   private final long openedAt;
   private volatile RocksStore store;
 
-  static void create(Disk disk, Path root, StorageOptions options) throws IOException {
-    RocksStore.create(StateFolder.create(disk, root), options.storeMemoryBytes()).close();
+  static void create(Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
+      throws IOException {
+    Path first = StateFolder.create(disk, root);
+    try (RocksStore store = RocksStore.create(first, options.storeMemoryBytes())) {
+      contents.writeTo(store);
+      store.flush();
+    } catch (StoreException e) {
+      throw RocksStore.asIoException(e);
+    }
     disk.syncFolder(root);
   }
 

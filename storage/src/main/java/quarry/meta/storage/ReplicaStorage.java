@@ -1,15 +1,19 @@
 package quarry.meta.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.snapshot.FileSnapshots;
@@ -45,12 +49,22 @@ public final class ReplicaStorage implements AutoCloseable {
   private final FileLog log;
   private final FileSnapshots snapshots;
 
-  /** Creates the empty folder of a new cluster's voter. A listener needs no such step. */
-  public static void format(StorageOptions options) throws IOException {
-    format(options, new Disk());
+  /** Writes what a new cluster begins with. */
+  public interface Contents {
+    void writeTo(OrderedStore empty) throws IOException;
   }
 
-  static void format(StorageOptions options, Disk disk) throws IOException {
+  /** Creates the folder of a new cluster's voter. A listener needs no such step. */
+  public static void format(StorageOptions options, Contents contents) throws IOException {
+    format(options, contents, new Disk());
+  }
+
+  /** Returns the id of the node whose folder this is, if that can be told. */
+  public static Optional<String> nodeIdIn(Path folder) throws IOException {
+    return DataFolder.identityIn(folder).map(Identity::getNodeId);
+  }
+
+  static void format(StorageOptions options, Contents contents, Disk disk) throws IOException {
     try (DataFolder folder = new DataFolder(disk, options);
         StartMark mark = openMark(options)) {
       folder.requireEmpty();
@@ -59,7 +73,7 @@ public final class ReplicaStorage implements AutoCloseable {
             options.nodeId()
                 + " has run before. Start it on the empty folder, and it will catch up");
       }
-      folder.create(DataFolder.STATE, path -> LiveStore.create(disk, path, options));
+      folder.create(DataFolder.STATE, path -> LiveStore.create(disk, path, options, contents));
       folder.create(DataFolder.LOG, path -> FileLog.create(disk, path));
       FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark);
       folder.writeIdentity();
@@ -141,7 +155,7 @@ public final class ReplicaStorage implements AutoCloseable {
     return openPart(
         DataFolder.STATE,
         () -> new LiveStore(disk, folder.path(DataFolder.STATE), options, host.onInstalled()),
-        path -> LiveStore.create(disk, path, options));
+        path -> LiveStore.create(disk, path, options, empty -> {}));
   }
 
   private FileLog openLog(Disk disk, StorageOptions options, Host host, LongConsumer onDurable)

@@ -55,7 +55,7 @@ class ReplicaStorageTest {
 
   @BeforeEach
   void runOnce() throws IOException {
-    ReplicaStorage.format(options("c", "v1"), CrashDisk.withoutSyncs());
+    ReplicaStorage.format(options("c", "v1"), empty -> {}, CrashDisk.withoutSyncs());
     try (ReplicaStorage storage = open()) {
       assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
       save(storage, "first", 3);
@@ -109,10 +109,10 @@ class ReplicaStorageTest {
 
   @Test
   void anEmptiedFolderIsLostAndCannotBeFormattedAgain() throws IOException {
-    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1")))
+    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1"), empty -> {}))
         .hasMessageContaining("already holds a replica");
     Disk.deleteTree(data());
-    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1")))
+    assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1"), empty -> {}))
         .hasMessageContaining("has run before");
     Disk.deleteTree(temp.resolve("marks"));
     assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);

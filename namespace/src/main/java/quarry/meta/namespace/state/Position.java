@@ -30,7 +30,7 @@ public record Position(long index, byte[] basis, Totals totals, int journalRows)
     return new Position(in.varint(), in.raw(in.count()), Totals.read(in), (int) in.varint());
   }
 
-  Row toRow() {
+  public Row toRow() {
     ByteWriter out = new ByteWriter(64 + basis.length);
     totals.write(out.u8(FORMAT).varint(index).varint(basis.length).raw(basis));
     return new Row(key(), out.varint(journalRows).toArray());

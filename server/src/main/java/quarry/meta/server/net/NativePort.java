@@ -21,6 +21,7 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
+import quarry.meta.server.access.Access;
 
 /** Greets each new connection on the native port, and hands it on as a client's or a peer's. */
 public final class NativePort {
@@ -32,8 +33,10 @@ public final class NativePort {
   private final Welcome welcome;
   private final RequestHandler requests;
   private final PeerNetwork peers;
+  private final Access access;
 
-  public NativePort(String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers) {
+  public NativePort(
+      String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers, Access access) {
     this.welcome =
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
@@ -42,9 +45,11 @@ public final class NativePort {
             .build();
     this.requests = requests;
     this.peers = peers;
+    this.access = access;
   }
 
   public void install(ChannelPipeline pipeline) {
+    access.protect(Access.Link.NATIVE_IN, pipeline);
     pipeline.addLast(Frames.decoder(Limits.FRAME_BYTES), new Greeter());
   }
 
@@ -88,6 +93,10 @@ public final class NativePort {
       }
       Hello hello = Frames.parse(frame, Hello.parser());
       String objection = objectionTo(hello);
+      if (objection == null) {
+        String nodeId = hello.hasPeer() ? hello.getPeer().getNodeId() : null;
+        objection = access.admit(context.channel(), nodeId);
+      }
       if (objection != null) {
         refuse(context, objection);
         return;
@@ -101,7 +110,9 @@ public final class NativePort {
         peers.adopt(
             channel, new Peer(peer.getNodeId(), peer.getAddress()), LANES.get(peer.getLane()));
       } else {
-        channel.pipeline().addLast(new ClientConnection(channel, requests));
+        channel
+            .pipeline()
+            .addLast(new ClientConnection(channel, access.restrict(channel, requests)));
       }
     }
 

@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final long createdNanos = System.nanoTime();
   private volatile Peer peer;
   private boolean greeted;
+  private boolean refused;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
 
@@ -112,6 +114,9 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+    if (refused) {
+      return;
+    }
     if (!greeted) {
       onWelcome(context, Frames.parse(frame, Welcome.parser()));
       return;
@@ -124,8 +129,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void onWelcome(ChannelHandlerContext context, Welcome welcome) {
-    if (!welcome.getRefusal().isEmpty()) {
-      network.refused(peer, welcome.getRefusal());
+    String objection =
+        welcome.getRefusal().isEmpty()
+            ? network.objectionTo(context.channel(), welcome.getNodeId())
+            : welcome.getRefusal();
+    if (objection != null) {
+      network.refused(peer, objection);
+      refused = true;
       context.close();
       return;
     }
@@ -135,6 +145,9 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause.getCause() instanceof SSLException tls) {
+      network.refused(peer, "TLS failed: " + tls.getMessage());
+    }
     LOG.debug("Closing the link to {}: {}", peer, cause.toString());
     context.close();
   }

@@ -26,6 +26,7 @@ import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
+import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
@@ -55,6 +56,7 @@ public final class PeerNetwork implements Transport {
 
   private final String clusterId;
   private final Peer self;
+  private final Access access;
   private final PolledLoop core;
   private final EventLoop bulkLoop;
   private final Map<Route, PeerLink> links = new HashMap<>();
@@ -64,11 +66,14 @@ public final class PeerNetwork implements Transport {
   private @Nullable Replica replica;
   private volatile long warnedNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
-  public PeerNetwork(String clusterId, Peer self, PolledLoop core, EventLoop bulkLoop) {
+  public PeerNetwork(
+      String clusterId, Peer self, Access access, PolledLoop core, EventLoop bulkLoop) {
     this.clusterId = clusterId;
     this.self = self;
     this.core = core;
     this.bulkLoop = bulkLoop;
+    this.access = access;
+    access.onRevocations(() -> core.execute(() -> links.values().forEach(this::tellRevocations)));
   }
 
   /** Names the receiver. Until then, messages are dropped. */
@@ -80,6 +85,11 @@ public final class PeerNetwork implements Transport {
   public void send(Peer to, Lane lane, PeerMessage message) {
     Route route = new Route(to.address(), lane);
     PeerLink link = links.get(route);
+    if (link != null && access.isVoter(to.id()) && isListener(link)) {
+      // A listener has claimed a voter's address.
+      link.close();
+      link = null;
+    }
     if (link == null) {
       if (recentlyFailed.containsKey(route)) {
         return;
@@ -120,18 +130,38 @@ public final class PeerNetwork implements Transport {
   }
 
   void received(Peer from, PeerMessage message) {
+    if (!message.getRevocations().isEmpty()) {
+      access.offerRevocations(message.getRevocations());
+      return;
+    }
     onCore(
         () -> {
           if (replica != null) {
-            replica.onMessage(from, true, message);
+            replica.onMessage(from, access.isVoter(from.id()), message);
           }
         });
+  }
+
+  /** Returns why a node that we dialled may not be who it says, or null. */
+  @Nullable String objectionTo(Channel channel, String nodeId) {
+    return access.admit(channel, nodeId);
+  }
+
+  private boolean isListener(PeerLink link) {
+    return !link.peer().id().isEmpty() && !access.isVoter(link.peer().id());
+  }
+
+  private void tellRevocations(PeerLink link) {
+    String list = access.revocations();
+    if (!list.isEmpty() && link.enqueue(PeerMessage.newBuilder().setRevocations(list).build())) {
+      unflushed.add(link);
+    }
   }
 
   void refused(Peer peer, String reason) {
     if (System.nanoTime() - warnedNanos >= WARNING_INTERVAL_NANOS) {
       warnedNanos = System.nanoTime();
-      LOG.warn("{} refused the connection: {}", peer.address(), reason);
+      LOG.warn("No connection with {}: {}", peer.address(), reason);
     }
   }
 
@@ -140,9 +170,12 @@ public final class PeerNetwork implements Transport {
         () -> {
           Route route = routeOf(link);
           PeerLink existing = links.get(route);
+          tellRevocations(link);
           link.connected(channel);
           watch(link, channel);
-          if (existing == null || existing.ageNanos() > CROSSING_NANOS) {
+          if (existing == null
+              || (existing.ageNanos() > CROSSING_NANOS
+                  && (isListener(existing) || !isListener(link)))) {
             links.put(route, link);
             if (existing != null) {
               existing.close();
@@ -154,6 +187,7 @@ public final class PeerNetwork implements Transport {
   private PeerLink dial(Peer to, Route route) {
     PeerLink link = new PeerLink(this, to, route.lane(), false);
     links.put(route, link);
+    tellRevocations(link);
     ChannelFuture connecting =
         new Bootstrap()
             .group(loopFor(route.lane()))
@@ -164,6 +198,7 @@ public final class PeerNetwork implements Transport {
                   @Override
                   protected void initChannel(Channel channel) {
                     configure(channel);
+                    access.protect(Access.Link.PEER_OUT, channel.pipeline());
                     channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
                   }
                 })

@@ -37,10 +37,6 @@ public final class Ports {
     this.loops = loops;
   }
 
-  public boolean isLoopback() {
-    return host.isLoopbackAddress();
-  }
-
   /** Binds one of the ports. The installer is called on the loop of each new connection. */
   public void open(int offset, Consumer<ChannelPipeline> installer) throws IOException {
     InetSocketAddress address = new InetSocketAddress(host, firstPort + offset);

@@ -74,6 +74,7 @@ public final class ControlRequests implements RequestHandler {
       case TRANSFER_LEADER ->
           voter.transferLeadership(
               admin.getTransferLeader().isEmpty() ? null : admin.getTransferLeader());
+      case REVOCATIONS -> new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
       case ACTION_NOT_SET -> new Verdict(Verdict.Outcome.REFUSED, "no action was given");
     };
   }

@@ -105,6 +105,15 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
+  /** Makes every write so far durable, and waits for that. */
+  public void flush() {
+    try (FlushOptions waiting = new FlushOptions()) {
+      db.flush(waiting);
+    } catch (RocksDBException e) {
+      throw failure("flush", e);
+    }
+  }
+
   /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
   public synchronized void checkpoint(Path newFolder) throws IOException {
     if (closed) {

@@ -1,0 +1,71 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.consensus.Peer;
+import quarry.meta.security.Authority;
+import quarry.meta.security.Holder;
+import quarry.meta.security.Role;
+import quarry.meta.server.NodeConfig;
+
+@Command(
+    sortOptions = false,
+    description = "Create a cluster's certificate authority, credentials and configuration.")
+final class InitCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER", description = "New or empty. Keep it private.")
+  private Path folder;
+
+  @Option(
+      names = "--voters",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Each voter's native port. HTTP and S3 take the next two.")
+  private List<String> addresses;
+
+  @Mixin private VoterOptions voterOptions;
+  @Mixin private CertificateOptions certificate;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Set.copyOf(addresses).size() < addresses.size()) {
+      throw new IllegalArgumentException("--voters names an address twice");
+    }
+    String clusterId = UUID.randomUUID().toString();
+    List<Peer> voters = new ArrayList<>();
+    addresses.forEach(at -> voters.add(new Peer(Holder.VOTER_PREFIX + (voters.size() + 1), at)));
+    List<NodeConfig> configs =
+        voters.stream().map(voter -> voterOptions.config(clusterId, voter, voters)).toList();
+    Duration lifetime = certificate.lifetime();
+
+    Authority authority = Authority.create(folder, clusterId);
+    for (NodeConfig config : configs) {
+      VoterOptions.issue(authority, config, certificate.hosts(), lifetime);
+    }
+    authority.add("listener", Role.LISTENER, certificate.hosts(), lifetime);
+    authority.add("admin", Role.ADMIN, List.of(), lifetime);
+    output.print(() -> nextSteps(clusterId), () -> Output.object().put("clusterId", clusterId));
+    return 0;
+  }
+
+  private String nextSteps(String clusterId) {
+    return """
+    Created cluster %s in %s. Copy each machine its own folder, and none the authority's.
+      Each voter:     quarry-meta node --config voter-N/node.json --create   (--create only once)
+      Each listener:  quarry-meta listener --credentials listener --seed %3$s --data-dir DIR
+      You:            quarry-meta status --credentials admin --server %3$s\
+    """
+        .formatted(clusterId, folder, addresses.getFirst());
+  }
+}

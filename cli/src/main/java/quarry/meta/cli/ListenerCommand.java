@@ -1,0 +1,103 @@
+package quarry.meta.cli;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.consensus.Peer;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.security.Holder;
+import quarry.meta.server.Node;
+import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.ReplicaStorage;
+
+@Command(sortOptions = false, description = "Run a listener, from a seed address and credentials.")
+final class ListenerCommand implements Callable<Integer> {
+  @Option(
+      names = "--credentials",
+      required = true,
+      paramLabel = "DIR",
+      description = "A listener's credentials. Any number of listeners may share them.")
+  private Path credentials;
+
+  @Option(
+      names = "--seed",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Any nodes of the cluster.")
+  private List<String> seeds;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Made if missing.")
+  private Path dataDir;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Default: this machine's address toward the first seed, with port 7100.")
+  private @Nullable String advertise;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Default: the advertised address. HTTP and S3 take the next two ports.")
+  private @Nullable String listen;
+
+  @Option(names = "--id", description = "Unique in the cluster. Default: kept in the data folder.")
+  private @Nullable String id;
+
+  @Mixin private TuningOptions tuning;
+
+  @Override
+  public Integer call() throws IOException {
+    seeds.forEach(Addresses::parse);
+    String address = advertise != null ? advertise : addressToward(seeds.getFirst());
+    Node.runListener(
+        new NodeConfig(
+            NodeConfig.VERSION,
+            id != null ? id : ownId(address),
+            NodeConfig.Role.LISTENER,
+            Holder.of(new CredentialFolder(credentials).certificate()).clusterId(),
+            listen != null ? listen : address,
+            address,
+            dataDir.toString(),
+            seeds.stream().map(seed -> new Peer("", seed)).toList(),
+            credentials.toString(),
+            tuning.tuning()));
+    return 0;
+  }
+
+  /** A listener whose address has changed keeps its name, and so its data. */
+  private String ownId(String address) throws IOException {
+    return ReplicaStorage.nodeIdIn(dataDir)
+        .orElseGet(
+            () -> {
+              String name = "listener-" + address.replaceAll("[^\\w.]+", "-");
+              return name.length() <= 64
+                  ? name
+                  : name.substring(0, 55) + "-" + Integer.toHexString(address.hashCode());
+            });
+  }
+
+  /** Connecting a datagram socket sends nothing; it only consults the routing table. */
+  private static String addressToward(String seed) throws IOException {
+    InetSocketAddress target = Addresses.parse(seed);
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(InetAddress.getByName(target.getHostString()), target.getPort());
+      return NetUtil.toSocketAddressString(new InetSocketAddress(socket.getLocalAddress(), 7100));
+    }
+  }
+}

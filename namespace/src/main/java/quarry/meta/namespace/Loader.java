@@ -1,0 +1,71 @@
+package quarry.meta.namespace;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/**
+ * Fills an empty store with distinct buckets and objects, keeping their versions and times. The
+ * same input gives the same namespace and digest, so each voter can load a backup for itself.
+ */
+public final class Loader {
+  private static final int BATCH_ROWS = 1000;
+
+  /**
+   * New versions and session ids start this far above the loaded ones, beyond any that the source
+   * cluster gave out afterwards: 20,000 writes a second take over a year to get there.
+   */
+  private static final long SERIAL_GAP = 1L << 40;
+
+  private final OrderedStore store;
+  private final List<Row> batch = new ArrayList<>();
+  private long newestVersion;
+  private long objects;
+  private long digest;
+
+  public Loader(OrderedStore store) {
+    this.store = store;
+  }
+
+  public void add(BucketRecord bucket) {
+    put(Keys.bucket(bucket.getNameBytes()), Records.encodeBucket(bucket.getCreatedMs()));
+  }
+
+  public void add(ByteString bucket, ObjectRecord object) {
+    objects++;
+    newestVersion = Math.max(newestVersion, object.getVersion());
+    put(
+        Keys.object(bucket, object.getKey()),
+        Records.encode(object, object.getVersion(), object.getModifiedMs()));
+  }
+
+  /** The digest of what has been added. */
+  public long digest() {
+    return digest;
+  }
+
+  /** Makes the store stand at an index. The caller must still flush it. */
+  public void finish(long index, byte[] basis) {
+    Totals totals = new Totals(0, 0, newestVersion + SERIAL_GAP, objects, digest);
+    batch.add(new Position(index, basis, totals, 0).toRow());
+    store.write(batch);
+  }
+
+  private void put(byte[] key, byte[] value) {
+    digest += RowKey.digest(RowKey.hash(key, key.length), value, value.length);
+    batch.add(new Row(key, value));
+    if (batch.size() == BATCH_ROWS) {
+      store.write(batch);
+      batch.clear();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package quarry.meta.server.access;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.gateway.Credentials;
+import quarry.meta.protocol.RequestHandler;
+
+/** Decides who may connect to this node, and what they may do. Thread-safe, and never blocks. */
+public interface Access extends AutoCloseable {
+  /** The kinds of connection that a node has. */
+  enum Link {
+    NATIVE_IN,
+    HTTP_IN,
+    PEER_OUT
+  }
+
+  /** Adds the first handlers of a new connection. */
+  void protect(Link link, ChannelPipeline pipeline);
+
+  /**
+   * Judges the other end of a native connection, once its first frame has arrived.
+   *
+   * @param nodeId the node that it says it is, or null for a client
+   * @return why it is refused, or null
+   */
+  @Nullable String admit(Channel channel, @Nullable String nodeId);
+
+  /** Whether a node admitted under this id has a voter's credentials. */
+  boolean isVoter(String nodeId);
+
+  /** Limits an admitted client to its rights. */
+  RequestHandler restrict(Channel channel, RequestHandler requests);
+
+  /** The callers of the HTTP and S3 ports. */
+  Credentials httpCredentials();
+
+  /** Gives this node's credentials to the client that forwards writes. */
+  QuarryClient.Builder identify(QuarryClient.Builder client);
+
+  /** The signed list of revoked credentials, for each new peer; empty if none is revoked. */
+  String revocations();
+
+  /** Takes a peer's list. */
+  void offerRevocations(String list);
+
+  /** Names who passes a newer list on to the peers. */
+  void onRevocations(Runnable spread);
+
+  @Override
+  void close();
+}

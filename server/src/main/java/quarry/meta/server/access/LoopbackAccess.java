@@ -1,0 +1,48 @@
+package quarry.meta.server.access;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.gateway.Credentials;
+import quarry.meta.protocol.RequestHandler;
+
+/** For a node that listens on loopback only: it trusts every process on its machine. */
+public record LoopbackAccess(Credentials httpCredentials) implements Access {
+  @Override
+  public void protect(Link link, ChannelPipeline pipeline) {}
+
+  @Override
+  public @Nullable String admit(Channel channel, @Nullable String nodeId) {
+    return null;
+  }
+
+  @Override
+  public boolean isVoter(String nodeId) {
+    return true;
+  }
+
+  @Override
+  public RequestHandler restrict(Channel channel, RequestHandler requests) {
+    return requests;
+  }
+
+  @Override
+  public QuarryClient.Builder identify(QuarryClient.Builder client) {
+    return client;
+  }
+
+  @Override
+  public String revocations() {
+    return "";
+  }
+
+  @Override
+  public void offerRevocations(String list) {}
+
+  @Override
+  public void onRevocations(Runnable spread) {}
+
+  @Override
+  public void close() {}
+}
