@@ -1,8 +1,15 @@
 package quarry.meta.server.request;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.GetStatus;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -11,20 +18,65 @@ import quarry.meta.protocol.wire.Request;
  * and so are retried across a failover and take effect once.
  */
 public final class Forwarder implements RequestHandler {
-  private final RequestHandler local;
-  private final QuarryClient leader;
+  /** Status must work without a leader, so it does not wait long for one. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(300);
 
-  public Forwarder(RequestHandler local, QuarryClient leader) {
+  private static final Request STATUS =
+      Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance()).build();
+
+  private final RequestHandler local;
+  private final QuarryClient cluster;
+
+  public Forwarder(RequestHandler local, QuarryClient cluster) {
     this.local = local;
-    this.leader = leader;
+    this.cluster = cluster;
   }
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (request.hasWrite() || request.hasAdmin()) {
-      leader.send(request).thenAccept(done);
+      cluster.send(request).thenAccept(done);
+    } else if (request.getGetStatus().getTree()) {
+      local.handle(request, own -> addVoters(own, done));
     } else {
       local.handle(request, done);
+    }
+  }
+
+  /** Only the leader knows how each voter is doing. */
+  private void addVoters(Reply own, Consumer<Reply> done) {
+    NodeStatus status = statusIn(own);
+    if (!status.hasLeader() || status.getLeader().getId().equals(status.getId())) {
+      done.accept(own);
+      return;
+    }
+    cluster
+        .at(status.getLeader().getAddress())
+        .withTimeout(STATUS_TIMEOUT)
+        .async()
+        .send(STATUS)
+        .thenApply(Forwarder::statusIn)
+        .thenApply(
+            leader ->
+                leader.getRole().equals("leader")
+                    ? Replies.ok(
+                        own.getIndex(),
+                        status.toBuilder()
+                            .clearVoters()
+                            .addAllVoters(leader.getVotersList())
+                            .build())
+                    : own)
+        .thenAccept(done);
+  }
+
+  /** Empty if the reply is an error. */
+  private static NodeStatus statusIn(Reply reply) {
+    try {
+      return reply.getError() == ErrorCode.OK
+          ? NodeStatus.parseFrom(reply.getBody())
+          : NodeStatus.getDefaultInstance();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,0 +1,82 @@
+package quarry.meta.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Keeps dependencies pointing one way, and the simulated code free of the real world. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("quarry.meta");
+
+  private static final String[] PURE = {
+    "quarry.meta.consensus..", "quarry.meta.namespace..", "quarry.meta.client.routing.."
+  };
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("quarry.meta.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, protocol",
+    "consensus, consensus",
+    "client, client protocol",
+    "namespace, namespace protocol",
+    "storage, storage consensus namespace",
+    "gateway, gateway protocol",
+    "ledgerview, ledgerview client protocol"
+  })
+  void aModuleKnowsOnlyThoseBelowIt(String module, String known) {
+    String others =
+        "quarry\\.meta\\.(?!(%s)\\.).*"
+            .formatted(String.join("|", Arrays.asList(known.split(" "))));
+    noClasses()
+        .that()
+        .resideInAPackage("quarry.meta." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(others)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void stateMachinesHaveNoSocketsFilesOrThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.nio.file..", "java.nio.channels..", "org.rocksdb..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.util\\.concurrent\\.(Executors|.*Pool.*|ThreadLocalRandom)")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void stateMachinesReadNoClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(java.time.Instant.class, "now")
+        .check(PRODUCT);
+  }
+}

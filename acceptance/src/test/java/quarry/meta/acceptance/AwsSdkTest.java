@@ -1,0 +1,112 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import quarry.meta.client.Op;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterFile.S3Credentials;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** The AWS SDK for Java against a listener. */
+@ExtendWith(SharedCluster.Extension.class)
+class AwsSdkTest {
+  private final QuarryClient client;
+  private final String bucket;
+  private final S3Client s3;
+
+  AwsSdkTest(SharedCluster cluster) {
+    client = cluster.client();
+    bucket = cluster.newBucket();
+    S3Credentials keys = cluster.describe().s3Credentials();
+    s3 =
+        S3Client.builder()
+            .httpClientBuilder(ApacheHttpClient.builder())
+            .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
+            .forcePathStyle(true)
+            .region(Region.US_EAST_1)
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())))
+            .build();
+  }
+
+  @AfterEach
+  void close() {
+    s3.close();
+  }
+
+  @Test
+  void awkwardKeysAreNeverAltered() {
+    List<String> keys = List.of("a b+c%20", "d/../e", "f//g", "h\u0001<&>", "Ａ", "😀");
+    for (String key : keys) {
+      s3.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromString(key));
+      assertThat(client.stat(bucket, key).object()).as(key).isPresent();
+      assertThat(s3.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asUtf8String()).isEqualTo(key);
+    }
+
+    assertThat(
+            s3.listObjectsV2Paginator(
+                    r -> r.bucket(bucket).maxKeys(2).encodingType(EncodingType.URL))
+                .contents())
+        .extracting(S3Object::key)
+        .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void listsPastOnePageInBothVersions() {
+    List<Op> puts =
+        IntStream.range(0, 1000).<Op>mapToObj(i -> PutOp.of("k%04d".formatted(i), i, "e")).toList();
+    client.batch(bucket, puts);
+    client.put(bucket, PutOp.of("last", 1, "e"));
+
+    assertThat(s3.listObjectsV2Paginator(r -> r.bucket(bucket).maxKeys(5000)).contents())
+        .hasSize(1001);
+    assertThat(s3.listObjects(r -> r.bucket(bucket)).isTruncated()).isTrue();
+    assertThat(s3.listObjects(r -> r.bucket(bucket).marker("k0999")).contents())
+        .extracting(S3Object::key)
+        .containsExactly("last");
+  }
+
+  @Test
+  void refusesWhatItCannotKeepOrGive() {
+    client.put(bucket, PutOp.of("in-quarry", 1 << 30, "e"));
+
+    assertThat(s3.headObject(r -> r.bucket(bucket).key("in-quarry")).contentLength())
+        .isEqualTo(1 << 30);
+    assertRefused(403, () -> s3.getObjectAsBytes(r -> r.bucket(bucket).key("in-quarry")));
+    assertRefused(
+        400,
+        () ->
+            s3.putObject(r -> r.bucket(bucket).key("big"), RequestBody.fromBytes(new byte[4097])));
+    assertRefused(
+        412,
+        () ->
+            s3.putObject(
+                r -> r.bucket(bucket).key("in-quarry").ifNoneMatch("*"), RequestBody.empty()));
+    assertRefused(404, () -> s3.headObject(r -> r.bucket(bucket).key("big")));
+    assertRefused(409, () -> s3.deleteBucket(r -> r.bucket(bucket)));
+  }
+
+  private static void assertRefused(int status, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status));
+  }
+}
