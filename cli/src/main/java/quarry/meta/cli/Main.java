@@ -37,10 +37,22 @@ public final class Main {
     commands.put("bench", BenchCommand.class);
 
     // Buckets and objects
+    commands.put("mb", MakeBucketCommand.class);
+    commands.put("rb", RemoveBucketCommand.class);
+    commands.put("put", PutCommand.class);
+    commands.put("stat", StatCommand.class);
+    commands.put("ls", ListCommand.class);
+    commands.put("mv", MoveCommand.class);
+    commands.put("rm", RemoveCommand.class);
+    commands.put("watch", WatchCommand.class);
+    commands.put("import", ImportCommand.class);
+    commands.put("export", ExportCommand.class);
 
     // Operating
     commands.put("init", InitCommand.class);
     commands.put("listener", ListenerCommand.class);
+    commands.put("status", StatusCommand.class);
+    commands.put("voter", VoterCommand.class);
     commands.put("ledgerview", LedgerviewCommand.class);
     return commands;
   }

@@ -1,0 +1,139 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+@ExtendWith(SharedCluster.Extension.class)
+class TransferTest {
+  private final QuarryClient client;
+  private final Cli cli;
+  private final String bucket;
+  @TempDir private Path dir;
+
+  TransferTest(SharedCluster cluster) {
+    client = cluster.client();
+    cli = new Cli(cluster.dir());
+    bucket = cluster.newBucket();
+  }
+
+  @Test
+  void exportBringsBackEveryFieldAndEmptyBuckets() throws IOException {
+    String empty = bucket + "-empty";
+    client.createBucket(empty);
+    client.batch(
+        bucket,
+        List.of(
+            PutOp.of(" odd\n\0\"\\ 😀 quarry-meta-export ", Long.MAX_VALUE, "\"quoted\" ")
+                .storageClass("GLACIER"),
+            PutOp.of("empty", 0, "").body(ByteString.EMPTY).metadata("b", "é").metadata("a", ""),
+            PutOp.of("placed", 9, "\"e\"").location(ByteString.fromHex("00ff"))));
+    List<ObjectRecord> before = records();
+    Optional<BucketInfo> emptyBefore = client.statBucket(empty);
+    Path file = dir.resolve("all.jsonl.gz");
+    cli.ok("export", file);
+    assertThat(cli.run("export", file).err()).contains("--force");
+
+    before.forEach(record -> client.delete(bucket, record.getKey().toStringUtf8()));
+    client.deleteBucket(bucket);
+    client.deleteBucket(empty);
+    cli.ok("import", ownPartOf(file));
+
+    assertThat(records()).isEqualTo(before);
+    assertThat(client.statBucket(empty)).isEqualTo(emptyBefore);
+    assertThat(cli.ok("import", file, "--dry-run", "--json").json().path("bad").asLong()).isZero();
+  }
+
+  @Test
+  void importKeepsNewerObjectsAndWhatItsRowsLack() throws IOException {
+    Instant in2020 = Instant.parse("2020-01-01T00:00:00Z");
+    client.batch(
+        bucket,
+        List.of(
+            PutOp.of("newer", 1, "live"),
+            PutOp.of("older", 1, "live").modified(in2020.minusSeconds(1)),
+            PutOp.of("same", 2, "row")
+                .modified(in2020)
+                .location(ByteString.copyFromUtf8("disk-7"))));
+    Path file = dir.resolve("keys.csv");
+    Files.writeString(
+        file,
+        "key,size,etag,modified\n"
+            + "new,2,row,T\nnewer,2,row,T\nolder,2,row,T\nsame,2,row,T\n"
+                .replace("T", in2020.toString()));
+
+    assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
+        .isEqualTo("{\"written\":2,\"unchanged\":1,\"superseded\":1,\"bad\":0}\n");
+    assertThat(records())
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("row", "live", "row", "row");
+    assertThat(records().getLast().getLocation().toStringUtf8()).isEqualTo("disk-7");
+
+    cli.ok("import", file, "--bucket", bucket, "--overwrite");
+    assertThat(records()).allMatch(record -> record.getModifiedMs() == in2020.toEpochMilli());
+  }
+
+  @Test
+  void stoppedImportResumesBehindItsLastChunk() throws IOException {
+    // Repeated keys fill a chunk without filling the shared cluster.
+    Path file = dir.resolve("keys.csv");
+    Files.writeString(file, "key,size\n" + "first,1\n".repeat(100_000) + "bad,x\nlast,2\n");
+    Cli.Run stopped =
+        cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--max-bad-rows", 0);
+    assertThat(stopped.err()).contains("keys.csv:100002: size 'x'");
+    assertThat(records()).hasSize(1);
+
+    client.delete(bucket, "first");
+    Cli.Run resumed = cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--json");
+    assertThat(resumed.code()).isEqualTo(2);
+    assertThat(resumed.out())
+        .isEqualTo("{\"written\":2,\"unchanged\":0,\"superseded\":99999,\"bad\":1}\n");
+    assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(2L);
+    assertThat(dir).isDirectoryNotContaining("glob:**.json");
+  }
+
+  /** The export without other tests' buckets, which are not this test's to bring back. */
+  private Path ownPartOf(Path export) throws IOException {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(export))) {
+      List<String> lines = new String(in.readAllBytes(), UTF_8).lines().toList();
+      List<String> own = new ArrayList<>(lines.subList(0, 1));
+      lines.stream()
+          .filter(line -> line.matches("(?s)\\{\"bucket\":\"" + bucket + "(-empty)?\".*"))
+          .forEach(own::add);
+      own.add(lines.getLast().replaceAll("[0-9]+", "" + (own.size() - 1)));
+      return Files.write(dir.resolve("own.jsonl"), own);
+    }
+  }
+
+  private List<ObjectRecord> records() {
+    return client
+        .listAll(ListQuery.of(bucket))
+        .objects()
+        .map(listed -> client.stat(bucket, listed.key()).object().orElseThrow())
+        .map(
+            full ->
+                full.record().toBuilder()
+                    .setKey(ByteString.copyFromUtf8(full.key()))
+                    .clearVersion()
+                    .build())
+        .toList();
+  }
+}

@@ -1,0 +1,36 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import quarry.meta.client.QuarryClient;
+
+/** A command that works through a client, and has the options common to those. */
+abstract class ClientCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  @Mixin ClusterOptions cluster;
+  @Mixin Output output;
+
+  /** Does the work, and returns the exit code. */
+  abstract int run(QuarryClient client) throws IOException, InterruptedException;
+
+  /** How long a call may take unless the user says otherwise. */
+  Duration usualTimeout() {
+    return TIMEOUT;
+  }
+
+  /** Reaches the cluster first, so that a wrong address does not take a long timeout to show. */
+  static QuarryClient reached(QuarryClient client) {
+    client.withTimeout(TIMEOUT).admin().directory();
+    return client;
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    try (QuarryClient client = cluster.builder(usualTimeout()).build()) {
+      return run(client);
+    }
+  }
+}

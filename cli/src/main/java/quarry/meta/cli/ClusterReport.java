@@ -1,0 +1,106 @@
+package quarry.meta.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+
+/**
+ * What a survey found, and what follows from it.
+ *
+ * @param authority the answer that membership and the commit index are taken from
+ */
+record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
+  Optional<String> leader() {
+    return authority.getRole().equals("leader") ? Optional.of(authority.getId()) : Optional.empty();
+  }
+
+  List<Survey.Node> voters() {
+    return nodes.stream().filter(Survey.Node::voter).toList();
+  }
+
+  List<Survey.Node> listeners() {
+    return nodes.stream().filter(node -> !node.voter()).toList();
+  }
+
+  /** How many entries a node is behind. Nodes answer at slightly different moments. */
+  long lag(NodeStatus status) {
+    return Math.max(0, authority.getCommitIndex() - status.getAppliedIndex());
+  }
+
+  boolean isJoining(Survey.Node voter) {
+    return leadersView(voter).getJoining();
+  }
+
+  /** How many more voters may fail; negative if too many have. */
+  int failureTolerance() {
+    long members = voters().stream().filter(voter -> !isJoining(voter)).count();
+    return (int) (voters().stream().filter(this::counts).count() - (members / 2 + 1));
+  }
+
+  /** Whether writes and default reads can succeed. */
+  boolean isAvailable() {
+    return leader().isPresent() && failureTolerance() >= 0;
+  }
+
+  /** What is wrong and what to do about it, the most pressing first. */
+  List<String> advice() {
+    List<String> advice = new ArrayList<>();
+    if (!isAvailable()) {
+      advice.add(whyStuck());
+    }
+    for (Survey.Node node : nodes) {
+      if (node.status() == null) {
+        advice.add(node.id() + " does not answer (" + node.problem() + ")." + remedy(node));
+      } else if (!node.problem().isEmpty()) {
+        advice.add(node.id() + ": " + node.problem());
+      } else if (node.voter() && !isHeardByLeader(node)) {
+        advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
+      }
+    }
+    return advice;
+  }
+
+  private String whyStuck() {
+    List<String> absent =
+        voters().stream().filter(voter -> voter.status() == null).map(Survey.Node::id).toList();
+    if (failureTolerance() >= 0) {
+      return "Enough voters are up, so an election should end within seconds. "
+          + "If it does not, check the network between them.";
+    } else if (absent.isEmpty()) {
+      return "Every voter answers, so they should verify each other within seconds. "
+          + "If they do not, check the network between them and their problems below.";
+    }
+    String start = "Too few voters count. Start " + String.join(", ", absent) + ".";
+    boolean unverified =
+        voters().stream().anyMatch(v -> v.status() != null && !v.status().getVerified());
+    return unverified
+        ? start
+            + " Unverified voters wait for every voter. If one is gone for good, restart those"
+            + " whose disks are certainly current with 'node --trust-disk'."
+        : start;
+  }
+
+  private static String remedy(Survey.Node node) {
+    return node.voter() ? " Start it, or use 'voter replace'." : "";
+  }
+
+  private boolean counts(Survey.Node voter) {
+    NodeStatus status = voter.status();
+    return status != null && status.getVerified() && !isJoining(voter) && isHeardByLeader(voter);
+  }
+
+  private boolean isHeardByLeader(Survey.Node voter) {
+    return leader()
+        .map(id -> id.equals(voter.id()) || leadersView(voter).getReachable())
+        .orElse(true);
+  }
+
+  private VoterStatus leadersView(Survey.Node voter) {
+    return authority.getVotersList().stream()
+        .filter(each -> each.getId().equals(voter.id()))
+        .findFirst()
+        .orElse(VoterStatus.getDefaultInstance());
+  }
+}

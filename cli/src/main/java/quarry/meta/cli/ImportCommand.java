@@ -1,0 +1,104 @@
+package quarry.meta.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.transfer.ImportOptions;
+import quarry.meta.transfer.ImportReport;
+import quarry.meta.transfer.Importer;
+
+@Command(
+    description = {
+      "Load objects from S3 Inventory, CSV with a header, or JSON Lines.",
+      "If it stops, the same command resumes. Bad rows are reported and left out, and the exit code"
+          + " is then 2."
+    })
+final class ImportCommand extends ClientCommand {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "manifest.json, *.csv or *.jsonl; the last two also as .gz.")
+  private List<Path> files;
+
+  @Option(names = "--format", description = "csv, jsonl or inventory. Default: by the file's name.")
+  private ImportOptions.@Nullable Format format;
+
+  @Option(names = "--bucket", description = "For rows that name none.")
+  private @Nullable String bucket;
+
+  @Option(names = "--encoding", description = "Of files with no byte-order mark. Default: UTF-8.")
+  private Charset encoding = UTF_8;
+
+  @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times that name none.")
+  private @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--overwrite",
+      description = "Replace even objects that are newer than their rows.")
+  private boolean overwrite;
+
+  @Option(
+      names = "--max-bad-rows",
+      paramLabel = "N",
+      description = "Stop past this many. Default: ${DEFAULT-VALUE}.")
+  private long maxBadRows = ImportOptions.DEFAULT_MAX_BAD_ROWS;
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "D",
+      description = "Where to note progress. Default: here.")
+  private Path stateDir = Path.of(".");
+
+  @Option(names = "--dry-run", description = "Check every row, without a cluster.")
+  private boolean dryRun;
+
+  /** Rides out an election or a stalled disk. */
+  @Override
+  Duration usualTimeout() {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
+  int run(QuarryClient client) throws IOException {
+    ImportOptions options =
+        new ImportOptions(format, bucket, encoding, timeZone, overwrite, maxBadRows);
+    ImportReport report;
+    try (ProgressBar progress = new ProgressBar(output.err())) {
+      Importer importer = new Importer(files, options, progress);
+      report = dryRun ? importer.check() : importer.load(reached(client), stateDir);
+    }
+    output.print(() -> describe(report), () -> json(report));
+    return report.bad() == 0 ? ExitCode.OK : ExitCode.BAD_INPUT;
+  }
+
+  private String describe(ImportReport report) {
+    return String.format(
+        Locale.ROOT,
+        "%s %,d objects; %,d rows were already stored, %,d superseded, %,d bad",
+        dryRun ? "Would import" : "Imported",
+        report.written(),
+        report.unchanged(),
+        report.superseded(),
+        report.bad());
+  }
+
+  private static ObjectNode json(ImportReport report) {
+    return Output.object()
+        .put("written", report.written())
+        .put("unchanged", report.unchanged())
+        .put("superseded", report.superseded())
+        .put("bad", report.bad());
+  }
+}

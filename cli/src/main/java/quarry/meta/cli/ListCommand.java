@@ -1,0 +1,131 @@
+package quarry.meta.cli;
+
+import com.google.protobuf.ByteString;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.ListPage;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.Listing;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
+import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Texts;
+
+@Command(description = "List buckets, or the keys that begin with a prefix.")
+final class ListCommand extends ClientCommand {
+  @Parameters(arity = "0..1", paramLabel = "BUCKET[/PREFIX]", description = "Without it, buckets.")
+  private @Nullable String target;
+
+  @Option(
+      names = {"-r", "--recursive"},
+      description = "List every key, instead of grouping at the delimiter.")
+  private boolean recursive;
+
+  @Option(names = "--delimiter", description = "Default: /")
+  private String delimiter = "/";
+
+  @Option(names = "--start-after", paramLabel = "KEY", description = "Begin behind this key.")
+  private String startAfter = "";
+
+  @Option(names = "--limit", paramLabel = "N", description = "Stop after this many entries.")
+  private long remaining = Long.MAX_VALUE;
+
+  @Option(names = "--pinned", description = "Show one log index throughout, however long it takes.")
+  private boolean pinned;
+
+  @Mixin private ReadOptions freshness;
+
+  @Override
+  int run(QuarryClient client) {
+    if (remaining < 1) {
+      throw new IllegalArgumentException("--limit must be at least 1");
+    }
+    Session session = freshness.apply(client);
+    try (Snapshot snapshot = pinned ? session.snapshot() : null) {
+      if (target == null) {
+        printBuckets(snapshot == null ? session.listBuckets("") : snapshot.listBuckets(""));
+      } else {
+        ListQuery query = query(ObjectPath.prefix(target));
+        printPages(snapshot == null ? session.listAll(query) : snapshot.listAll(query));
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private ListQuery query(ObjectPath path) {
+    return ListQuery.of(path.bucket())
+        .prefix(path.key())
+        .delimiter(recursive ? "" : delimiter)
+        .startAfter(startAfter)
+        .maxKeys((int) Math.min(remaining, Limits.PAGE_KEYS));
+  }
+
+  private void printBuckets(List<BucketInfo> buckets) {
+    buckets.stream()
+        .filter(bucket -> bucket.name().compareTo(startAfter) > 0)
+        .limit(remaining)
+        .forEach(
+            bucket ->
+                output.print(
+                    () -> bucket.created().truncatedTo(ChronoUnit.SECONDS) + "  " + bucket.name(),
+                    () ->
+                        Output.object()
+                            .put("name", bucket.name())
+                            .put("createdMs", bucket.created().toEpochMilli())));
+  }
+
+  private void printPages(Listing listing) {
+    for (ListPage page : listing) {
+      printPage(page);
+      if (remaining == 0 || !output.isOpen()) {
+        return;
+      }
+    }
+  }
+
+  /** Merges objects and prefixes into the one order that they share. */
+  private void printPage(ListPage page) {
+    List<ObjectInfo> objects = page.objects();
+    List<String> prefixes = page.prefixes();
+    int object = 0;
+    int prefix = 0;
+    for (; remaining > 0 && object + prefix < objects.size() + prefixes.size(); remaining--) {
+      if (prefix == prefixes.size()
+          || (object < objects.size() && isBefore(objects.get(object), prefixes.get(prefix)))) {
+        print(objects.get(object++), page.index());
+      } else {
+        print(prefixes.get(prefix++), page.index());
+      }
+    }
+  }
+
+  private static boolean isBefore(ObjectInfo object, String prefix) {
+    return ByteString.unsignedLexicographicalComparator()
+            .compare(object.record().getKey(), ByteString.copyFromUtf8(prefix))
+        < 0;
+  }
+
+  private void print(ObjectInfo object, long index) {
+    output.print(
+        () -> line(object.modified().truncatedTo(ChronoUnit.SECONDS), object.size(), object.key()),
+        () -> ObjectJson.of(object).put("index", index));
+  }
+
+  private void print(String prefix, long index) {
+    output.print(
+        () -> line("", "PRE", prefix),
+        () -> Output.object().put("prefix", prefix).put("index", index));
+  }
+
+  private static String line(Object time, Object size, String key) {
+    return "%-20s %14s  %s".formatted(time, size, Texts.escape(key));
+  }
+}

@@ -1,0 +1,34 @@
+package quarry.meta.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Receipt;
+
+@Command(description = "Rename an object within its bucket, atomically.")
+final class MoveCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "BUCKET/KEY", description = "The object.")
+  private String source;
+
+  @Parameters(index = "1", paramLabel = "BUCKET/NEW-KEY", description = "Replaced if it exists.")
+  private String target;
+
+  @Option(names = "--if-absent", description = "Only if the new key does not exist.")
+  private boolean ifAbsent;
+
+  @Override
+  int run(QuarryClient client) {
+    ObjectPath from = ObjectPath.object(source);
+    ObjectPath to = ObjectPath.object(target);
+    if (!from.bucket().equals(to.bucket())) {
+      throw new IllegalArgumentException(from + " and " + to + " must be in the same bucket");
+    }
+    Receipt receipt =
+        ifAbsent
+            ? client.renameIfAbsent(from.bucket(), from.key(), to.key())
+            : client.rename(from.bucket(), from.key(), to.key());
+    output.printReceipt("Moved " + from + " to " + to, receipt);
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,28 @@
+package quarry.meta.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import quarry.meta.client.ObjectInfo;
+
+/** An object under the JSON API's field names. */
+final class ObjectJson {
+  private ObjectJson() {}
+
+  static ObjectNode of(ObjectInfo object) {
+    ObjectNode json =
+        Output.object()
+            .put("key", object.key())
+            .put("size", object.size())
+            .put("etag", object.etag())
+            .put("storageClass", object.storageClass())
+            .put("modifiedMs", object.modified().toEpochMilli())
+            .put("version", object.version());
+    if (!object.location().isEmpty()) {
+      json.put("location", object.location().toByteArray());
+    }
+    object
+        .userMetadata()
+        .forEach((name, text) -> json.withObjectProperty("userMetadata").put(name, text));
+    object.body().ifPresent(body -> json.put("body", body.toByteArray()));
+    return json;
+  }
+}

@@ -1,0 +1,97 @@
+package quarry.meta.cli;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.Limits;
+
+@Command(description = "Record an object: its --size and --etag, or a small --body.")
+final class PutCommand extends ClientCommand {
+  @Parameters(paramLabel = "BUCKET/KEY", description = "The object.")
+  private String target;
+
+  @Option(names = "--size", paramLabel = "BYTES", description = "The object's size.")
+  private @Nullable Long size;
+
+  @Option(names = "--etag", description = "Its etag. With --body, the MD5 by default.")
+  private @Nullable String etag;
+
+  @Option(
+      names = "--body",
+      paramLabel = "FILE",
+      description = "Store this file inline, up to 4 KiB.")
+  private @Nullable Path bodyFile;
+
+  @Option(names = "--storage-class", paramLabel = "CLASS", description = "Default: STANDARD.")
+  private String storageClass = "";
+
+  @Option(names = "--location", description = "Where Quarry keeps the data.")
+  private String location = "";
+
+  @Option(names = "--meta", paramLabel = "NAME=VALUE", description = "User metadata. Repeatable.")
+  private Map<String, String> metadata = new LinkedHashMap<>();
+
+  @Option(names = "--if-absent", description = "Only if the key does not exist.")
+  private boolean ifAbsent;
+
+  @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
+  private @Nullable String ifMatch;
+
+  @Override
+  int run(QuarryClient client) throws IOException {
+    ObjectPath path = ObjectPath.object(target);
+    PutOp put =
+        content(path.key()).storageClass(storageClass).location(ByteString.copyFromUtf8(location));
+    for (Map.Entry<String, String> entry : metadata.entrySet()) {
+      put = put.metadata(entry.getKey(), entry.getValue());
+    }
+    put = ifAbsent ? put.ifAbsent() : put;
+    put = ifMatch == null ? put : put.ifMatch(ifMatch);
+    output.printReceipt("Put " + path, client.put(path.bucket(), put));
+    return ExitCode.OK;
+  }
+
+  private PutOp content(String key) throws IOException {
+    if (bodyFile == null) {
+      if (size == null || etag == null) {
+        throw new IllegalArgumentException("put needs --size and --etag, or --body");
+      }
+      return PutOp.of(key, size, etag);
+    }
+    byte[] body = readSmall(bodyFile);
+    return PutOp.of(key, size == null ? body.length : size, etag == null ? md5(body) : etag)
+        .body(ByteString.copyFrom(body));
+  }
+
+  private static byte[] readSmall(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] body = in.readNBytes(Limits.INLINE_BODY_BYTES + 1);
+      if (body.length > Limits.INLINE_BODY_BYTES) {
+        throw new IllegalArgumentException(
+            file + " is over 4 KiB; keep it in Quarry, and give --size and --etag instead");
+      }
+      return body;
+    }
+  }
+
+  private static String md5(byte[] body) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(body));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("This JVM has no MD5; give --etag", e);
+    }
+  }
+}

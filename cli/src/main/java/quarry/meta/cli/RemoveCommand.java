@@ -1,0 +1,28 @@
+package quarry.meta.cli;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Receipt;
+
+@Command(description = "Remove an object. Without a condition, a missing key is no error.")
+final class RemoveCommand extends ClientCommand {
+  @Parameters(paramLabel = "BUCKET/KEY", description = "The object.")
+  private String target;
+
+  @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
+  private @Nullable String ifMatch;
+
+  @Override
+  int run(QuarryClient client) {
+    ObjectPath path = ObjectPath.object(target);
+    DeleteOp delete = DeleteOp.of(path.key());
+    Receipt receipt =
+        client.delete(path.bucket(), ifMatch == null ? delete : delete.ifMatch(ifMatch));
+    output.printReceipt("Removed " + path, receipt);
+    return ExitCode.OK;
+  }
+}

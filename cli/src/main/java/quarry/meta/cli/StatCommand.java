@@ -1,0 +1,60 @@
+package quarry.meta.cli;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import quarry.meta.client.Lookup;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+
+@Command(description = "Show an object's metadata.")
+final class StatCommand extends ClientCommand {
+  @Parameters(paramLabel = "BUCKET/KEY", description = "The object.")
+  private String target;
+
+  @Mixin private ReadOptions freshness;
+
+  @Override
+  int run(QuarryClient client) {
+    ObjectPath path = ObjectPath.object(target);
+    Lookup found = freshness.apply(client).stat(path.bucket(), path.key());
+    ObjectInfo object =
+        found
+            .object()
+            .orElseThrow(
+                () ->
+                    QuarryException.of(
+                        Replies.error(ErrorCode.NO_SUCH_KEY, path + " does not exist")));
+    output.print(
+        () -> describe(object, found.index()),
+        () -> Output.object().put("index", found.index()).set("object", ObjectJson.of(object)));
+    return ExitCode.OK;
+  }
+
+  private static String describe(ObjectInfo object, long index) {
+    Table table =
+        new Table()
+            .row("key", object.key())
+            .row("size", object.size())
+            .row("etag", object.etag())
+            .row("storage class", object.storageClass())
+            .row("modified", object.modified())
+            .row("version", object.version());
+    ByteString location = object.location();
+    if (!location.isEmpty()) {
+      table.row(
+          "location",
+          location.isValidUtf8()
+              ? location.toStringUtf8()
+              : "0x" + HexFormat.of().formatHex(location.toByteArray()));
+    }
+    object.userMetadata().forEach((name, value) -> table.row("meta " + name, value));
+    object.body().ifPresent(body -> table.row("body", "inline"));
+    return table.row("read at index", index).toString();
+  }
+}

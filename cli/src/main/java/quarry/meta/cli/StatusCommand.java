@@ -1,0 +1,75 @@
+package quarry.meta.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.NodeStatus;
+
+@Command(
+    description = {
+      "Show voters, the leader, the listener tree, lag, and what to do if something is wrong.",
+      "Works without a leader, and then exits with 5."
+    })
+final class StatusCommand extends ClientCommand {
+  /** A node answers at once, or is in trouble. */
+  @Override
+  Duration usualTimeout() {
+    return Duration.ofSeconds(3);
+  }
+
+  @Override
+  int run(QuarryClient client) throws IOException {
+    ClusterReport report = new Survey(client.admin()).take(cluster.seeds());
+    output.print(() -> StatusText.of(report), () -> json(report));
+    return report.isAvailable() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+  }
+
+  private static ObjectNode json(ClusterReport report) {
+    ObjectNode json =
+        Output.object()
+            .put("clusterId", report.authority().getClusterId())
+            .put("available", report.isAvailable())
+            .put("leader", report.leader().orElse(null))
+            .put("term", report.authority().getTerm())
+            .put("commitIndex", report.authority().getCommitIndex())
+            .put("failureTolerance", report.failureTolerance());
+    ArrayNode nodes = json.putArray("nodes");
+    report.nodes().forEach(node -> nodes.add(json(report, node)));
+    report.advice().forEach(json.putArray("advice")::add);
+    return json;
+  }
+
+  private static ObjectNode json(ClusterReport report, Survey.Node node) {
+    NodeStatus status = node.status();
+    ObjectNode json =
+        Output.object()
+            .put("id", node.id())
+            .put("address", node.address())
+            .put("voter", node.voter())
+            .put("answered", status != null)
+            .put("ready", node.isReady())
+            .put("problem", node.problem());
+    if (status == null) {
+      return json;
+    }
+    json.put("role", status.getRole())
+        .put("appliedIndex", status.getAppliedIndex())
+        .put("lag", report.lag(status))
+        .put("stalenessMs", status.getStalenessMs());
+    if (node.voter()) {
+      json.put("verified", status.getVerified()).put("joining", report.isJoining(node));
+    } else {
+      json.put("parent", status.getParent());
+    }
+    if (status.hasCatchUp()) {
+      json.putObject("catchUp")
+          .put("source", status.getCatchUp().getSource())
+          .put("copiedBytes", status.getCatchUp().getCopiedBytes())
+          .put("totalBytes", status.getCatchUp().getTotalBytes());
+    }
+    return json;
+  }
+}

@@ -1,0 +1,94 @@
+package quarry.meta.cli;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.CatchUpStatus;
+import quarry.meta.protocol.wire.NodeStatus;
+
+/** Draws a report for a terminal, with each listener under the node that feeds it. */
+final class StatusText {
+  private final ClusterReport report;
+  private final Table table = new Table();
+  private final Set<String> drawn = new HashSet<>();
+  private final Map<String, List<Survey.Node>> children;
+
+  private StatusText(ClusterReport report) {
+    this.report = report;
+    this.children = report.listeners().stream().collect(Collectors.groupingBy(StatusText::parent));
+  }
+
+  static String of(ClusterReport report) {
+    return new StatusText(report).draw();
+  }
+
+  private String draw() {
+    table.row("NODE", "ADDRESS", "ROLE", "APPLIED", "LAG", "STATE");
+    // Voters come first, so only listeners without a living parent start a tree of their own.
+    report.nodes().forEach(node -> drawTree(node, 0));
+    StringBuilder text = new StringBuilder(summary()).append("\n\n").append(table);
+    List<String> advice = report.advice();
+    text.append(advice.isEmpty() ? "" : "\n");
+    advice.forEach(line -> text.append("\n! ").append(Texts.escape(line)));
+    return text.toString();
+  }
+
+  private String summary() {
+    NodeStatus authority = report.authority();
+    int tolerance = report.failureTolerance();
+    long serving = report.listeners().stream().filter(Survey.Node::isReady).count();
+    return new Table()
+        .row("Cluster", authority.getClusterId())
+        .row("Leader", report.leader().orElse("none") + " (term " + authority.getTerm() + ")")
+        .row("Committed", authority.getCommitIndex())
+        .row(
+            "Voters",
+            report.voters().size()
+                + (tolerance < 0 ? "; no quorum" : "; " + tolerance + " more may fail"))
+        .row("Listeners", serving + " of " + report.listeners().size() + " serving")
+        .toString();
+  }
+
+  private void drawTree(Survey.Node node, int depth) {
+    if (!drawn.add(node.id())) {
+      return;
+    }
+    String name = "  ".repeat(depth) + node.id();
+    NodeStatus status = node.status();
+    if (status == null) {
+      table.row(name, node.address(), node.voter() ? "voter" : "listener", "-", "-", "no answer");
+    } else {
+      table.row(
+          name,
+          node.address(),
+          status.getRole(),
+          status.getAppliedIndex(),
+          report.lag(status),
+          state(node, status));
+    }
+    children.getOrDefault(node.id(), List.of()).forEach(child -> drawTree(child, depth + 1));
+  }
+
+  private String state(Survey.Node node, NodeStatus status) {
+    if (status.hasCatchUp()) {
+      CatchUpStatus copy = status.getCatchUp();
+      return "copying from %s: %d%% of %,d MiB"
+          .formatted(
+              copy.getSource(),
+              100 * copy.getCopiedBytes() / Math.max(1, copy.getTotalBytes()),
+              copy.getTotalBytes() >> 20);
+    } else if (report.isJoining(node)) {
+      return "joining";
+    } else if (node.voter() && !status.getVerified()) {
+      return "unverified";
+    }
+    return status.getReady() ? "ready" : "refusing reads";
+  }
+
+  private static String parent(Survey.Node node) {
+    return node.status() == null ? "" : node.status().getParent();
+  }
+}

@@ -1,0 +1,109 @@
+package quarry.meta.cli;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+
+/** Asks every node that can be found how it is. Needs no leader, and tolerates dead nodes. */
+final class Survey {
+  /**
+   * One node.
+   *
+   * @param status its own answer, or null if it gave none
+   * @param problem why it gave none, or why it is not ready
+   */
+  record Node(
+      String id, String address, boolean voter, @Nullable NodeStatus status, String problem) {
+    boolean isReady() {
+      return status != null && status.getReady();
+    }
+  }
+
+  private final ClusterAdmin admin;
+  private final Map<String, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
+  private final Map<String, NodeStatus> answers = new TreeMap<>();
+  private final Map<String, String> failures = new LinkedHashMap<>();
+
+  Survey(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  /** Asks the seeds, then the voters that they name, then the listeners that any of those name. */
+  ClusterReport take(List<String> seeds) {
+    askAll(seeds, true);
+    if (answers.isEmpty()) {
+      throw QuarryException.of(
+          Replies.unavailable("No node answered. " + String.join("; ", failures.values())));
+    }
+    // Twice, since the leader may know of voters that a lagging seed does not.
+    for (int round = 0; round < 2; round++) {
+      askAll(authority().getVotersList().stream().map(VoterStatus::getAddress).toList(), true);
+    }
+    Map<String, String> listeners = listenerAddresses();
+    askAll(listeners.values(), false);
+
+    List<Node> nodes = new ArrayList<>();
+    authority().getVotersList().forEach(v -> nodes.add(node(v.getId(), v.getAddress(), true)));
+    listeners.forEach((id, address) -> nodes.add(node(id, address, false)));
+    return new ClusterReport(authority(), nodes);
+  }
+
+  private void askAll(Collection<String> addresses, boolean tree) {
+    addresses.stream()
+        .filter(address -> !address.isEmpty())
+        .forEach(address -> asked.computeIfAbsent(address, _ -> admin.statusAsync(address, tree)));
+    asked.forEach(
+        (address, result) -> {
+          try {
+            answers.putIfAbsent(result.join().getId(), result.join());
+          } catch (CompletionException e) {
+            failures.put(
+                address, String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+          }
+        });
+  }
+
+  /** The answer to believe on membership: the newest leader's, or else the most advanced. */
+  private NodeStatus authority() {
+    return answers.values().stream()
+        .max(
+            Comparator.comparing((NodeStatus status) -> status.getVotersCount() > 0)
+                .thenComparingLong(NodeStatus::getTerm)
+                .thenComparing(status -> status.getRole().equals("leader"))
+                .thenComparingLong(NodeStatus::getCommitIndex))
+        .orElseThrow();
+  }
+
+  private Map<String, String> listenerAddresses() {
+    Map<String, String> addresses = new TreeMap<>();
+    for (NodeStatus status : answers.values()) {
+      status.getListenersList().forEach(each -> addresses.put(each.getId(), each.getAddress()));
+      if (status.getRole().equals("listener")) {
+        addresses.put(status.getId(), status.getAddress());
+      }
+    }
+    return addresses;
+  }
+
+  private Node node(String id, String address, boolean voter) {
+    NodeStatus status = answers.get(id);
+    String problem =
+        status != null
+            ? status.getProblem()
+            : failures.getOrDefault(address, "another node answers at " + address);
+    return new Node(id, address, voter, status, problem);
+  }
+}

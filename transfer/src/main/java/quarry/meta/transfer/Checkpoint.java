@@ -1,0 +1,61 @@
+package quarry.meta.transfer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * How far an import has come: every row before this position is durable.
+ *
+ * @param version of the file's format
+ * @param input the number of the file being read, from 0
+ * @param rows how many rows of that file are done
+ */
+record Checkpoint(int version, int input, long rows, ImportReport report) {
+  private static final int VERSION = 1;
+  static final Checkpoint START = new Checkpoint(VERSION, 0, 0, ImportReport.EMPTY);
+
+  /**
+   * The name covers everything that gives a position its meaning, so a changed file starts afresh.
+   */
+  static Path fileFor(Path folder, String clusterId, List<Input> inputs, ImportOptions options)
+      throws IOException {
+    StringBuilder job = new StringBuilder(clusterId).append(options.reading());
+    for (Input input : inputs) {
+      Path file = input.file();
+      job.append(
+          List.of(
+              file.toRealPath(),
+              Files.size(file),
+              Files.getLastModifiedTime(file),
+              input.schema()));
+    }
+    return folder.resolve(
+        "quarry-import-" + DigestUtils.sha256Hex(job.toString()).substring(0, 16) + ".json");
+  }
+
+  /** Reads the file. If it is missing or unusable, starting again is slower but just as right. */
+  static Checkpoint read(Path file) throws IOException {
+    try {
+      Checkpoint saved =
+          Files.exists(file) ? JsonRows.JSON.readValue(file.toFile(), Checkpoint.class) : START;
+      return saved != null && saved.version == VERSION && saved.report != null ? saved : START;
+    } catch (JsonProcessingException tornByAPowerCut) {
+      return START;
+    }
+  }
+
+  Checkpoint advancedTo(int newInput, long newRows, ImportReport added) {
+    return new Checkpoint(VERSION, newInput, newRows, report.plus(added));
+  }
+
+  void write(Path file) throws IOException {
+    Path next = Path.of(file + ".next");
+    Files.writeString(next, JsonRows.JSON.writeValueAsString(this) + "\n");
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

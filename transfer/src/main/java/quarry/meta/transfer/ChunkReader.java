@@ -1,0 +1,139 @@
+package quarry.meta.transfer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts the inputs into chunks, from a checkpoint on, and reports each bad row as it is met. */
+final class ChunkReader implements Closeable {
+  private final List<Input> inputs;
+  private final ImportOptions options;
+  private final Observer observer;
+  private final RowDecoder decoder;
+  private final long totalBytes;
+  private long finishedBytes;
+  private int input;
+  private long rowsInInput;
+  private long rowsToSkip;
+  private long rowsSeen;
+  private long badRows;
+  private @Nullable TextFile text;
+  private @Nullable RowReader rows;
+
+  ChunkReader(List<Input> inputs, Checkpoint start, ImportOptions options, Observer observer)
+      throws IOException {
+    this.inputs = inputs;
+    this.options = options;
+    this.observer = observer;
+    this.decoder = new RowDecoder(options);
+    this.input = start.input();
+    this.rowsToSkip = start.rows();
+    ImportReport done = start.report();
+    this.badRows = done.bad();
+    this.rowsSeen = done.written() + done.unchanged() + done.superseded() + done.bad();
+    this.totalBytes = bytesOf(inputs);
+    this.finishedBytes = bytesOf(inputs.subList(0, input));
+  }
+
+  boolean hasMore() {
+    return input < inputs.size();
+  }
+
+  /** The number of the file that the next row comes from. */
+  int input() {
+    return input;
+  }
+
+  long rowsInInput() {
+    return rowsInInput;
+  }
+
+  Chunk next() throws IOException {
+    Chunk chunk = new Chunk();
+    while (hasMore() && !chunk.isFull()) {
+      RowReader reader = rows != null ? rows : open(inputs.get(input));
+      try {
+        if (!readRow(reader, chunk)) {
+          finishInput();
+        }
+      } catch (IOException e) {
+        throw new IOException(
+            place(reader) + Objects.requireNonNullElse(e.getMessage(), "cut short"), e);
+      }
+    }
+    long bytes = finishedBytes + (text == null ? 0 : text.bytesRead());
+    observer.onProgress((double) bytes / Math.max(1, totalBytes), rowsSeen);
+    return chunk;
+  }
+
+  /** Returns false at the end of the file. */
+  private boolean readRow(RowReader reader, Chunk chunk) throws IOException {
+    boolean isNew = rowsInInput >= rowsToSkip;
+    try {
+      Row row = reader.next();
+      if (row == null) {
+        return false;
+      } else if (isNew) {
+        decoder.addTo(chunk, row);
+      }
+    } catch (BadRow bad) {
+      if (isNew) {
+        chunk.countBad();
+        report(place(reader) + bad.getMessage());
+      }
+    }
+    rowsInInput++;
+    rowsSeen += isNew ? 1 : 0;
+    return true;
+  }
+
+  private void report(String badRow) {
+    observer.onNotice(badRow);
+    if (++badRows > options.maxBadRows()) {
+      throw new IllegalArgumentException(
+          "Stopped at bad row number " + badRows + ". Correct the file, or raise --max-bad-rows");
+    }
+  }
+
+  private String place(RowReader reader) {
+    return inputs.get(input).file() + ":" + reader.line() + ": ";
+  }
+
+  private RowReader open(Input next) throws IOException {
+    next.verify();
+    text = TextFile.open(next.file(), options.encoding());
+    try {
+      rows = next.rows(text, observer);
+      return rows;
+    } catch (IOException e) {
+      throw new IOException(next.file() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void finishInput() throws IOException {
+    close();
+    finishedBytes += Files.size(inputs.get(input++).file());
+    rowsInInput = 0;
+    rowsToSkip = 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (text != null) {
+      text.close();
+    }
+    text = null;
+    rows = null;
+  }
+
+  private static long bytesOf(List<Input> files) throws IOException {
+    long bytes = 0;
+    for (Input each : files) {
+      bytes += Files.size(each.file());
+    }
+    return bytes;
+  }
+}

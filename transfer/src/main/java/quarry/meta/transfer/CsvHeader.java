@@ -1,0 +1,58 @@
+package quarry.meta.transfer;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * A CSV file's separator and columns.
+ *
+ * @param linesBefore how many lines precede the first row
+ */
+record CsvHeader(char separator, List<String> names, int linesBefore) {
+  private static final String SEPARATORS = ",;\t|";
+
+  /** Room for a title, notes and a spreadsheet's "sep=" line. */
+  private static final int SEARCHED_LINES = 20;
+
+  /** Reads up to the first line that, under one of the separators, names a key and a size. */
+  static CsvHeader find(BufferedReader text) throws IOException {
+    for (int number = 1; number <= SEARCHED_LINES; number++) {
+      String line = text.readLine();
+      for (int i = 0; line != null && i < SEPARATORS.length(); i++) {
+        CsvHeader header =
+            new CsvHeader(SEPARATORS.charAt(i), split(line, SEPARATORS.charAt(i)), number);
+        if (header.hasKeyAndSize()) {
+          return header;
+        }
+      }
+    }
+    throw new IOException(
+        "no header names the columns 'key' and 'size'. For an S3 Inventory, import its"
+            + " manifest.json");
+  }
+
+  static CSVFormat format(char separator) {
+    return CSVFormat.RFC4180.builder().setDelimiter(separator).get();
+  }
+
+  boolean hasKeyAndSize() {
+    return has(Column.KEY) && has(Column.SIZE);
+  }
+
+  boolean has(Column column) {
+    return names.stream().anyMatch(name -> Column.named(name) == column);
+  }
+
+  private static List<String> split(String line, char separator) throws IOException {
+    try (CSVParser parser = CSVParser.parse(line, format(separator))) {
+      return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of());
+    } catch (UncheckedIOException notWithThisSeparator) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package quarry.meta.transfer;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Texts;
+
+/** The rows of a CSV file behind its header. */
+final class CsvRows implements RowReader {
+  private final CsvHeader header;
+  private final Row.Dialect dialect;
+  private final List<@Nullable Column> columns = new ArrayList<>();
+  private final CSVParser parser;
+  private final Iterator<CSVRecord> records;
+  private final TextFile file;
+
+  /** The columns up to the last one that has a name; a separator may end the header. */
+  private final int namedColumns;
+
+  private long line;
+
+  CsvRows(
+      TextFile file,
+      Reader rest,
+      CsvHeader header,
+      Row.Dialect dialect,
+      Consumer<String> unknownName)
+      throws IOException {
+    this.file = file;
+    this.header = header;
+    this.dialect = dialect;
+    int named = 0;
+    for (String name : header.names()) {
+      Column column = Column.named(name);
+      if (column != null && columns.contains(column)) {
+        throw new IOException("the column " + Texts.quote(name) + " repeats an earlier one");
+      }
+      columns.add(column);
+      named = name.isBlank() ? named : columns.size();
+      if (column == null && !name.isBlank()) {
+        unknownName.accept(name);
+      }
+    }
+    this.namedColumns = named;
+    this.parser = CsvHeader.format(header.separator()).parse(rest);
+    this.records = parser.iterator();
+  }
+
+  @Override
+  public @Nullable Row next() throws IOException, BadRow {
+    while (true) {
+      line = header.linesBefore() + parser.getCurrentLineNumber() + 1;
+      file.endRow();
+      String[] fields = nextFields();
+      if (fields == null) {
+        return null;
+      } else if (!isBlankFrom(fields, 0)) {
+        return toRow(fields);
+      }
+    }
+  }
+
+  @Override
+  public long line() {
+    return line;
+  }
+
+  private String @Nullable [] nextFields() throws IOException {
+    try {
+      return records.hasNext() ? records.next().values() : null;
+    } catch (UncheckedIOException e) {
+      throw e.getCause() instanceof CSVException
+          ? new IOException("a quoted field is not closed, or has text behind its closing quote", e)
+          : Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  private Row toRow(String[] fields) throws BadRow {
+    if (fields.length < namedColumns || !isBlankFrom(fields, namedColumns)) {
+      throw new BadRow("the row has " + fields.length + " fields, and the header " + namedColumns);
+    }
+    Row row = new Row(dialect);
+    for (int i = 0; i < namedColumns; i++) {
+      Column column = columns.get(i);
+      // CSV cannot tell an empty field from a missing one.
+      if (column != null && !fields[i].isEmpty()) {
+        row.set(column, fields[i]);
+      }
+    }
+    return row;
+  }
+
+  private static boolean isBlankFrom(String[] fields, int first) {
+    for (int i = first; i < fields.length; i++) {
+      if (!fields[i].isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

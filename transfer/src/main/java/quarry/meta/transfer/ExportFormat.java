@@ -1,0 +1,97 @@
+package quarry.meta.transfer;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.Cursor;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/**
+ * An export, version 1: JSON Lines with a first line that names the format, a line for each bucket,
+ * a line for each object, and a last line that counts those, so that a cut is noticed.
+ */
+final class ExportFormat {
+  static final String NAME = "quarry-meta-export";
+  private static final int VERSION = 1;
+
+  private ExportFormat() {}
+
+  static void writeStart(JsonGenerator out, Cursor at) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("format", NAME);
+    out.writeNumberField("version", VERSION);
+    out.writeStringField("clusterId", at.clusterId());
+    out.writeNumberField("index", at.index());
+    endLine(out);
+  }
+
+  static boolean isStart(JsonNode line) throws IOException {
+    if (!line.path("format").asText().equals(NAME)) {
+      return false;
+    } else if (line.path("version").asInt() != VERSION) {
+      throw new IOException("this program reads version " + VERSION + " of the export format only");
+    }
+    return true;
+  }
+
+  static void writeEnd(JsonGenerator out, long rows) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("end", NAME);
+    out.writeNumberField("rows", rows);
+    endLine(out);
+  }
+
+  static boolean isEnd(JsonNode line, long rowsRead) throws IOException {
+    if (!line.path("end").asText().equals(NAME)) {
+      return false;
+    } else if (rowsRead < 0) {
+      throw new IOException("the export's first line is missing");
+    } else if (line.path("rows").asLong(-1) != rowsRead) {
+      throw new IOException(
+          "the export was written with " + line.path("rows") + " rows, but has " + rowsRead);
+    }
+    return true;
+  }
+
+  static void writeBucket(JsonGenerator out, BucketInfo bucket) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("bucket", bucket.name());
+    out.writeNumberField("createdMs", bucket.created().toEpochMilli());
+    endLine(out);
+  }
+
+  static void writeObject(JsonGenerator out, String bucket, ObjectRecord record)
+      throws IOException {
+    out.writeStartObject();
+    out.writeStringField("bucket", bucket);
+    out.writeFieldName("key");
+    out.writeUTF8String(record.getKey().toByteArray(), 0, record.getKey().size());
+    out.writeNumberField("size", record.getSize());
+    out.writeStringField("etag", record.getEtag());
+    out.writeNumberField("modifiedMs", record.getModifiedMs());
+    if (!record.getStorageClass().isEmpty()) {
+      out.writeStringField("storageClass", record.getStorageClass());
+    }
+    if (!record.getLocation().isEmpty()) {
+      out.writeBinaryField("location", record.getLocation().toByteArray());
+    }
+    if (record.getUserMetadataCount() > 0) {
+      out.writeObjectFieldStart("userMetadata");
+      for (MetadataEntry entry : record.getUserMetadataList()) {
+        out.writeStringField(entry.getName(), entry.getValue());
+      }
+      out.writeEndObject();
+    }
+    if (record.hasBody()) {
+      out.writeBinaryField("body", record.getBody().toByteArray());
+    }
+    endLine(out);
+  }
+
+  private static void endLine(JsonGenerator out) throws IOException {
+    out.writeEndObject();
+    out.writeRaw('\n');
+  }
+}

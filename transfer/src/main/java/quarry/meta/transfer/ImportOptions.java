@@ -1,0 +1,44 @@
+package quarry.meta.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How files are read and loaded.
+ *
+ * @param format of every file; null to go by each one's name
+ * @param bucket for rows that name none
+ * @param encoding of files without a byte-order mark
+ * @param timeZone for times that name none; without it, such a time is a bad row
+ * @param overwrite whether a row replaces even an object that was modified later
+ * @param maxBadRows the import stops once it has met more than this many
+ */
+public record ImportOptions(
+    @Nullable Format format,
+    @Nullable String bucket,
+    Charset encoding,
+    @Nullable ZoneId timeZone,
+    boolean overwrite,
+    long maxBadRows) {
+  /** Past this many, the file is more likely misread than flawed. */
+  public static final long DEFAULT_MAX_BAD_ROWS = 1000;
+
+  public static final ImportOptions DEFAULTS =
+      new ImportOptions(null, null, UTF_8, null, false, DEFAULT_MAX_BAD_ROWS);
+
+  /** The options that decide what is stored, as text. */
+  String reading() {
+    return new ImportOptions(format, bucket, encoding, timeZone, overwrite, 0).toString();
+  }
+
+  /** A kind of input. */
+  public enum Format {
+    CSV,
+    JSONL,
+    /** An S3 Inventory's manifest.json. */
+    INVENTORY
+  }
+}

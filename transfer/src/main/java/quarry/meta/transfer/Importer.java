@@ -1,0 +1,84 @@
+package quarry.meta.transfer;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import quarry.meta.client.QuarryClient;
+
+/**
+ * Loads files into a cluster in bounded memory. One chunk of rows is read while the one before is
+ * stored. Chunks are stored in order, so the result does not depend on timing, and a checkpoint
+ * follows each.
+ */
+public final class Importer {
+  private final List<Input> inputs = new ArrayList<>();
+  private final ImportOptions options;
+  private final Observer observer;
+
+  /** Finds every input, so that a missing one is reported before anything is stored. */
+  public Importer(List<Path> files, ImportOptions options, Observer observer) throws IOException {
+    this.options = options;
+    this.observer = observer;
+    for (Path file : files) {
+      inputs.addAll(Input.resolve(file, options));
+    }
+  }
+
+  /** Reads every row and stores none. */
+  public ImportReport check() throws IOException {
+    ImportReport report = ImportReport.EMPTY;
+    try (ChunkReader reader = new ChunkReader(inputs, Checkpoint.START, options, observer)) {
+      while (reader.hasMore()) {
+        Chunk chunk = reader.next();
+        report = report.plus(chunk.dropped()).plus(new ImportReport(chunk.objectCount(), 0, 0, 0));
+      }
+    }
+    return report;
+  }
+
+  /**
+   * Stores every good row, making buckets as needed. After a failure, the same call resumes.
+   *
+   * @param stateFolder where the checkpoint is kept until the import ends
+   */
+  public ImportReport load(QuarryClient client, Path stateFolder) throws IOException {
+    Path stateFile = Checkpoint.fileFor(stateFolder, client.clusterId(), inputs, options);
+    Checkpoint start = Checkpoint.read(stateFile);
+    if (!start.equals(Checkpoint.START)) {
+      observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
+    }
+    ChunkWriter writer = new ChunkWriter(client, options.overwrite());
+    CompletableFuture<Checkpoint> stored = CompletableFuture.completedFuture(start);
+    try (ExecutorService writing = Executors.newSingleThreadExecutor();
+        ChunkReader reader = new ChunkReader(inputs, start, options, observer)) {
+      while (reader.hasMore()) {
+        Chunk chunk = reader.next();
+        Checkpoint reached =
+            stored.join().advancedTo(reader.input(), reader.rowsInInput(), chunk.dropped());
+        stored =
+            CompletableFuture.supplyAsync(() -> store(writer, chunk, reached, stateFile), writing);
+      }
+    }
+    ImportReport report = stored.join().report();
+    Files.deleteIfExists(stateFile);
+    return report;
+  }
+
+  private Checkpoint store(ChunkWriter writer, Chunk chunk, Checkpoint reached, Path stateFile) {
+    Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), writer.write(chunk));
+    try {
+      if (done.input() < inputs.size()) {
+        done.write(stateFile);
+      }
+      return done;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package quarry.meta.transfer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.protocol.Texts;
+
+/** Reads an S3 Inventory's manifest, and finds its data files in the downloaded folders. */
+final class Inventory {
+  private Inventory() {}
+
+  static List<Input> read(Path manifestFile) throws IOException {
+    JsonNode manifest;
+    try {
+      manifest = JsonRows.JSON.readTree(manifestFile.toFile());
+    } catch (JsonProcessingException e) {
+      throw invalid(manifestFile, "is not valid JSON: " + e.getOriginalMessage());
+    }
+    if (!manifest.path("files").isArray()) {
+      throw invalid(manifestFile, "is not an inventory's manifest: it has no list of files");
+    }
+    String format = manifest.path("fileFormat").asText();
+    if (!format.equalsIgnoreCase("CSV")) {
+      throw invalid(
+          manifestFile, "has the format " + Texts.quote(format) + "; only CSV can be read");
+    }
+    List<String> schema = List.of(manifest.path("fileSchema").asText().split(",", -1));
+    if (!new CsvHeader(',', schema, 0).hasKeyAndSize()) {
+      throw invalid(
+          manifestFile,
+          "has no Key and Size in its fileSchema; add Size to the inventory's fields");
+    }
+    List<Input> inputs = new ArrayList<>();
+    for (JsonNode entry : manifest.path("files")) {
+      Path data = locate(manifestFile, entry.path("key").asText());
+      inputs.add(
+          new Input(
+              data, ImportOptions.Format.INVENTORY, schema, entry.path("MD5checksum").asText("")));
+    }
+    return inputs;
+  }
+
+  /**
+   * The key is relative to a bucket, of which any part may have been downloaded. So each ending of
+   * the key, longest first, is tried from the manifest's folder and the folders above it.
+   */
+  private static Path locate(Path manifestFile, String key) {
+    List<String> parts = List.of(key.split("/", -1));
+    if (parts.contains("..") || key.indexOf('\0') >= 0) {
+      throw invalid(manifestFile, "names a file outside the inventory: " + Texts.quote(key));
+    }
+    Path home = manifestFile.toAbsolutePath().normalize().getParent();
+    for (int first = 0; first < parts.size(); first++) {
+      String[] ending = parts.subList(first, parts.size()).toArray(String[]::new);
+      for (Path folder = home; folder != null; folder = folder.getParent()) {
+        Path candidate = Path.of(folder.toString(), ending);
+        if (Files.isRegularFile(candidate)) {
+          return candidate;
+        }
+      }
+    }
+    throw invalid(
+        manifestFile, "names " + Texts.quote(key) + ", which is not beside it or in ../data");
+  }
+
+  private static IllegalArgumentException invalid(Path manifestFile, String problem) {
+    return new IllegalArgumentException(manifestFile + " " + problem);
+  }
+}

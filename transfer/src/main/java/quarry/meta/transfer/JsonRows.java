@@ -1,0 +1,137 @@
+package quarry.meta.transfer;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Texts;
+
+/** The rows of a JSON Lines file. An export must also be whole: see {@link ExportFormat}. */
+final class JsonRows implements RowReader {
+  static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  /** Bounds what is remembered of a file whose field names never repeat. */
+  private static final int MAX_NAMES = 100;
+
+  private final TextFile file;
+  private final BufferedReader lines;
+  private final Consumer<String> unknownName;
+  private final Map<String, Optional<Column>> columns = new HashMap<>();
+  private long line;
+
+  /** The rows of the export being read, or -1 outside an export. */
+  private long exportRows = -1;
+
+  JsonRows(TextFile file, Consumer<String> unknownName) {
+    this.file = file;
+    this.lines = new BufferedReader(file);
+    this.unknownName = unknownName;
+  }
+
+  @Override
+  public @Nullable Row next() throws IOException, BadRow {
+    while (true) {
+      line++;
+      file.endRow();
+      String text = lines.readLine();
+      if (text == null) {
+        requireNoOpenExport();
+        return null;
+      }
+      if (text.contains(ExportFormat.NAME) && acceptMark(text)) {
+        continue;
+      }
+      if (!text.isBlank()) {
+        exportRows += exportRows < 0 ? 0 : 1;
+        return parse(text);
+      }
+    }
+  }
+
+  @Override
+  public long line() {
+    return line;
+  }
+
+  /** Takes an export's first or last line; returns false for any other. */
+  private boolean acceptMark(String text) throws IOException {
+    JsonNode mark;
+    try {
+      mark = JSON.readTree(text);
+    } catch (JsonProcessingException reportedAsARow) {
+      return false;
+    }
+    if (ExportFormat.isStart(mark)) {
+      requireNoOpenExport();
+      exportRows = 0;
+      return true;
+    } else if (ExportFormat.isEnd(mark, exportRows)) {
+      exportRows = -1;
+      return true;
+    }
+    return false;
+  }
+
+  private void requireNoOpenExport() throws IOException {
+    if (exportRows >= 0) {
+      throw new IOException("the export is cut short: its last line is missing");
+    }
+  }
+
+  private Row parse(String text) throws IOException, BadRow {
+    Row row = new Row(exportRows < 0 ? Row.Dialect.PLAIN : Row.Dialect.EXPORT);
+    try (JsonParser parser = JSON.createParser(text)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new BadRow("the line is not a JSON object");
+      }
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        readField(parser, name, row);
+      }
+      if (parser.nextToken() != null) {
+        throw new BadRow("the line holds more than one JSON value");
+      }
+    } catch (JsonProcessingException e) {
+      throw new BadRow("the line is not valid JSON: " + Texts.escape(e.getOriginalMessage()));
+    }
+    return row;
+  }
+
+  private void readField(JsonParser parser, String name, Row row) throws IOException, BadRow {
+    JsonToken value = parser.nextToken();
+    Column column = column(name);
+    if (column == null || value == JsonToken.VALUE_NULL) {
+      parser.skipChildren();
+    } else if (value.isScalarValue()) {
+      row.set(column, parser.getText());
+    } else if (column == Column.USER_METADATA) {
+      row.set(column, JSON.readTree(parser).toString());
+    } else {
+      throw new BadRow(Texts.quote(name) + " must be a string or a number");
+    }
+  }
+
+  private @Nullable Column column(String name) {
+    Optional<Column> known = columns.get(name);
+    if (known != null) {
+      return known.orElse(null);
+    }
+    Column column = Column.named(name);
+    if (columns.size() < MAX_NAMES) {
+      columns.put(name, Optional.ofNullable(column));
+      if (column == null) {
+        unknownName.accept(name);
+      }
+    }
+    return column;
+  }
+}

@@ -1,0 +1,173 @@
+package quarry.meta.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.commons.codec.DecoderException;
+import org.apache.commons.codec.net.URLCodec;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/** Turns a row's text into a bucket or a valid put. It never guesses at an ambiguous value. */
+final class RowDecoder {
+  private final ImportOptions options;
+
+  RowDecoder(ImportOptions options) {
+    this.options = options;
+  }
+
+  void addTo(Chunk chunk, Row row) throws BadRow {
+    String bucket = bucket(row);
+    if (row.exact(Column.CREATED_MS) != null && row.exact(Column.KEY) == null) {
+      long createdMs = number(row, Column.CREATED_MS, "createdMs");
+      check(Validation.check(newBucket(bucket, createdMs)));
+      chunk.addBucket(bucket, createdMs);
+    } else if (flag(row, Column.IS_DELETE_MARKER, false) || !flag(row, Column.IS_LATEST, true)) {
+      chunk.countSuperseded();
+    } else {
+      Put put = put(row);
+      check(Validation.check(bucket, put));
+      chunk.add(bucket, put);
+    }
+  }
+
+  private static Request newBucket(String bucket, long createdMs) {
+    CreateBucket.Builder create = CreateBucket.newBuilder().setCreatedMs(createdMs);
+    return Request.newBuilder()
+        .setWrite(Write.newBuilder().setBucket(bucket).setCreateBucket(create))
+        .build();
+  }
+
+  private static void check(@Nullable Reply refusal) throws BadRow {
+    if (refusal != null) {
+      throw new BadRow(refusal.getMessage());
+    }
+  }
+
+  private String bucket(Row row) throws BadRow {
+    String bucket = row.text(Column.BUCKET);
+    if (!bucket.isEmpty()) {
+      return bucket;
+    } else if (options.bucket() == null) {
+      throw new BadRow("the row names no bucket; give one with --bucket");
+    }
+    return options.bucket();
+  }
+
+  private Put put(Row row) throws BadRow {
+    ObjectRecord.Builder record =
+        ObjectRecord.newBuilder()
+            .setKey(key(row))
+            .setSize(number(row, Column.SIZE, "size"))
+            .setEtag(etag(row))
+            .setLocation(base64(row, Column.LOCATION, "location"));
+    String storageClass = row.text(Column.STORAGE_CLASS);
+    record.setStorageClass(storageClass.equals("STANDARD") ? "" : storageClass);
+    if (row.exact(Column.BODY) != null) {
+      record.setBody(base64(row, Column.BODY, "body"));
+    }
+    addUserMetadata(row.text(Column.USER_METADATA), record);
+    boolean dated = true;
+    if (!row.text(Column.MODIFIED_MS).isEmpty()) {
+      record.setModifiedMs(number(row, Column.MODIFIED_MS, "modifiedMs"));
+    } else if (!row.text(Column.MODIFIED).isEmpty()) {
+      record.setModifiedMs(Times.parseMillis(row.text(Column.MODIFIED), options.timeZone()));
+    } else {
+      dated = false;
+    }
+    return Put.newBuilder().setRecord(record).setKeepModified(dated).build();
+  }
+
+  private static ByteString key(Row row) throws BadRow {
+    String key = Objects.requireNonNullElse(row.exact(Column.KEY), "");
+    byte[] bytes = key.getBytes(UTF_8);
+    try {
+      return UnsafeByteOperations.unsafeWrap(
+          row.dialect == Row.Dialect.INVENTORY ? URLCodec.decodeUrl(bytes) : bytes);
+    } catch (DecoderException e) {
+      throw new BadRow(
+          "the key " + Texts.quote(key) + " is not URL-encoded, as an inventory's are");
+    }
+  }
+
+  private static String etag(Row row) {
+    String etag = row.text(Column.ETAG);
+    boolean quoted = etag.length() >= 2 && etag.startsWith("\"") && etag.endsWith("\"");
+    return quoted && row.dialect != Row.Dialect.EXPORT
+        ? etag.substring(1, etag.length() - 1)
+        : etag;
+  }
+
+  /**
+   * Digits only: 1.234 and 1,234 mean different things in different places, and 1E+10 is rounded.
+   */
+  private static long number(Row row, Column column, String name) throws BadRow {
+    String text = row.text(column);
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new BadRow(
+          text.isEmpty()
+              ? name + " is missing"
+              : name + " " + Texts.quote(text) + " is not a whole number in plain digits");
+    }
+  }
+
+  private static boolean flag(Row row, Column column, boolean ifEmpty) throws BadRow {
+    String text = row.text(column);
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "" -> ifEmpty;
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw new BadRow(Texts.quote(text) + " is neither true nor false");
+    };
+  }
+
+  private static ByteString base64(Row row, Column column, String name) throws BadRow {
+    String text = row.text(column);
+    try {
+      return text.isEmpty()
+          ? ByteString.EMPTY
+          : ByteString.copyFrom(Base64.getDecoder().decode(text));
+    } catch (IllegalArgumentException e) {
+      throw new BadRow(name + " " + Texts.quote(text) + " is not Base64");
+    }
+  }
+
+  private static void addUserMetadata(String text, ObjectRecord.Builder record) throws BadRow {
+    if (text.isEmpty()) {
+      return;
+    }
+    String rule = "userMetadata must be a JSON object of strings";
+    try {
+      JsonNode object = JsonRows.JSON.readTree(text);
+      if (!object.isObject()) {
+        throw new BadRow(rule);
+      }
+      for (Map.Entry<String, JsonNode> entry : object.properties()) {
+        String value = entry.getValue().textValue();
+        if (value == null || !TextFile.isWellFormed(entry.getKey() + "=" + value)) {
+          throw new BadRow(rule);
+        }
+        record.addUserMetadata(MetadataEntry.newBuilder().setName(entry.getKey()).setValue(value));
+      }
+    } catch (JsonProcessingException e) {
+      throw new BadRow(rule);
+    }
+  }
+}

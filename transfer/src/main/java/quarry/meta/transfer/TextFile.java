@@ -1,0 +1,94 @@
+package quarry.meta.transfer;
+
+import java.io.BufferedInputStream;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/** A file's text, unpacked if its name ends in {@code .gz}, and read in bounded memory. */
+final class TextFile extends FilterReader {
+  /** Far above any valid row. Stops an unclosed quote from swallowing a huge file. */
+  static final int MAX_ROW_CHARS = 1 << 20;
+
+  /** Stands for undecodable bytes. Unlike U+FFFD, no valid text holds half a surrogate pair. */
+  private static final String UNDECODABLE = "\uDBFF";
+
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private final BoundedInputStream counted;
+  private long charsInRow;
+
+  private TextFile(Reader text, BoundedInputStream counted) {
+    super(text);
+    this.counted = counted;
+  }
+
+  static TextFile open(Path file, Charset usualEncoding) throws IOException {
+    BoundedInputStream counted = BoundedInputStream.builder().setPath(file).get();
+    try {
+      InputStream bytes = isGzipped(file) ? new GZIPInputStream(counted, BUFFER_BYTES) : counted;
+      BOMInputStream marked =
+          BOMInputStream.builder()
+              .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))
+              .setByteOrderMarks(
+                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .get();
+      CharsetDecoder decoder =
+          (marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : usualEncoding)
+              .newDecoder()
+              .onMalformedInput(CodingErrorAction.REPLACE)
+              .onUnmappableCharacter(CodingErrorAction.REPLACE)
+              .replaceWith(UNDECODABLE);
+      return new TextFile(new InputStreamReader(marked, decoder), counted);
+    } catch (IOException e) {
+      counted.close();
+      throw new IOException(
+          file + ": " + Objects.requireNonNullElse(e.getMessage(), "cut short"), e);
+    }
+  }
+
+  static boolean isGzipped(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+  }
+
+  /** Whether the text was decoded without loss, and can be encoded as UTF-8. */
+  static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long bytesRead() {
+    return counted.getCount();
+  }
+
+  void endRow() {
+    charsInRow = 0;
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    if (charsInRow > MAX_ROW_CHARS) {
+      throw new IOException("the row is longer than 1 MiB; is a quote left open?");
+    }
+    int count = super.read(buffer, offset, length);
+    charsInRow += count;
+    return count;
+  }
+}

@@ -1,0 +1,194 @@
+package quarry.meta.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/** From files to the puts that would be stored. */
+class ReadingTest {
+  private static final String CSV =
+      """
+      bucket,key,size,etag,storageClass,modified
+      logs,"a,b é",42,abc,GLACIER,2025-03-01T10:00:00.000Z
+      logs, c,0,def,STANDARD,2025-03-01T10:00:00Z
+      """;
+  private static final List<String> ROWS =
+      List.of("logs|a,b é|42|abc|GLACIER|1740823200000", "logs| c|0|def||1740823200000");
+
+  @TempDir private Path dir;
+  private final List<String> notices = new ArrayList<>();
+
+  @Test
+  void csvReadsTheSameHoweverItWasSaved() throws IOException {
+    String semicolons = CSV.replace(',', ';').replace("a;b", "a,b");
+    for (String text :
+        List.of(
+            CSV,
+            "\uFEFF" + CSV.replace("\n", "\r\n"),
+            "sep=;\n" + semicolons,
+            "My keys\n\n" + semicolons.replace("\n", ";\n\n;;;;;\n"),
+            CSV.replace("bucket,key", " Bucket ,KEY")
+                .replace("storageClass,modified", "Storage class,last_modified"),
+            CSV.replace("abc", "\"\"\"abc\"\"\"")
+                .replace("T10:00:00Z", " 11:00:00+01:00")
+                .strip())) {
+      assertThat(read("keys.csv", text.getBytes(UTF_8))).as(text).isEqualTo(ROWS);
+    }
+    assertThat(read("keys.txt", ("\uFEFF" + semicolons.replace(';', '\t')).getBytes(UTF_16LE)))
+        .isEqualTo(ROWS);
+    assertThat(read("keys.csv.gz", gzip(CSV))).isEqualTo(ROWS);
+  }
+
+  @Test
+  void eachBadRowIsNamedAndTheRestAreRead() throws IOException {
+    String text =
+        """
+        bucket,key,size,modified
+        logs,"two
+        lines",1,
+        logs,k,1.000,
+        logs,k,1,01/02/2024
+        logs,k,1,2024-01-02 10:00
+        logs,k,1
+        Logs,k,1,
+        logs,café,1,
+        logs,last,2,
+        """;
+    assertThat(read("k.csv", text.getBytes(ISO_8859_1)))
+        .containsExactly("logs|two\nlines|1|||0", "logs|last|2|||0");
+    List<String> expected =
+        List.of(
+            "4: size '1.000'",
+            "5: the time '01/02/2024'",
+            "6: .* --time-zone",
+            "7: .* 3 fields",
+            "8: .*'Logs'",
+            "9: .* --encoding");
+    assertThat(notices)
+        .zipSatisfy(
+            expected, (notice, pattern) -> assertThat(notice).containsPattern("k.csv:" + pattern));
+  }
+
+  @Test
+  void openQuoteStopsTheImportAtItsLine() {
+    for (int rows : List.of(1, 200_000)) {
+      String text = "bucket,size,key\nlogs,1,\"open\n" + "logs,1,more\n".repeat(rows);
+      assertThatThrownBy(() -> read("k.csv", text.getBytes(UTF_8)))
+          .hasMessageContainingAll("k.csv:2:", "quote");
+    }
+  }
+
+  @Test
+  void jsonLinesAreReadOneByOne() throws IOException {
+    String text =
+        """
+        {"Bucket":"logs","key":"a,b é","size":"42","etag":"abc","storage_class":"GLACIER","modifiedMs":1740823200000}
+
+        {"bucket":"logs","key":"cut
+        {"bucket":"logs","key":"\\ud800","size":1}
+        {"bucket":"logs","key":" c","size":0,"etag":"def","lastModified":"Sat, 01 Mar 2025 10:00:00 GMT","body":null}
+        """;
+    assertThat(read("k.jsonl", text.getBytes(UTF_8))).isEqualTo(ROWS);
+    assertThat(notices)
+        .extracting(notice -> notice.replaceAll(".*k.jsonl:([0-9]+):.*", "$1"))
+        .containsExactly("3", "4");
+  }
+
+  @Test
+  void exportThatLostLinesIsRefused() {
+    String start = "{\"format\":\"quarry-meta-export\",\"version\":1}\n";
+    String end = "{\"end\":\"quarry-meta-export\",\"rows\":1}\n";
+    assertThatThrownBy(() -> read("e.jsonl", start.getBytes(UTF_8)))
+        .hasMessageContaining("cut short");
+    assertThatThrownBy(() -> read("e.jsonl", (start + end).getBytes(UTF_8)))
+        .hasMessageContaining("but has 0");
+    assertThatThrownBy(() -> read("e.jsonl", start.replace('1', '2').getBytes(UTF_8)))
+        .hasMessageContaining("version");
+  }
+
+  @Test
+  void inventoryGivesLatestVersionsUnderDecodedKeys() throws IOException {
+    byte[] data =
+        gzip(
+            """
+            "logs","d%3D1/a+b%2Bc","v2","true","false","42","2025-03-01T10:00:00.000Z"
+            "logs","d%3D1/a+b%2Bc","v1","false","false","7","2025-03-02T10:00:00.000Z"
+            "logs","gone","v3","true","true","","2025-03-01T10:00:00.000Z"
+            """);
+    Path file = Files.write(Files.createDirectory(dir.resolve("data")).resolve("1.csv.gz"), data);
+    Files.createDirectory(dir.resolve("2025-03-03T01-00Z"));
+    byte[] manifest =
+        """
+        {"fileFormat": "CSV", "files": [{"key": "logs/daily/data/1.csv.gz", "MD5checksum": "%s"}],
+         "fileSchema": "Bucket, Key, VersionId, IsLatest, IsDeleteMarker, Size, LastModifiedDate"}
+        """
+            .formatted(DigestUtils.md5Hex(data))
+            .getBytes(UTF_8);
+    String name = "2025-03-03T01-00Z/manifest.json";
+    assertThat(read(name, manifest)).containsExactly("logs|d=1/a b+c|42|||1740823200000");
+    assertThat(notices).isEmpty();
+
+    Files.write(file, gzip(""));
+    assertThatThrownBy(() -> read(name, manifest)).hasMessageContaining("MD5");
+  }
+
+  private List<String> read(String name, byte[] content) throws IOException {
+    Observer observer =
+        new Observer() {
+          @Override
+          public void onProgress(double fraction, long rows) {}
+
+          @Override
+          public void onNotice(String message) {
+            notices.add(message);
+          }
+        };
+    List<Input> inputs =
+        Input.resolve(Files.write(dir.resolve(name), content), ImportOptions.DEFAULTS);
+    List<String> rows = new ArrayList<>();
+    try (ChunkReader reader =
+        new ChunkReader(inputs, Checkpoint.START, ImportOptions.DEFAULTS, observer)) {
+      reader
+          .next()
+          .objects
+          .forEach(
+              (bucket, puts) ->
+                  puts.values().forEach(put -> rows.add(line(bucket, put.getRecord()))));
+    }
+    return rows;
+  }
+
+  private static String line(String bucket, ObjectRecord record) {
+    return "%s|%s|%d|%s|%s|%d"
+        .formatted(
+            bucket,
+            record.getKey().toStringUtf8(),
+            record.getSize(),
+            record.getEtag(),
+            record.getStorageClass(),
+            record.getModifiedMs());
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}
