@@ -65,6 +65,10 @@ public final class PageCache {
     shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
+  public void clear() {
+    shards.clear();
+  }
+
   private byte @Nullable [] get(RowKey key, long directory, long index) {
     long unchangedSince = watches.unchangedSince(directory);
     if (unchangedSince > index) {

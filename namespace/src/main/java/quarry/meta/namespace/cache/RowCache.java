@@ -64,4 +64,8 @@ public final class RowCache {
     }
     shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
+
+  public void clear() {
+    shards.clear();
+  }
 }

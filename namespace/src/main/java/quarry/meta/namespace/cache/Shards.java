@@ -62,11 +62,21 @@ final class Shards {
       grown = 0;
     }
     if (grown < shards.length) {
-      Ring larger = new Ring(shardBytes, bytesPerSlot);
-      Shard shard = shards[grown++];
-      synchronized (shard) {
-        shard.ring = larger;
-      }
+      resize(shards[grown++], shardBytes);
+    }
+  }
+
+  /** Gives the memory back, so that a successor can have it. */
+  void clear() {
+    for (Shard shard : shards) {
+      resize(shard, 0);
+    }
+  }
+
+  private void resize(Shard shard, int bytes) {
+    Ring ring = new Ring(bytes, bytesPerSlot);
+    synchronized (shard) {
+      shard.ring = ring;
     }
   }
 

@@ -104,10 +104,12 @@ public final class AppliedState {
     }
   }
 
-  /** Waits for readers, then closes the store. */
+  /** Waits for readers, then closes the store and frees the caches. */
   public void close() {
     views.close();
     store.close();
+    rowCache.clear();
+    pageCache.clear();
   }
 
   private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {

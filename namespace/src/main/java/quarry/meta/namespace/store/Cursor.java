@@ -7,7 +7,7 @@ import java.util.Arrays;
  * that are valid until the next move.
  */
 public interface Cursor extends AutoCloseable {
-  /** Moves to the next row, or returns false at the end of the range. */
+  /** Moves to the next row. Once a move has returned false, the cursor can only be closed. */
   boolean next();
 
   /** Moves to the first row at or after {@code target}, which lies beyond the current row. */

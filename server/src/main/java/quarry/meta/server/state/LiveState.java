@@ -49,9 +49,9 @@ public final class LiveState implements AutoCloseable {
 
   /** Switches to an installed checkpoint, which is never behind the store that it replaces. */
   public synchronized void replace(OrderedStore store) {
-    Generation previous = current;
+    // Closed first, because the heap has no room for two sets of caches.
+    current.namespace.close();
     current = new Generation(new Namespace(store, options));
-    previous.namespace.close();
     if (stopped) {
       close();
     }

@@ -34,6 +34,12 @@ final class RocksCursor implements Cursor {
   /** Where the first move goes; null once it has been made. */
   private byte @Nullable [] from;
 
+  private byte[] to = {};
+  private Gaps gaps = Gaps.NONE;
+
+  /** The gap at whose start the iterator will stop, if that comes before the range's end. */
+  private Gaps.@Nullable Gap gapAhead;
+
   private final byte[] key = new byte[MAX_BOUND_BYTES];
   private byte[] value = new byte[256];
   private int keyLength;
@@ -49,11 +55,10 @@ final class RocksCursor implements Cursor {
     iterator = db.newIterator(options);
   }
 
-  void start(Snapshot snapshot, byte[] from, byte[] to) {
-    int length = Math.min(to.length, MAX_BOUND_BYTES);
-    boundBytes.put(0, to, 0, length);
-    bound.setLength(length);
+  void start(Snapshot snapshot, Gaps gaps, byte[] from, byte[] to) {
+    this.gaps = gaps;
     this.from = from;
+    this.to = to;
     seeksBeforeStepping = 0;
     try {
       iterator.refresh(snapshot);
@@ -69,7 +74,7 @@ final class RocksCursor implements Cursor {
       return seek(from);
     }
     iterator.next();
-    return arrive();
+    return arrive() || (gapAhead != null && jumpTo(gapAhead.end()));
   }
 
   @Override
@@ -86,8 +91,7 @@ final class RocksCursor implements Cursor {
       seeksBeforeStepping = SEEKS_AFTER_FAILED_STEPS;
     }
     from = null;
-    iterator.seek(target);
-    return arrive();
+    return jumpTo(target);
   }
 
   @Override
@@ -121,6 +125,26 @@ final class RocksCursor implements Cursor {
     iterator.close();
     options.close();
     bound.close();
+  }
+
+  /** Seeks in one stretch between gaps after another, until one has a row. */
+  private boolean jumpTo(byte[] target) {
+    while (Gaps.isBelow(target, to)) {
+      Gaps.Gap gap = gaps.atOrAfter(target);
+      gapAhead = gap != null && Gaps.isBelow(gap.start(), to) ? gap : null;
+      byte[] limit = gapAhead == null ? to : gapAhead.start();
+      if (Gaps.isBelow(target, limit)) {
+        int length = Math.min(limit.length, MAX_BOUND_BYTES);
+        boundBytes.put(0, limit, 0, length);
+        bound.setLength(length);
+        iterator.seek(target);
+        if (arrive()) {
+          return true;
+        }
+      }
+      target = gapAhead == null ? to : gapAhead.end();
+    }
+    return false;
   }
 
   private void fetchValue() {

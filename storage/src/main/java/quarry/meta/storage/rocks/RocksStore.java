@@ -52,6 +52,7 @@ public final class RocksStore implements OrderedStore {
   private final Options options;
   private final RocksDB db;
   private final CursorPool cursors;
+  private final GapFinder gapFinder;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
@@ -66,6 +67,7 @@ public final class RocksStore implements OrderedStore {
     this.options = options;
     this.db = db;
     this.cursors = new CursorPool(db);
+    this.gapFinder = new GapFinder(db);
   }
 
   /**
@@ -138,6 +140,7 @@ public final class RocksStore implements OrderedStore {
         }
       }
       db.write(unlogged, batch);
+      gapFinder.written(rows);
     } catch (RocksDBException e) {
       throw failure("write", e);
     }
@@ -148,7 +151,7 @@ public final class RocksStore implements OrderedStore {
     if (++views % VIEWS_PER_CURSOR_SWEEP == 0) {
       cursors.clear();
     }
-    return new RocksView(db, cursors);
+    return new RocksView(db, cursors, gapFinder.gaps());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,11 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.codec.Keys;
@@ -33,11 +38,13 @@ class RocksStoreTest {
     Random random = new Random(1);
     MemoryStore model = new MemoryStore();
     try (RocksStore store = RocksStore.create(folder, MEMORY)) {
-      for (int round = 0; round < 200; round++) {
+      for (int round = 0; round < 600; round++) {
         try (StoreView old = store.view()) {
           StoreView oldModel = model.view();
           List<Row> rows =
-              Stream.generate(() -> randomRow(random)).limit(random.nextInt(200)).toList();
+              random.nextBoolean()
+                  ? deleteRun(oldModel, random)
+                  : Stream.generate(() -> randomRow(random)).limit(random.nextInt(200)).toList();
           store.write(rows);
           model.write(rows);
           if (round % 20 == 0) {
@@ -49,6 +56,29 @@ class RocksStoreTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void deletesInNearlyListingOrderMergeIntoOneGap() throws RocksDBException {
+    List<byte[]> keys =
+        IntStream.range(0, 20_001).mapToObj(i -> Keys.numbered((byte) 1, i)).toList();
+    List<byte[]> order = new ArrayList<>(keys.subList(0, 20_000));
+    IntStream.range(0, 200)
+        .forEach(i -> Collections.shuffle(order.subList(100 * i, 100 * i + 100), new Random(i)));
+    try (RocksDB db = RocksDB.open(folder.toString())) {
+      for (byte[] key : keys) {
+        db.put(key, key);
+      }
+      GapFinder finder = new GapFinder(db);
+      for (byte[] key : order) {
+        db.delete(key);
+        finder.written(List.of(new Row(key, null)));
+      }
+
+      Gaps.Gap gap = requireNonNull(finder.gaps().atOrAfter(keys.get(300)));
+      assertThat(Gaps.isBelow(gap.start(), keys.get(300))).isTrue();
+      assertThat(gap.end()).isEqualTo(keys.getLast());
     }
   }
 
@@ -135,6 +165,17 @@ class RocksStoreTest {
             random.nextInt(4) == 0
                 ? cursor.seek(Keys.afterPrefix(key, 1 + random.nextInt(key.length)))
                 : cursor.next();
+      }
+    }
+    return rows;
+  }
+
+  /** Deletes neighbours, which is what makes gaps. */
+  private static List<Row> deleteRun(StoreView view, Random random) {
+    List<Row> rows = new ArrayList<>();
+    try (Cursor cursor = view.cursor(randomKey(random), new byte[] {-1})) {
+      for (int left = random.nextInt(100); left > 0 && cursor.next(); left--) {
+        rows.add(new Row(cursor.copyKey(), null));
       }
     }
     return rows;
