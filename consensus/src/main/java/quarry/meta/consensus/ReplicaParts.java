@@ -78,7 +78,7 @@ final class ReplicaParts {
     long treeAt = tree.poll(now);
     checks.answerChildren();
     if (receiver == null && applier.needsSnapshot()) {
-      receiver = new SnapshotReceiver(settings, host, progress, new CatchUpOwner());
+      receiver = new SnapshotReceiver(settings, host, progress, voters, new CatchUpOwner());
     }
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(Math.min(treeAt, checks.deadline(now)), Math.min(receiverAt, source.poll(now)));
@@ -112,6 +112,7 @@ final class ReplicaParts {
         progress.commitIndex(),
         host.log().base().getIndex(),
         tree.children().stream().map(Peer::id).toList(),
+        receiver == null ? null : receiver.transfer(),
         new ReplicaStatus.Counters(
             checks.gate().ticket() - 1,
             tree.parentChanges(),
@@ -152,6 +153,11 @@ final class ReplicaParts {
     @Override
     public long newestKnownCommitIndex() {
       return checks.newestAnswer().getIndex();
+    }
+
+    @Override
+    public long unansweredNanos(long now) {
+      return checks.unansweredNanos(now);
     }
 
     @Override

@@ -12,6 +12,7 @@ import quarry.meta.consensus.wire.NodeInfo;
  * @param leader as far as it has heard
  * @param logBaseIndex the index just before the first entry held
  * @param children the ids of the nodes that it feeds
+ * @param transfer the checkpoint being copied, if any
  */
 public record ReplicaStatus(
     NodeInfo self,
@@ -21,7 +22,11 @@ public record ReplicaStatus(
     long commitIndex,
     long logBaseIndex,
     List<String> children,
+    @Nullable Transfer transfer,
     Counters counters) {
+
+  /** How much of a checkpoint has been copied. */
+  public record Transfer(String sourceId, long copiedBytes, long totalBytes) {}
 
   /**
    * Totals since the replica was made.

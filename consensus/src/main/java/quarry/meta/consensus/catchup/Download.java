@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
 
 /**
@@ -39,6 +40,7 @@ final class Download {
   private final Consumer<ChunkRequest> request;
   private final Deque<Slot> window = new ArrayDeque<>();
   private @Nullable List<Long> bytesHeld;
+  private long copiedBytes;
   private int writing;
   private int file;
   private long offset;
@@ -52,7 +54,12 @@ final class Download {
     this.snapshots = snapshots;
     this.chunkBytes = chunkBytes;
     this.request = request;
-    snapshots.stage(manifest, held -> bytesHeld = held);
+    snapshots.stage(
+        manifest,
+        held -> {
+          bytesHeld = held;
+          copiedBytes = held.stream().mapToLong(Long::longValue).sum();
+        });
   }
 
   /** Whether the manifest can be staged without a file landing outside the staging folder. */
@@ -68,6 +75,15 @@ final class Download {
 
   SnapshotManifest manifest() {
     return manifest;
+  }
+
+  long totalBytes() {
+    return manifest.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum();
+  }
+
+  /** Counts what an earlier transfer left. */
+  long copiedBytes() {
+    return copiedBytes;
   }
 
   /** Returns whether the chunk was one that was missing. */
@@ -134,6 +150,7 @@ final class Download {
       }
       window.removeFirst();
       writing++;
+      copiedBytes += first.data.size();
       snapshots.write(first.range.getFile(), first.range.getOffset(), first.data, () -> writing--);
     }
   }

@@ -8,14 +8,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Host;
+import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.SnapshotDelay;
-import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotFinished;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.SnapshotRequest;
@@ -77,15 +78,23 @@ public final class SnapshotReceiver {
   private long nextActionNanos;
   private long spoolHeldNanos;
 
-  public SnapshotReceiver(ReplicaSettings settings, Host host, Progress progress, Owner owner) {
+  public SnapshotReceiver(
+      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Owner owner) {
     long now = host.clock().nanos();
     this.settings = settings;
     this.host = host;
     this.owner = owner;
     this.lane = new BulkLane(host.transport());
-    this.picker = new SourcePicker(settings.self().id(), progress, host.random(), now);
+    this.picker = new SourcePicker(settings.self().id(), progress, voters, host.random(), now);
     this.nextActionNanos = now;
     this.spoolHeldNanos = now;
+  }
+
+  public ReplicaStatus.@Nullable Transfer transfer() {
+    return source == null || download == null
+        ? null
+        : new ReplicaStatus.Transfer(
+            source.source().id(), download.copiedBytes(), download.totalBytes());
   }
 
   /** Takes a source's message. */
@@ -110,12 +119,7 @@ public final class SnapshotReceiver {
       download.requestMissingAgain();
       return;
     }
-    LOG.info(
-        "{} copies the checkpoint at {} from {}: {} bytes",
-        settings.self().id(),
-        manifest.getBasis().getPosition().getIndex(),
-        from.id(),
-        manifest.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum());
+
     advancedNanos = heardNanos;
     download =
         new Download(
@@ -123,6 +127,12 @@ public final class SnapshotReceiver {
             host.snapshots(),
             settings.batchBytes(),
             range -> lane.send(from, CatchUpMessage.newBuilder().setChunkRequest(range)));
+    LOG.info(
+        "{} copies the checkpoint at {} from {}: {} bytes",
+        settings.self().id(),
+        manifest.getBasis().getPosition().getIndex(),
+        from.id(),
+        download.totalBytes());
   }
 
   private void onDelay(SnapshotDelay delay) {

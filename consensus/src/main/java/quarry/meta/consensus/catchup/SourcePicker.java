@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -28,13 +29,16 @@ final class SourcePicker {
 
   private final String selfId;
   private final Progress progress;
+  private final KnownVoters voters;
   private final RandomGenerator random;
   private final Map<String, Long> failedNanos = new HashMap<>();
   private long promisingNanos;
 
-  SourcePicker(String selfId, Progress progress, RandomGenerator random, long now) {
+  SourcePicker(
+      String selfId, Progress progress, KnownVoters voters, RandomGenerator random, long now) {
     this.selfId = selfId;
     this.progress = progress;
+    this.voters = voters;
     this.random = random;
     this.promisingNanos = now;
   }
@@ -64,11 +68,20 @@ final class SourcePicker {
     int bestRank = usable.stream().mapToInt(this::rank).min().orElse(0);
     List<NodeInfo> best = usable.stream().filter(node -> rank(node) == bestRank).toList();
     if (best.isEmpty()) {
-      return null;
+      return lastResort ? anyVoter() : null;
     }
     NodeInfo chosen = best.get(random.nextInt(best.size()));
     return new Choice(
         new Peer(chosen.getId(), chosen.getAddress()), lastResort || canResume(chosen));
+  }
+
+  /** The directory comes from the parent, which may be out of touch itself. */
+  private @Nullable Choice anyVoter() {
+    return voters.peers().stream()
+        .filter(voter -> !voter.id().equals(selfId) && !failedNanos.containsKey(voter.id()))
+        .findFirst()
+        .map(voter -> new Choice(voter, true))
+        .orElse(null);
   }
 
   /** Has the data and no free place, so a place there, or at one that it fills, will come. */

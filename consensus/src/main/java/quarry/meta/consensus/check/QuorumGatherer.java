@@ -61,7 +61,7 @@ final class QuorumGatherer {
     List<Peer> voters = new ArrayList<>(knownVoters.peers());
     for (Member member : membership.getMembersList()) {
       Peer voter = new Peer(member.getId(), member.getAddress());
-      if (!member.getJoining() && !voters.contains(voter)) {
+      if (!voters.contains(voter)) {
         voters.add(voter);
       }
     }

@@ -75,6 +75,11 @@ public final class ReadChecks {
     return newestAnswer;
   }
 
+  /** How long it is since a check was answered. */
+  public long unansweredNanos(long now) {
+    return now - lastAnsweredNanos;
+  }
+
   /** Asks for a check to start as soon as pacing allows. */
   public void request() {
     pacer.request();
@@ -143,7 +148,7 @@ public final class ReadChecks {
 
   private void start(long now) {
     // Without a recent answer, hurry the parent; a top listener may be unable to reach the voters.
-    boolean worried = now - lastAnsweredNanos >= worryNanos;
+    boolean worried = unansweredNanos(now) >= worryNanos;
     boolean idle = !pacer.isAwaited() && !worried;
     CheckStart check = gate.startCheck();
     pacer.started(check);

@@ -27,6 +27,10 @@ final class Candidates {
   private final TreeNode node;
   private final Follow demand;
   private final Predicate<String> avoided;
+
+  /** When there is no leader every node is dissatisfied, and only the top few may ask the seeds. */
+  private final boolean maySeed;
+
   private final Map<String, NodeInfo> known = new LinkedHashMap<>();
   private final Set<String> triedAddresses = new HashSet<>();
   private final Map<Integer, Integer> triesByDepth = new HashMap<>();
@@ -38,13 +42,14 @@ final class Candidates {
    * @param demand what the asker will send to each candidate
    * @param avoided tells the ids that are not to be asked
    */
-  Candidates(TreeNode node, Follow demand, Predicate<String> avoided, @Nullable Peer parent) {
+  Candidates(TreeNode node, Follow demand, Predicate<String> avoided, @Nullable ParentLink parent) {
     this.node = node;
     this.demand = demand;
     this.avoided = avoided;
+    this.maySeed = parent == null || parent.isVoter() || !demand.getOnlyIfServing();
     triedAddresses.add(node.settings().self().address());
     if (parent != null) {
-      triedAddresses.add(parent.address());
+      triedAddresses.add(parent.peer().address());
     }
   }
 
@@ -61,7 +66,7 @@ final class Candidates {
     int bestRank = eligible.stream().mapToInt(this::rank).min().orElse(0);
     List<NodeInfo> best = eligible.stream().filter(info -> rank(info) == bestRank).toList();
     if (best.isEmpty()) {
-      return isOptional() ? null : nextSeed();
+      return isOptional() || !maySeed ? null : nextSeed();
     }
     NodeInfo chosen = roomierOfTwo(best);
     triedAddresses.add(chosen.getAddress());
@@ -95,6 +100,7 @@ final class Candidates {
     boolean voter = info.getRole() != NodeInfo.Role.LISTENER;
     return !triedAddresses.contains(info.getAddress())
         && !avoided.test(info.getId())
+        && (info.getServing() || !demand.getOnlyIfServing())
         && (voter || (!node.progress().isVoter() && !info.getParentId().isEmpty()))
         && (voter || triesByDepth.getOrDefault(info.getDepth(), 0) < TRIES_PER_DEPTH)
         && (!isSparedLeader(info) || demand.getLastResort())
@@ -147,6 +153,7 @@ final class Candidates {
         .setAddress(voter.address())
         .setRole(NodeInfo.Role.FOLLOWER)
         .setVacancies(1)
+        .setServing(true)
         .build();
   }
 }

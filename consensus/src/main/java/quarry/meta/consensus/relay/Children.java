@@ -166,6 +166,7 @@ final class Children {
             && !path.contains(from.id())
             && !path.contains(follow.getLeavingId())
             && node.progress().commitIndex() >= follow.getMinCommitIndex()
+            && (!follow.getOnlyIfServing() || self.get().getServing())
             && (follow.getBelowDepth() == 0 || path.size() < follow.getBelowDepth())
             && (!newcomer || hasPlace(fromVoter, follow));
     return suits ? ChildFeed.obstacle(node, follow.getLast()) : FeedRefusal.Reason.UNSUITABLE;
@@ -229,6 +230,10 @@ final class Children {
       refusal.setCommit(node.log().positionAt(node.progress().commitIndex()));
     }
     listeners().forEach(child -> refusal.addNodes(child.subtree.getFirst()));
+    descendants()
+        .filter(info -> info.getVacancies() > 0)
+        .min(Comparator.comparingInt(NodeInfo::getDepth))
+        .ifPresent(refusal::addNodes);
     node.send(asker, subscription, RelayMessage.newBuilder().setRefusal(refusal));
   }
 }

@@ -27,6 +27,7 @@ final class ParentLink {
   /** When each unanswered ping was sent. Bounded, since a long silence ends the link. */
   private final Deque<Long> pings = new ArrayDeque<>();
 
+  private final long openedNanos;
   private long subscription;
   private long receivedBytes;
   private long acknowledgedBytes;
@@ -40,7 +41,8 @@ final class ParentLink {
     this.peer = peer;
     this.voter = voter;
     this.subscription = subscription;
-    this.rootedNanos = node.now();
+    this.openedNanos = node.now();
+    this.rootedNanos = openedNanos;
     this.nextPingNanos = rootedNanos + PING_INTERVAL_NANOS;
   }
 
@@ -67,6 +69,10 @@ final class ParentLink {
 
   boolean isAskedToMove() {
     return newest.getMove();
+  }
+
+  long ageNanos(long now) {
+    return now - openedNanos;
   }
 
   /** How long the oldest unanswered ping has waited. */

@@ -34,7 +34,11 @@ final class ParentSearch {
 
   private static final int MAX_TRIALS = 32;
   private static final int MAX_HINTS = 64;
-  private static final int ROUNDS_BEFORE_LAST_RESORT = 2;
+
+  /** The rounds that must fail before a node without a parent, or with a useless one, despairs. */
+  private static final int ORPHAN_ROUNDS = 2;
+
+  private static final int UNFED_ROUNDS = 6;
 
   /** A node that has just caught up has a short log, so one refusal does not justify a copy. */
   private static final int REFUSALS_BEFORE_RESTART = 3;
@@ -122,8 +126,13 @@ final class ParentSearch {
     }
   }
 
-  /** Asks the next candidate if it is time to, and returns when to poll again. */
-  long poll(long now, Supplier<Follow.Builder> demand, @Nullable Peer parent) {
+  /**
+   * Asks the next candidate if it is time to, and returns when to poll again.
+   *
+   * @param unfed whether the parent, if any, is failing this node, which in time justifies
+   *     burdening the leader or copying a checkpoint
+   */
+  long poll(long now, Supplier<Follow.Builder> demand, @Nullable ParentLink parent, boolean unfed) {
     if (now < nextTryNanos) {
       return nextTryNanos;
     }
@@ -132,28 +141,27 @@ final class ParentSearch {
       awaited = null;
     }
     boolean nothingToLose = node.log().last().getIndex() == 0;
+    boolean desperate = unfed && failedRounds >= (parent == null ? ORPHAN_ROUNDS : UNFED_ROUNDS);
     if (parent == null && tooFarBehind >= (nothingToLose ? 1 : REFUSALS_BEFORE_RESTART)) {
       restartLog();
     }
-    Follow follow =
-        demand
-            .get()
-            .setSentNanos(now)
-            .setLastResort(parent == null && failedRounds >= ROUNDS_BEFORE_LAST_RESORT)
-            .build();
+    Follow follow = demand.get().setSentNanos(now).setLastResort(desperate).build();
     if (round == null) {
       round = startRound(follow, parent, now);
     }
     Peer candidate = round.next();
     if (candidate == null) {
-      endRound(now, parent);
+      endRound(now);
+      if (parent == null || desperate) {
+        restartLog();
+      }
     } else {
       ask(candidate, follow, now);
     }
     return nextTryNanos;
   }
 
-  private Candidates startRound(Follow follow, @Nullable Peer parent, long now) {
+  private Candidates startRound(Follow follow, @Nullable ParentLink parent, long now) {
     avoidedUntilNanos.values().removeIf(until -> now >= until);
     Candidates candidates = new Candidates(node, follow, avoidedUntilNanos::containsKey, parent);
     candidates.learn(directory.get());
@@ -173,14 +181,11 @@ final class ParentSearch {
     node.send(candidate, subscription, RelayMessage.newBuilder().setFollow(follow));
   }
 
-  private void endRound(long now, @Nullable Peer parent) {
+  private void endRound(long now) {
     round = null;
     failedRounds++;
     long pause = Math.min(MAX_PAUSE_NANOS, failedRounds * PAUSE_NANOS);
     nextTryNanos = now + node.host().random().nextLong(pause / 2, pause);
-    if (parent == null) {
-      restartLog();
-    }
   }
 
   private void restartLog() {

@@ -25,6 +25,9 @@ public final class RelayTree {
     /** From the newest check, which may know more than the parent does. */
     long newestKnownCommitIndex();
 
+    /** How long it is since a check was answered. */
+    long unansweredNanos(long now);
+
     /** No node can continue this log, so it must go on from a committed entry further ahead. */
     void restartLogAt(Position committed);
   }

@@ -1,6 +1,7 @@
 package quarry.meta.consensus.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -33,15 +34,21 @@ final class Uplink {
   /** How long a parent that is cut off has to find a new place for its whole subtree. */
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(600);
 
+  /** For each level of depth, so that the highest node moves first. Longer than an election. */
+  private static final long UNANSWERED_NANOS = SECONDS.toNanos(1);
+
   /** Pings make polls frequent, so a longer gap between two means that this node was paused. */
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(80);
 
   /** Why another parent is wanted. */
   private enum Motive {
     NONE,
-    /** There is no parent, or it has no way to the voters, or it has asked. */
-    UNWANTED,
+    /** There is no parent, or it has no way to the voters. */
+    CUT_OFF,
+    ASKED_TO_MOVE,
     SLOW,
+    /** Checks go unanswered, as they do below a voter that has been removed. */
+    UNANSWERED,
     SHALLOWER
   }
 
@@ -163,24 +170,30 @@ final class Uplink {
     ParentLink link = parent;
     long pingAt =
         link == null ? Long.MAX_VALUE : link.poll(now, !intake.isBackedUp(), this::follow);
+    boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.SHALLOWER;
     return motive == Motive.NONE
         ? pingAt
-        : Math.min(pingAt, search.poll(now, this::demand, link == null ? null : link.peer()));
+        : Math.min(pingAt, search.poll(now, this::demand, link, unfed));
   }
 
   private Motive motive(long now) {
     ParentLink link = parent;
-    if (link == null || link.isAskedToMove() || link.cutOffNanos(now) > CUT_OFF_NANOS) {
-      return Motive.UNWANTED;
+    if (link == null || link.cutOffNanos(now) > CUT_OFF_NANOS) {
+      return Motive.CUT_OFF;
     }
     long known = Math.max(link.commitIndex(), owner.newestKnownCommitIndex());
     if (judge.isSlow(link, now, known, node.log().last().getIndex())) {
       return Motive.SLOW;
     }
+    int depth = Math.max(1, link.ownPath().size() - 1);
+    if (Math.min(owner.unansweredNanos(now), link.ageNanos(now)) > depth * UNANSWERED_NANOS) {
+      return Motive.UNANSWERED;
+    }
+    if (link.isAskedToMove()) {
+      return Motive.ASKED_TO_MOVE;
+    }
     boolean climbing =
-        motive == Motive.SHALLOWER
-            ? search.failedRounds() == 0
-            : rebalancer.shouldTry(link.ownPath().size() - 1, now);
+        motive == Motive.SHALLOWER ? search.failedRounds() == 0 : rebalancer.shouldTry(depth, now);
     return climbing ? Motive.SHALLOWER : Motive.NONE;
   }
 
@@ -198,6 +211,8 @@ final class Uplink {
       follow.setMinCommitIndex(judge.overdueIndex());
       if (motive == Motive.SLOW) {
         follow.setLeavingId(link.peer().id());
+      } else if (motive == Motive.UNANSWERED) {
+        follow.setOnlyIfServing(true);
       } else if (motive == Motive.SHALLOWER) {
         follow.setBelowDepth(Math.max(1, link.ownPath().size() - 1));
       }

@@ -2,6 +2,7 @@ package quarry.meta.server.status;
 
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.VoterReplica;
@@ -47,7 +48,7 @@ public final class StatusReporter {
       node.setLeader(Discovery.addressOf(status.leader()));
     }
     if (self.getCatchingUp()) {
-      node.setCatchUp(CatchUpStatus.getDefaultInstance());
+      node.setCatchUp(catchUpStatus(status.transfer()));
     }
     String problem = readProblem(status);
     RaftStatus raft = replica instanceof VoterReplica voter ? voter.raftStatus() : null;
@@ -90,6 +91,16 @@ public final class StatusReporter {
     return raft.verified() || self.getCatchingUp()
         ? readProblem
         : "It does not count toward a majority until it has caught up with a leader.";
+  }
+
+  private static CatchUpStatus catchUpStatus(ReplicaStatus.@Nullable Transfer transfer) {
+    return transfer == null
+        ? CatchUpStatus.getDefaultInstance()
+        : CatchUpStatus.newBuilder()
+            .setSource(transfer.sourceId())
+            .setCopiedBytes(transfer.copiedBytes())
+            .setTotalBytes(transfer.totalBytes())
+            .build();
   }
 
   private static VoterStatus voterStatus(Member member, RaftStatus raft, NodeInfo self) {
