@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-consensus</artifactId>
       <version>${project.version}</version>

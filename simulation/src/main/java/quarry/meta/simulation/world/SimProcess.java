@@ -20,9 +20,14 @@ public final class SimProcess {
   private long timerAt = Long.MAX_VALUE;
 
   public SimProcess(World world, MachineClock clock) {
+    this(world, clock, world.dice().scale(5 * World.MICROS, 500 * World.MICROS));
+  }
+
+  /** Polls this long after the first task of a batch. */
+  public SimProcess(World world, MachineClock clock, long batchNanos) {
     this.world = world;
     this.clock = clock;
-    this.batchNanos = world.dice().scale(5 * World.MICROS, 500 * World.MICROS);
+    this.batchNanos = batchNanos;
   }
 
   /** Starts polling. The poller returns its next deadline on the machine's monotonic clock. */
@@ -78,8 +83,8 @@ public final class SimProcess {
     if (world.dice().chance(0.5)) {
       poll();
     }
-    for (Runnable task = heldByPause.poll(); task != null; task = heldByPause.poll()) {
-      run(task);
+    while (!paused && !heldByPause.isEmpty()) {
+      run(heldByPause.remove());
     }
     wake();
   }

@@ -33,11 +33,17 @@ public final class World {
   private long now;
   private long scheduled;
   private long fingerprint;
+  private long maxEvents = MAX_EVENTS;
 
   /** With a trace, the run tells its story line by line. That does not change the run. */
   public World(long seed, @Nullable Consumer<String> trace) {
     this.dice = new Dice(seed);
     this.trace = trace;
+  }
+
+  /** Raises the limit on events for a cluster this many times the usual size. */
+  public void scaleEventLimit(int factor) {
+    maxEvents = MAX_EVENTS * factor;
   }
 
   /** True time in nanoseconds, which only the simulator and its checkers may read. */
@@ -60,7 +66,7 @@ public final class World {
       now = event.at();
       fingerprint = fingerprint * 31 + now + event.order();
       event.action().run();
-      Violation.unless(scheduled < MAX_EVENTS, "progress", () -> "something is spinning");
+      Violation.unless(scheduled < maxEvents, "progress", () -> "something is spinning");
     }
     now = end;
   }

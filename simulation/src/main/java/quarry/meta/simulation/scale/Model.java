@@ -1,0 +1,50 @@
+package quarry.meta.simulation.scale;
+
+import quarry.meta.simulation.world.World;
+
+/**
+ * What a modelled cluster looks like. It always has five voters.
+ *
+ * @param voterChildren how many listeners a follower feeds
+ * @param listenerChildren how many a listener feeds
+ * @param linkMbit what each machine can send
+ * @param bytesPerWrite in the log, as relayed
+ * @param readsPerSecond over all listeners
+ */
+public record Model(
+    int listeners,
+    int voterChildren,
+    int listenerChildren,
+    int linkMbit,
+    int bytesPerWrite,
+    int readsPerSecond) {
+  static final int VOTERS = 5;
+  static final int WRITES_PER_SECOND = 20_000;
+  static final int WRITES_PER_ENTRY = 20;
+
+  /** A packet takes this long, plus an exponential part, for a mean round trip of 2.1 ms. */
+  static final long LEAST_ONE_WAY_NANOS = 750 * World.MICROS;
+
+  static final long MEAN_JITTER_NANOS = 300 * World.MICROS;
+
+  /** The headers of Ethernet, IP, TCP and TLS. */
+  static final int MESSAGE_OVERHEAD_BYTES = 90;
+
+  /** The core thread's time to send or to receive, most of it a system call and TLS. */
+  static final long CPU_NANOS_PER_MESSAGE = 10 * World.MICROS;
+
+  static final long CPU_NANOS_PER_BYTE = 2;
+  static final long SYNC_NANOS = World.MILLIS;
+  static final long APPLY_NANOS_PER_ENTRY = WRITES_PER_ENTRY * 5 * World.MICROS;
+  static final long RETENTION_BYTES = 4 << 20;
+
+  /** Five million keys. */
+  static final long CHECKPOINT_BYTES = 400 << 20;
+
+  static final long CHECKPOINT_BYTES_PER_SECOND = 48 << 20;
+
+  /** Eight children to a follower and four to a listener, on gigabit links. */
+  public static Model of(int listeners, int readsPerSecond) {
+    return new Model(listeners, 8, 4, 1000, 150, readsPerSecond);
+  }
+}

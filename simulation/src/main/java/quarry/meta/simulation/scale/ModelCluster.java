@@ -1,0 +1,180 @@
+package quarry.meta.simulation.scale;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.simulation.world.Violation;
+import quarry.meta.simulation.world.World;
+
+/** Five voters, their listeners, and the load on them. */
+final class ModelCluster {
+  private static final long STEP_NANOS = 10 * World.MILLIS;
+
+  private final Model model;
+  private final World world;
+  private final RandomGenerator random;
+  private final ModelNetwork network;
+  private final List<Peer> voterPeers;
+  private final List<ModelNode> voters = new ArrayList<>();
+  private final List<ModelNode> listeners = new ArrayList<>();
+  private final Histogram readMicros = new Histogram(3);
+  private final Histogram writeMicros = new Histogram(3);
+  private long acknowledgedIndex;
+  private long refusedReads;
+
+  ModelCluster(Model model, long seed) {
+    this.model = model;
+    this.world = new World(seed, null);
+    world.scaleEventLimit(1 + model.listeners());
+    this.random = world.dice().fork();
+    this.network = new ModelNetwork(world, model.linkMbit());
+    this.voterPeers =
+        IntStream.rangeClosed(1, Model.VOTERS).mapToObj(n -> peer("voter-" + n)).toList();
+    voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true)));
+    runUntil(() -> voters.stream().anyMatch(ModelNode::isLeading), 10 * World.SECONDS);
+  }
+
+  World world() {
+    return world;
+  }
+
+  ModelNetwork network() {
+    return network;
+  }
+
+  ModelNode leader() {
+    return voters.stream().filter(ModelNode::isLeading).findFirst().orElseThrow();
+  }
+
+  List<ModelNode> voters() {
+    return voters;
+  }
+
+  /** Those that are alive. */
+  List<ModelNode> listeners() {
+    return listeners.stream().filter(ModelNode::isAlive).toList();
+  }
+
+  /** Starts every listener at once, empty, and knowing only the first voter's address. */
+  void startListeners() {
+    List<Peer> seed = List.of(new Peer("", voterPeers.getFirst().address()));
+    for (int n = 1; n <= model.listeners(); n++) {
+      listeners.add(start(peer("listener-" + n), seed, false));
+    }
+  }
+
+  void startWrites() {
+    write(ByteString.copyFrom(new byte[Model.WRITES_PER_ENTRY * model.bytesPerWrite()]));
+  }
+
+  void startReads() {
+    if (listeners.isEmpty()) {
+      return;
+    }
+    ModelNode target = listeners.get(random.nextInt(listeners.size()));
+    if (target.isAlive()) {
+      target.read();
+    }
+    world.after(
+        (long) (random.nextExponential() * World.SECONDS / model.readsPerSecond()),
+        this::startReads);
+  }
+
+  /** Returns how long it took. */
+  long runUntil(BooleanSupplier condition, long limitNanos) {
+    long start = world.now();
+    while (!condition.getAsBoolean()) {
+      Violation.unless(world.now() - start < limitNanos, "progress", () -> "the model is stuck");
+      world.runFor(STEP_NANOS);
+    }
+    return world.now() - start;
+  }
+
+  /** Returns how long it takes until every listener has answered a read that arrived after now. */
+  long runUntilAllAnswer(long limitNanos) {
+    long start = world.now();
+    return runUntil(() -> listeners().stream().allMatch(l -> l.lastServedAt() > start), limitNanos);
+  }
+
+  long runUntilAllServe(long limitNanos) {
+    return runUntil(
+        () -> listeners().stream().allMatch(l -> l.replica().gate().isServing()), limitNanos);
+  }
+
+  /** Runs for a while, and returns what happened in that time. */
+  Measurement measure(long nanos) {
+    readMicros.reset();
+    writeMicros.reset();
+    ModelNode leader = leader();
+    long refusedBefore = refusedReads;
+    long bytesBefore = leader.sentBytes();
+    long cpuBefore = leader.cpuNanos();
+    long checksBefore = checksStarted();
+    world.runFor(nanos);
+    return new Measurement(
+        readMicros.copy(),
+        writeMicros.copy(),
+        refusedReads - refusedBefore,
+        checksStarted() - checksBefore,
+        (leader.sentBytes() - bytesBefore) * World.SECONDS / nanos,
+        (leader.cpuNanos() - cpuBefore) / (double) nanos,
+        listeners().stream().mapToInt(l -> l.replica().status().self().getDepth()).max().orElse(0));
+  }
+
+  long acknowledgedIndex() {
+    return acknowledgedIndex;
+  }
+
+  void written(long index, long proposedAt) {
+    acknowledgedIndex = index;
+    writeMicros.recordValue(asSeenByClient(world.now() - proposedAt));
+  }
+
+  void served(long waitedNanos) {
+    readMicros.recordValue(asSeenByClient(waitedNanos));
+  }
+
+  void refused() {
+    refusedReads++;
+  }
+
+  private long asSeenByClient(long nanos) {
+    return (nanos + network.oneWayNanos() + network.oneWayNanos()) / World.MICROS;
+  }
+
+  private long checksStarted() {
+    return listeners.stream().mapToLong(l -> l.replica().gate().ticket()).sum();
+  }
+
+  private void write(ByteString payload) {
+    voters.stream().filter(ModelNode::isLeading).forEach(leader -> leader.write(payload));
+    world.after(
+        World.SECONDS * Model.WRITES_PER_ENTRY / Model.WRITES_PER_SECOND, () -> write(payload));
+  }
+
+  private ModelNode start(Peer self, List<Peer> seeds, boolean voter) {
+    ReplicaSettings settings =
+        new ReplicaSettings(
+            self,
+            seeds,
+            Model.RETENTION_BYTES,
+            Duration.ofSeconds(2),
+            voter ? model.voterChildren() : model.listenerChildren(),
+            Model.CHECKPOINT_BYTES_PER_SECOND,
+            ReplicaSettings.DEFAULT_BATCH_BYTES);
+    ModelNode node = new ModelNode(this, settings, voter);
+    network.attach(node);
+    return node;
+  }
+
+  private static Peer peer(String id) {
+    return new Peer(id, id + ":7100");
+  }
+}

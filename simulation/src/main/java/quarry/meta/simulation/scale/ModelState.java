@@ -1,0 +1,102 @@
+package quarry.meta.simulation.scale;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.StateMachine;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.SnapshotFile;
+import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.simulation.world.SimProcess;
+import quarry.meta.simulation.world.World;
+
+/** A state machine that holds only its position, and whose checkpoints are files of zeros. */
+final class ModelState implements StateMachine, Snapshots {
+  private static final ByteString ZEROS =
+      ByteString.copyFrom(new byte[ReplicaSettings.DEFAULT_BATCH_BYTES]);
+
+  /** To flush and link a checkpoint, or to verify and open one. */
+  private static final long CHECKPOINT_NANOS = 300 * World.MILLIS;
+
+  private final World world;
+  private final SimProcess process;
+  private Basis opened = Basis.getDefaultInstance();
+  private Basis applied = opened;
+  private Basis staged = opened;
+  private long applierFreeAt;
+
+  ModelState(World world, SimProcess process) {
+    this.world = world;
+    this.process = process;
+  }
+
+  @Override
+  public Basis basis() {
+    return opened;
+  }
+
+  @Override
+  public void apply(List<Entry> entries, Basis after, Runnable done) {
+    applierFreeAt =
+        Math.max(applierFreeAt, world.now()) + entries.size() * Model.APPLY_NANOS_PER_ENTRY;
+    process.after(
+        applierFreeAt - world.now(),
+        () -> {
+          applied = after;
+          done.run();
+        });
+  }
+
+  @Override
+  public long flushedIndex() {
+    return applied.getPosition().getIndex();
+  }
+
+  @Override
+  public void requestFlush() {}
+
+  @Override
+  public void create(Consumer<SnapshotManifest> done) {
+    SnapshotManifest manifest =
+        SnapshotManifest.newBuilder()
+            .setId(world.dice().fork().nextLong())
+            .setBasis(applied)
+            .addFiles(SnapshotFile.newBuilder().setName("zeros").setSize(Model.CHECKPOINT_BYTES))
+            .build();
+    process.after(CHECKPOINT_NANOS, () -> done.accept(manifest));
+  }
+
+  @Override
+  public void read(ChunkRequest range, Consumer<ByteString> done) {
+    process.after(0, () -> done.accept(ZEROS.substring(0, range.getLength())));
+  }
+
+  @Override
+  public void release(long snapshotId) {}
+
+  @Override
+  public void stage(SnapshotManifest manifest, Consumer<List<Long>> done) {
+    staged = manifest.getBasis();
+    process.after(0, () -> done.accept(List.of(0L)));
+  }
+
+  @Override
+  public void write(int file, long offset, ByteString data, Runnable done) {
+    process.after(0, done);
+  }
+
+  @Override
+  public void install(Consumer<Boolean> done) {
+    process.after(
+        CHECKPOINT_NANOS,
+        () -> {
+          opened = staged;
+          applied = staged;
+          done.accept(true);
+        });
+  }
+}

@@ -1,0 +1,97 @@
+package quarry.meta.simulation.scale;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import quarry.meta.simulation.world.World;
+
+/** Runs one scenario on the model, and prints what it measured. */
+public final class ScaleStudy {
+  private static final String USAGE =
+      "usage: ScaleStudy steady|failures|crowd LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
+          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED";
+
+  private static final long LIMIT_NANOS = 300 * World.SECONDS;
+
+  /** Long enough for nodes that joined too deep to climb. */
+  private static final long SETTLE_NANOS = 20 * World.SECONDS;
+
+  private ScaleStudy() {}
+
+  public static void main(String[] args) {
+    if (args.length != 8) {
+      throw new IllegalArgumentException(USAGE);
+    }
+    int[] n = Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray();
+    Model model = new Model(n[0], n[1], n[2], n[3], n[4], n[5]);
+    ModelCluster cluster = new ModelCluster(model, n[6]);
+    System.out.println(model);
+    switch (args[0]) {
+      case "steady" -> steady(cluster);
+      case "failures" -> failures(cluster);
+      case "crowd" -> crowd(cluster);
+      default -> throw new IllegalArgumentException(USAGE);
+    }
+  }
+
+  /** Forms the tree, and puts it under load. */
+  static void warmUp(ModelCluster cluster, long settleNanos) {
+    cluster.startListeners();
+    cluster.runUntilAllServe(LIMIT_NANOS);
+    cluster.world().runFor(settleNanos);
+    cluster.startWrites();
+    cluster.startReads();
+    cluster.world().runFor(300 * World.MILLIS);
+  }
+
+  /** Ends a tenth of the listeners, evenly over all depths, without closing their connections. */
+  static void killTenth(ModelCluster cluster) {
+    List<ModelNode> byDepth = new ArrayList<>(cluster.listeners());
+    byDepth.sort(Comparator.comparingInt(node -> node.replica().status().self().getDepth()));
+    for (int i = 0; i < byDepth.size(); i += 10) {
+      byDepth.get(i).kill(true);
+    }
+  }
+
+  /** Starts the listeners only once the voters have compacted their logs. */
+  static long fillCrowd(ModelCluster cluster) {
+    cluster.startWrites();
+    cluster.runUntil(
+        () -> cluster.voters().stream().allMatch(v -> v.replica().status().logBaseIndex() > 0),
+        LIMIT_NANOS);
+    cluster.startListeners();
+    return cluster.runUntilAllServe(LIMIT_NANOS);
+  }
+
+  private static void steady(ModelCluster cluster) {
+    warmUp(cluster, SETTLE_NANOS);
+    System.out.println(cluster.measure(2 * World.SECONDS));
+  }
+
+  private static void failures(ModelCluster cluster) {
+    warmUp(cluster, SETTLE_NANOS);
+    report("a tenth of the listeners lose power", cluster, () -> killTenth(cluster));
+    report("the leader is killed", cluster, () -> cluster.leader().kill(false));
+    report("the next leader loses power", cluster, () -> cluster.leader().kill(true));
+  }
+
+  private static void report(String fault, ModelCluster cluster, Runnable inject) {
+    inject.run();
+    long nanos = cluster.runUntilAllAnswer(LIMIT_NANOS);
+    System.out.printf("%s: all answer after %d ms%n", fault, nanos / World.MILLIS);
+    System.out.println("  the next two seconds: " + cluster.measure(2 * World.SECONDS));
+  }
+
+  private static void crowd(ModelCluster cluster) {
+    System.out.printf("all serve after %d ms%n", fillCrowd(cluster) / World.MILLIS);
+    LongSummaryStatistics installs =
+        cluster.listeners().stream()
+            .mapToLong(node -> node.replica().status().counters().snapshotsInstalled())
+            .summaryStatistics();
+    System.out.printf(
+        "checkpoints installed: %d, at most %d by one node%n",
+        installs.getSum(), installs.getMax());
+  }
+}
