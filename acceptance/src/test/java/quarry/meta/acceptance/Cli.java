@@ -10,10 +10,14 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.cli.Main;
 
-/** Runs commands in this process against the cluster in a folder. */
-record Cli(Path clusterDir) {
+/** Runs commands in this process against the cluster in a folder if there is one. */
+record Cli(@Nullable Path clusterDir) {
+  /** Adds no {@code --dir}. */
+  static final Cli PLAIN = new Cli(null);
+
   private static final JsonMapper JSON = new JsonMapper();
 
   /** What a command returned and printed. */
@@ -31,7 +35,8 @@ record Cli(Path clusterDir) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     String[] all =
-        Stream.concat(Stream.of(args), Stream.of("--dir", clusterDir))
+        Stream.concat(
+                Stream.of(args), clusterDir == null ? Stream.of() : Stream.of("--dir", clusterDir))
             .map(Object::toString)
             .toArray(String[]::new);
     int code = Main.run(new PrintWriter(out), new PrintWriter(err), all);

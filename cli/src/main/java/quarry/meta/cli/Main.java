@@ -33,7 +33,9 @@ public final class Main {
     // Running a cluster
     commands.put("demo", DemoCommand.class);
     commands.put("up", UpCommand.class);
+    commands.put("init", InitCommand.class);
     commands.put("node", NodeCommand.class);
+    commands.put("listener", ListenerCommand.class);
     commands.put("bench", BenchCommand.class);
 
     // Buckets and objects
@@ -49,10 +51,11 @@ public final class Main {
     commands.put("export", ExportCommand.class);
 
     // Operating
-    commands.put("init", InitCommand.class);
-    commands.put("listener", ListenerCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("voter", VoterCommand.class);
+    commands.put("credentials", CredentialsCommand.class);
+    commands.put("backup", BackupCommand.class);
+    commands.put("restore", RestoreCommand.class);
     commands.put("ledgerview", LedgerviewCommand.class);
     return commands;
   }

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quarry.meta.server.Node;
+import quarry.meta.server.NodeConfig;
 
 /** {@code quarry-meta node}. */
 @Command(name = "node", description = "Run one voter or listener until it is stopped.")
@@ -18,8 +19,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "Vouch that this voter's data folder is current, and not a restored copy.")
   boolean trustDisk;
 
+  @Option(
+      names = "--create",
+      description =
+          "First create the data folder. Only for the first start of a new cluster's voter.")
+  boolean create;
+
   @Override
   public Integer call() throws IOException {
+    if (create) {
+      Node.format(NodeConfig.read(config));
+    }
     Node.run(config, trustDisk);
     return 0;
   }

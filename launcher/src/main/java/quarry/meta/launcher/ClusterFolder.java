@@ -8,7 +8,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Peer;
-import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
@@ -29,7 +28,8 @@ final class ClusterFolder implements AutoCloseable {
   }
 
   /** Writes every node's configuration, and creates the cluster if the folder has none. */
-  static ClusterFolder open(ClusterSpec spec) throws IOException {
+  static ClusterFolder open(ClusterSpec spec, LocalCluster.VoterCreator creator)
+      throws IOException {
     boolean exists = ClusterShape.existsIn(spec.dir);
     ClusterShape shape = exists ? ClusterShape.restart(spec) : ClusterShape.create(spec);
     Files.createDirectories(spec.dir);
@@ -45,7 +45,7 @@ final class ClusterFolder implements AutoCloseable {
       Files.deleteIfExists(ClusterFile.in(spec.dir));
       folder.writeConfigs(spec);
       for (int voter = 0; !exists && voter < shape.voters(); voter++) {
-        Node.format(NodeConfig.read(folder.config(shape.id(voter))));
+        creator.create(NodeConfig.read(folder.config(shape.id(voter))));
       }
       shape.save(spec.dir);
       return folder;

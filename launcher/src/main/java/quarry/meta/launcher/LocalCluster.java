@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
 
 /**
@@ -19,6 +20,11 @@ import quarry.meta.server.NodeConfig;
 public final class LocalCluster implements AutoCloseable {
   /** The id of Ledgerview's process. */
   public static final String LEDGERVIEW = "ledgerview";
+
+  /** Makes the data folder of a new cluster's voter. */
+  public interface VoterCreator {
+    void create(NodeConfig voter) throws IOException;
+  }
 
   private final ClusterFolder folder;
   private final ClusterShape shape;
@@ -32,12 +38,20 @@ public final class LocalCluster implements AutoCloseable {
     readiness = new Readiness(addresses(shape.nodes()));
   }
 
+  /** Creates a cluster in a folder that has none, without starting it. */
+  public static void create(ClusterSpec spec, VoterCreator creator) throws IOException {
+    if (ClusterShape.existsIn(spec.dir)) {
+      throw new IOException(spec.dir + " already holds a cluster");
+    }
+    ClusterFolder.open(spec, creator).close();
+  }
+
   /**
    * Creates or restarts a cluster. Returns once every node serves and Ledgerview's tables exist,
    * having written {@code cluster.json}.
    */
   public static LocalCluster start(ClusterSpec spec) throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec));
+    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec, Node::format));
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-cluster"));
     try {
       cluster.spawnAll(spec);

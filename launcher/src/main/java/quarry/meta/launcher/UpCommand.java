@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
           + " Once all are ready, writes DIR/cluster.json."
     })
 public final class UpCommand implements Callable<Integer> {
-  private static final int DEFAULT_BASE_PORT = 7100;
+  public static final int DEFAULT_BASE_PORT = 7100;
 
   @Spec CommandSpec command;
 

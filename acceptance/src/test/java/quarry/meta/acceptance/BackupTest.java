@@ -1,0 +1,100 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.Ports;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.server.backup.BackupInfo;
+import quarry.meta.server.backup.BackupReader;
+
+@ExtendWith(SharedCluster.Extension.class)
+class BackupTest {
+  @TempDir Path temp;
+
+  @Test
+  void aBackupTakenUnderTrafficRestoresAsANewClusterAtOneIndex(SharedCluster old) throws Exception {
+    String bucket = old.newBucket();
+    String emptyBucket = old.newBucket();
+    ByteString body = ByteString.copyFromUtf8("done");
+    old.client()
+        .put(bucket, PutOp.of("é/_SUCCESS", 4, "x").body(body).location(body).metadata("a", "b"));
+    ObjectInfo marker = old.client().stat(bucket, "é/_SUCCESS").object().orElseThrow();
+    Path file = temp.resolve("backup.qmb");
+    try (Traffic traffic = new Traffic(old.client(), "backed-up")) {
+      traffic.awaitMore(1000);
+      Cli.PLAIN.ok("backup", file, "--dir", old.dir());
+    }
+    BackupInfo info = BackupReader.verify(file);
+    Path dir = temp.resolve("restored");
+    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 3, "--base-port", Ports.findFree(18));
+
+    LocalCluster cluster =
+        LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      assertThat(client.stat(bucket, marker.key()).object()).contains(marker);
+      assertThat(client.statBucket(emptyBucket)).isEqualTo(old.client().statBucket(emptyBucket));
+      List<ObjectInfo> copied = OperationsTest.objects(client, "backed-up");
+      assertThat(OperationsTest.objects(old.client(), "backed-up")).containsAll(copied);
+      // The two keys of a batch lie at opposite ends of the scan.
+      assertThat(namesUnder("a/", copied))
+          .hasSizeGreaterThan(999)
+          .isEqualTo(namesUnder("z/", copied));
+
+      assertThat(client.put(bucket, PutOp.of(marker.key(), 5, "y")).index())
+          .isGreaterThan(info.index());
+      assertThat(client.stat(bucket, marker.key()).object().orElseThrow().version())
+          .isGreaterThan(marker.version());
+      assertThatThrownBy(() -> client.resume(old.client().cursor()).readIndex())
+          .isInstanceOfSatisfying(
+              QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.WRONG_CLUSTER));
+    } finally {
+      cluster.discard();
+    }
+    Path oldVoter = old.dir().resolve("voter-1/node.json");
+    assertThat(Cli.PLAIN.run("restore", file, "--config", oldVoter).err()).contains("new identity");
+  }
+
+  @Test
+  void aDamagedBackupIsRefusedBeforeAnythingIsCreated(SharedCluster old) throws IOException {
+    old.client().put(old.newBucket(), PutOp.of("key", 1, "e"));
+    Path file = temp.resolve("backup.qmb");
+    Cli.PLAIN.ok("backup", file, "--dir", old.dir());
+    assertThat(Cli.PLAIN.run("backup", file, "--dir", old.dir()).err()).contains("already exists");
+    byte[] whole = Files.readAllBytes(file);
+    for (int step = 0; step <= 16; step++) {
+      int offset = (int) ((whole.length - 1L) * step / 16);
+      byte[] flipped = whole.clone();
+      flipped[offset] ^= 4;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, offset))) {
+        Cli.Run result =
+            Cli.PLAIN.run("restore", Files.write(file, damaged), "--dir", temp.resolve("new"));
+        assertThat(result.code()).isEqualTo(1);
+        assertThat(result.err()).contains("is damaged");
+      }
+    }
+    assertThat(temp.resolve("new")).doesNotExist();
+  }
+
+  private static List<String> namesUnder(String prefix, List<ObjectInfo> objects) {
+    return objects.stream()
+        .filter(object -> object.key().startsWith(prefix))
+        .map(object -> object.key().substring(prefix.length()))
+        .toList();
+  }
+}

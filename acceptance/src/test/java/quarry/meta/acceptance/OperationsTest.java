@@ -1,0 +1,134 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
+import quarry.meta.client.UnavailableException;
+import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+
+/** What docs/runbook.md says about restarts and disks, on a cluster with a very short log. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class OperationsTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private LocalCluster cluster;
+  private QuarryClient client;
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(3).listeners(1);
+    cluster = LocalCluster.start(spec.small().withoutLedgerview().logRetention(64L << 10));
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    client.close();
+    cluster.discard();
+  }
+
+  @Test
+  void aRollingRestartUnderLoadFailsNoRequest() throws Exception {
+    Traffic traffic = new Traffic(client, "rolling");
+    try (traffic) {
+      for (Child node : cluster.processes()) {
+        traffic.awaitMore(200);
+        node.stop().join();
+        node.restart();
+        cluster.awaitReady();
+      }
+    }
+    assertEveryNodeHolds("rolling", traffic.keys());
+  }
+
+  @Test
+  void aLeaderThatCannotWriteStopsAnsweringAndReturnsByItselfOnceItCan() throws Exception {
+    Child leader = cluster.awaitLeader();
+    Traffic traffic = new Traffic(client, "full");
+    try (traffic) {
+      traffic.awaitMore(100);
+      // Unlike a full disk, this needs no privilege. It also stops the node's own log file.
+      limitFileSize(leader, "0");
+      await().atMost(PATIENCE).until(() -> cluster.status(leader.id()) == null);
+      traffic.awaitMore(500);
+      Session direct = at(leader).withTimeout(Duration.ofSeconds(1));
+      assertThatThrownBy(() -> direct.withMaxStaleness(PATIENCE).stat("full", "a/0"))
+          .isInstanceOf(UnavailableException.class);
+      limitFileSize(leader, "unlimited");
+      cluster.awaitReady();
+    }
+    assertEveryNodeHolds("full", traffic.keys());
+  }
+
+  @Test
+  void aVoterWithADamagedTableFileGivesNoWrongAnswerAndFetchesAFreshCopy() throws Exception {
+    Traffic traffic = new Traffic(client, "rotten");
+    try (traffic) {
+      traffic.awaitMore(2000);
+    }
+    Child voter = cluster.process("voter-2");
+    voter.stop().join();
+    Path data = Path.of(cluster.describe().node(voter.id()).dataDir());
+    try (Stream<Path> files = Files.walk(data.resolve("state"))) {
+      Path table =
+          files
+              .filter(file -> file.toString().endsWith(".sst"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[100] ^= 1;
+      Files.write(table, bytes);
+    }
+    voter.restart();
+    // The node may notice at start, in a compaction or in its audit; this scan makes sure.
+    Session direct = at(voter).withTimeout(PATIENCE);
+    direct.listBuckets("").forEach(bucket -> objects(direct, bucket.name()));
+    await().atMost(PATIENCE).until(() -> Files.exists(data.resolve("damaged/state")));
+    cluster.awaitReady();
+    assertEveryNodeHolds("rotten", traffic.keys());
+    assertThat(Files.readString(voter.log())).contains("Damaged data");
+  }
+
+  private Session at(Child node) {
+    return client.at(cluster.describe().node(node.id()).address());
+  }
+
+  private void assertEveryNodeHolds(String bucket, long keys) {
+    List<ObjectInfo> expected = objects(client, bucket);
+    assertThat(expected).hasSize((int) keys);
+    for (Child node : cluster.processes()) {
+      assertThat(objects(at(node), bucket)).as(node.id()).isEqualTo(expected);
+    }
+  }
+
+  static List<ObjectInfo> objects(Session session, String bucket) {
+    return session.listAll(ListQuery.of(bucket)).objects().toList();
+  }
+
+  private static void limitFileSize(Child node, String bytes) throws Exception {
+    Process limit =
+        new ProcessBuilder("prlimit", "--pid", "" + node.handle().pid(), "--fsize=" + bytes + ":")
+            .inheritIO()
+            .start();
+    assertThat(limit.waitFor()).isZero();
+  }
+}

@@ -1,0 +1,150 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** A cluster made and run by the commands in docs/deploying.md, with TLS on loopback. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SecureClusterTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final String STAT = "{\"bucket\": \"photos\", \"key\": \"first\"}";
+  private static final String PUT =
+      "{\"bucket\": \"photos\", \"key\": \"posted\", \"size\": 1, \"etag\": \"e\"}";
+
+  private SecureCluster cluster;
+
+  @BeforeAll
+  void start(@TempDir Path temp) throws IOException {
+    cluster = new SecureCluster(temp);
+    try (QuarryClient admin = cluster.client("admin")) {
+      admin.createBucket("photos");
+      admin.put("photos", PutOp.of("first", 1, "e"));
+      admin.at(cluster.listener()).stat("photos", "first");
+    }
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void eachRoleMayDoWhatItSaysAndNoMore() throws Exception {
+    cluster.credentials("add", "reader", "--role", "read");
+    cluster.credentials("add", "writer", "--role", "write");
+    try (QuarryClient reader = cluster.client("reader");
+        QuarryClient writer = cluster.client("writer");
+        QuarryClient listener = cluster.client("listener")) {
+      writer.put("photos", PutOp.of("second", 2, "e"));
+      assertThat(reader.stat("photos", "second").exists()).isTrue();
+      assertDenied(() -> reader.delete("photos", "second"));
+      assertDenied(() -> writer.admin().removeVoter("voter-1"));
+      assertDenied(() -> listener.admin().removeVoter("voter-1"));
+    }
+    assertThat(cluster.post("stat", STAT, cluster.token("reader")).statusCode()).isEqualTo(200);
+    assertThat(cluster.post("put", PUT, cluster.token("reader")).statusCode()).isEqualTo(403);
+    assertThat(cluster.post("put", PUT, cluster.token("writer")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void noPortAnswersInTheClearOrWithoutCredentials() throws Exception {
+    try (QuarryClient plain =
+        QuarryClient.builder(List.of(cluster.listener())).timeout(Duration.ofSeconds(1)).build()) {
+      assertThatThrownBy(() -> plain.stat("photos", "first"))
+          .isInstanceOf(UnavailableException.class);
+    }
+    for (int offset = 0; offset < 3; offset++) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), cluster.listenerPort() + offset)) {
+        socket.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotContain("HTTP");
+      }
+    }
+    HttpResponse<String> refused = cluster.post("stat", STAT, "guess");
+    assertThat(refused.statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void onlyAVotersOwnCredentialMaySpeakAsThatVoter() throws IOException {
+    assertThat(cluster.greet("listener", "listener-99").getRefusal()).isEmpty();
+    assertThat(cluster.greet("listener", "voter-2").getRefusal()).contains("cannot speak as");
+    assertThat(cluster.greet("voter-3", "voter-2").getRefusal()).contains("cannot speak as");
+    assertThat(cluster.greet("admin", "listener-99").getRefusal()).contains("cannot speak as");
+  }
+
+  @Test
+  void aRevocationReachesAListenerAndEndsItsOpenConnections() throws Exception {
+    cluster.credentials("add", "leaver", "--role", "read");
+    String token = cluster.token("leaver");
+    try (QuarryClient leaver = cluster.client("leaver")) {
+      var atListener = leaver.at(cluster.listener());
+      assertThat(atListener.stat("photos", "first").exists()).isTrue();
+      assertThat(cluster.post("stat", STAT, token).statusCode()).isEqualTo(200);
+      Path admin = cluster.folder("admin");
+      cluster.credentials("revoke", "leaver", "--credentials", admin, "-s", cluster.listener());
+      await().atMost(PATIENCE).until(() -> cluster.post("stat", STAT, token).statusCode() == 401);
+      assertThatThrownBy(() -> atListener.withTimeout(Duration.ofSeconds(2)).readIndex())
+          .isInstanceOf(QuarryException.class);
+    }
+    assertThat(cluster.greet("leaver", "").getRefusal()).contains("revoked");
+    assertThat(cluster.credentials("list")).containsPattern("leaver +read +revoked");
+    assertThat(cluster.logs()).doesNotContain(token.substring(token.indexOf('.') + 1));
+  }
+
+  @Test
+  void aRenewedCertificateIsServedWithoutARestart() throws Exception {
+    try (QuarryClient admin = cluster.client("admin")) {
+      admin.readIndex();
+      cluster.credentials("renew", "--days", 500);
+      Path file = cluster.folder("listener").resolve(CredentialFolder.CERTIFICATE_FILE);
+      Files.write(cluster.listenerCopy().resolve(file.getFileName()), Files.readAllBytes(file));
+      var session = cluster.post("put", PUT, cluster.token("admin")).sslSession().orElseThrow();
+      assertThat(session.getPeerCertificates()[0])
+          .isEqualTo(new CredentialFolder(cluster.folder("listener")).certificate());
+      assertThat(admin.stat("photos", "posted").exists()).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeWithoutCredentialsRefusesToListenBeyondLoopback(@TempDir Path temp) throws IOException {
+    Path config = temp.resolve("node.json");
+    Files.writeString(
+        config,
+        """
+        {"version": 1, "id": "l", "role": "listener", "clusterId": "c", "dataDir": "data",
+         "listen": "0.0.0.0:%d", "voters": [{"id": "", "address": "%s"}]}\
+        """
+            .formatted(cluster.listenerPort(), cluster.listener()));
+    assertThat(Cli.PLAIN.run("node", "--config", config).err()).contains("loopback only");
+    assertThat(temp.resolve("data")).doesNotExist();
+  }
+
+  private static void assertDenied(Runnable call) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
+  }
+}
