@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.Ports;
 
 /** Runs {@code status} and {@code voter} on a cluster that loses its voters one by one. */
 class OperatorCommandsTest {
@@ -23,6 +24,14 @@ class OperatorCommandsTest {
       assertThat(cli.run("status").out()).containsPattern("\n  listener-1 ");
 
       cli.ok("voter", "lead", "voter-2");
+      assertThat(cli.run("status", "--json").json().path("leader").asText()).isEqualTo("voter-2");
+      // A voter that never catches up is never reported as added.
+      assertThat(
+              cli.run("voter", "add", "absent", "127.0.0.1:" + Ports.findFree(1), "--timeout", 3)
+                  .code())
+          .isEqualTo(6);
+      assertThat(cli.run("status").out()).contains("absent does not answer");
+      cli.ok("voter", "remove", "absent");
       assertThat(cli.run("voter", "replace", "nobody", "voter-4", "127.0.0.1:1").code())
           .isEqualTo(2);
 

@@ -5,6 +5,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Texts;
 
 @Command(
@@ -16,22 +18,35 @@ import quarry.meta.protocol.Texts;
       VoterCommand.Lead.class
     })
 final class VoterCommand {
-  /** A change that the leader answers once it is done. */
+  /** A change, which is reported once it has committed. */
   abstract static class Action extends ClientCommand {
     /** Makes the change, and says what was done. */
     abstract String change(ClusterAdmin admin);
-
-    /** A new voter first copies the whole namespace. */
-    @Override
-    Duration usualTimeout() {
-      return Duration.ofHours(1);
-    }
 
     @Override
     final int run(QuarryClient client) {
       String done = change(reached(client).admin());
       output.print(() -> done, () -> Output.object().put("done", done));
       return ExitCode.OK;
+    }
+
+    static void requireVoter(ClusterAdmin admin, String id) {
+      // Only the leader's status is sure to name a voter that is still joining.
+      String leader = admin.directory().getLeader().getAddress();
+      if (leader.isEmpty()) {
+        throw QuarryException.of(Replies.unavailable("The cluster has no leader; see 'status'"));
+      }
+      if (admin.status(leader).getVotersList().stream().noneMatch(v -> v.getId().equals(id))) {
+        throw new IllegalArgumentException(Texts.quote(id) + " is not a voter");
+      }
+    }
+  }
+
+  /** A change that begins with a new voter copying the whole namespace. */
+  abstract static class Growth extends Action {
+    @Override
+    Duration usualTimeout() {
+      return Duration.ofHours(1);
     }
 
     final void add(ClusterAdmin admin, String id, String address) {
@@ -41,7 +56,7 @@ final class VoterCommand {
   }
 
   @Command(name = "add", description = "Add a voter that is running on an empty folder.")
-  static final class Add extends Action {
+  static final class Add extends Growth {
     @Parameters(index = "0", paramLabel = "ID", description = "The id in its configuration.")
     private String id;
 
@@ -62,6 +77,7 @@ final class VoterCommand {
 
     @Override
     String change(ClusterAdmin admin) {
+      requireVoter(admin, id);
       admin.removeVoter(id);
       return "Removed " + id;
     }
@@ -70,7 +86,7 @@ final class VoterCommand {
   @Command(
       name = "replace",
       description = "Add a new voter and, once it counts, remove an old one.")
-  static final class Replace extends Action {
+  static final class Replace extends Growth {
     @Parameters(index = "0", paramLabel = "OLD-ID", description = "The voter to remove.")
     private String oldId;
 
@@ -86,9 +102,7 @@ final class VoterCommand {
         throw new IllegalArgumentException(
             "The new voter needs an id of its own. For a new disk, just start the voter on it.");
       }
-      if (admin.directory().getVotersList().stream().noneMatch(v -> v.getId().equals(oldId))) {
-        throw new IllegalArgumentException(Texts.quote(oldId) + " is not a voter");
-      }
+      requireVoter(admin, oldId);
       add(admin, newId, address);
       output.err().println("Added " + newId + "; now removing " + oldId + ".");
       admin.removeVoter(oldId);

@@ -1,6 +1,7 @@
 package quarry.meta.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.Discover;
@@ -9,8 +10,9 @@ import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.NodeStatus;
 
 /**
- * An operator's calls. Thread-safe. A change is never repeated after an attempt that may have made
- * it: the call throws {@link OutcomeUnknownException}, and the status tells how things stand.
+ * An operator's calls. Thread-safe. A change returns once it has committed. If its time is up
+ * first, it throws {@link OutcomeUnknownException} and may still complete; asking again is
+ * harmless.
  */
 public final class ClusterAdmin {
   private final Scope scope;
@@ -43,26 +45,40 @@ public final class ClusterAdmin {
                 (reply, from) -> Directory.parseFrom(reply.getBody())));
   }
 
-  /** Adds a running, empty voter. It counts once it has caught up and is verified. */
+  /** Adds a running, empty voter, and waits until it has caught up and counts. */
   public void addVoter(String id, String address) {
-    run(Admin.newBuilder().setAddVoter(NodeAddress.newBuilder().setId(id).setAddress(address)));
+    NodeAddress.Builder voter = NodeAddress.newBuilder().setId(id).setAddress(address);
+    change(
+        Admin.newBuilder().setAddVoter(voter),
+        leader ->
+            leader.getVotersList().stream().anyMatch(v -> v.getId().equals(id) && !v.getJoining()));
   }
 
+  /** Succeeds if there is no such voter. */
   public void removeVoter(String id) {
-    run(Admin.newBuilder().setRemoveVoter(id));
+    change(
+        Admin.newBuilder().setRemoveVoter(id),
+        leader -> leader.getVotersList().stream().noneMatch(v -> v.getId().equals(id)));
   }
 
   /** Hands leadership to the given voter, or to the best follower if the id is empty. */
   public void transferLeader(String id) {
-    run(Admin.newBuilder().setTransferLeader(id));
+    long term = directory().getTerm();
+    change(
+        Admin.newBuilder().setTransferLeader(id),
+        leader -> id.isEmpty() ? leader.getTerm() > term : leader.getId().equals(id));
   }
 
   /** Hands the cluster a signed list of revoked credentials, which spreads to every node. */
   public void revoke(String signedList) {
-    run(Admin.newBuilder().setRevocations(signedList));
+    send(Admin.newBuilder().setRevocations(signedList).build());
   }
 
-  private void run(Admin.Builder action) {
+  private void change(Admin.Builder action, Predicate<NodeStatus> isShown) {
+    new AdminChange(scope, action, isShown).run();
+  }
+
+  void send(Admin action) {
     scope.await(() -> scope.call(scope.request().setAdmin(action), (reply, from) -> reply));
   }
 }

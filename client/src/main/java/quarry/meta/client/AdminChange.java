@@ -1,0 +1,90 @@
+package quarry.meta.client;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+
+/**
+ * Sees a change of membership or leadership through. A leader answers when it has begun one, and
+ * may be replaced before it commits. So the change is asked for again now and then, which is
+ * harmless, until one leader has shown it and has then committed all that it had logged.
+ */
+final class AdminChange {
+  private static final Duration LOOK_GAP = Duration.ofMillis(20);
+  private static final Duration ASK_GAP = Duration.ofSeconds(2);
+
+  /** For each look, so that a paused leader does not use up the change's time. */
+  private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scope scope;
+  private final Admin action;
+  private final Predicate<NodeStatus> isShown;
+
+  /** The leader's status when it first showed the change. */
+  private @Nullable NodeStatus shown;
+
+  AdminChange(Scope scope, Admin.Builder action, Predicate<NodeStatus> isShown) {
+    this.scope = scope;
+    this.action = action.build();
+    this.isShown = isShown;
+  }
+
+  void run() {
+    long deadline = System.nanoTime() + scope.timeoutNanos();
+    ask(scope, false);
+    long askedAt = System.nanoTime();
+    while (!isCommitted()) {
+      if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+        throw new OutcomeUnknownException(
+                "The change has begun but not ended; the status tells how far it is")
+            .withCallersStack();
+      }
+      if (shown == null && System.nanoTime() - askedAt > ASK_GAP.toNanos()) {
+        ask(scope.withTimeout(LOOK_TIMEOUT), true);
+        askedAt = System.nanoTime();
+      }
+      LockSupport.parkNanos(LOOK_GAP.toNanos());
+    }
+  }
+
+  /** Once the change may have begun, no refusal can show that it will not end. */
+  private void ask(Scope within, boolean begun) {
+    try {
+      new ClusterAdmin(within).send(action);
+    } catch (QuarryException e) {
+      if (!begun && !(e instanceof OutcomeUnknownException)) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean isCommitted() {
+    NodeStatus leader = look();
+    if (leader == null || !isShown.test(leader)) {
+      shown = null;
+      return false;
+    }
+    if (shown == null || shown.getTerm() != leader.getTerm()) {
+      shown = leader;
+    }
+    // No voter matches more than the leader's own log.
+    long logged =
+        shown.getVotersList().stream().mapToLong(VoterStatus::getMatchIndex).max().orElse(0);
+    return leader.getCommitIndex() >= logged;
+  }
+
+  private @Nullable NodeStatus look() {
+    ClusterAdmin admin = new ClusterAdmin(scope.withTimeout(LOOK_TIMEOUT));
+    try {
+      String address = admin.directory().getLeader().getAddress();
+      NodeStatus status = address.isEmpty() ? null : admin.status(address);
+      return status != null && status.getRole().equals("leader") ? status : null;
+    } catch (UnavailableException betweenLeaders) {
+      return null;
+    }
+  }
+}
