@@ -1,0 +1,49 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import quarry.meta.simulation.world.World;
+
+/**
+ * Random runs. {@code -Dseeds=N} and {@code -Dseeds.first=F} choose which, and {@code -Dseed=S}
+ * prints the story of one.
+ */
+class SeedsTest {
+  private static final int DEFAULT_SEEDS = 2000;
+
+  @Test
+  void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
+    Sweep sweep = new Sweep(Long.getLong("seeds.first", 0), Long.getLong("seeds", DEFAULT_SEEDS));
+    System.out.print(sweep.report());
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.unreached()).isEmpty();
+  }
+
+  @Test
+  void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+    for (long seed = 0; seed < 12; seed++) {
+      World quiet = Simulation.run(seed, null);
+      assertThat(Simulation.run(seed, null).fingerprint()).isEqualTo(quiet.fingerprint());
+    }
+    List<String> first = new ArrayList<>();
+    List<String> second = new ArrayList<>();
+    World traced = Simulation.run(1, first::add);
+    Simulation.run(1, second::add);
+
+    assertThat(second).isNotEmpty().isEqualTo(first);
+    assertThat(traced.fingerprint())
+        .isEqualTo(Simulation.run(1, null).fingerprint())
+        .isNotEqualTo(Simulation.run(2, null).fingerprint());
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "seed", matches = "\\d+")
+  void replay() {
+    assertThat(Simulation.run(Long.getLong("seed"), System.out::println).probes()).isNotEmpty();
+  }
+}
