@@ -81,7 +81,8 @@ final class Story {
     await(
         () -> {
           currentLeader()
-              .ifPresent(node -> workload.writeAt(node, workload.putOrCreateBucket(), replies::add));
+              .ifPresent(
+                  node -> workload.writeAt(node, workload.putOrCreateBucket(), replies::add));
           return replies.stream().anyMatch(reply -> reply.getError() == ErrorCode.OK);
         });
     return world.now() - start;
@@ -143,7 +144,9 @@ final class Story {
   void await(BooleanSupplier condition) {
     long deadline = world.now() + 30 * SECONDS;
     while (!condition.getAsBoolean()) {
-      assertThat(world.now()).withFailMessage(() -> "stuck:" + cluster.describe()).isLessThan(deadline);
+      assertThat(world.now())
+          .withFailMessage(() -> "stuck:" + cluster.describe())
+          .isLessThan(deadline);
       world.runFor(5 * MILLIS);
     }
   }

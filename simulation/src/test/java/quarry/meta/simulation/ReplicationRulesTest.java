@@ -1,0 +1,144 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.world.World.MILLIS;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.wire.Append;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RaftMessage;
+
+/** What a leader sends and commits, and what a follower takes and acknowledges. */
+class ReplicationRulesTest {
+  private static final ByteString PAYLOAD = ByteString.copyFrom(new byte[300]);
+
+  @Test
+  void anEntryOfAnEarlierTermIsNotCommittedByCountingCopies() {
+    LoneVoter voter = LoneVoter.verified();
+    voter.append(1, voter.log.last(), 1, data(voter.log.last(), 1));
+    voter.campaign();
+    voter.receive("v2", voter.grant("v2"));
+    voter.receive("v2", voter.ack("v2", "v2", 2));
+
+    assertThat(voter.raft.commitIndex()).isEqualTo(1);
+    voter.receive("v2", voter.ack("v2", "v2", 3));
+    assertThat(voter.raft.commitIndex()).isEqualTo(3);
+  }
+
+  @Test
+  void theMembershipDoesNotChangeBeforeTheLeadersFirstCommit() {
+    LoneVoter voter = LoneVoter.leading();
+    voter.receive("v2", voter.ack("v2", "v2", 1));
+
+    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.BUSY);
+    voter.receive("v2", voter.ack("v2", "v2", 2));
+    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.ACCEPTED);
+  }
+
+  @Test
+  void aLeaderSendsBeforeItsOwnSyncAndAnnouncesACommitAtOnce() {
+    LoneVoter voter = LoneVoter.leading();
+    List.of("v2", "v3").forEach(id -> voter.receive(id, voter.ack(id, id, 2)));
+    voter.log.stall(500 * MILLIS);
+    voter.run(() -> voter.raft.propose(PAYLOAD));
+
+    assertThat(voter.last("v2", RaftMessage::hasAppend).getAppend().getEntriesList()).hasSize(1);
+    voter.receive("v2", voter.ack("v2", "v2", 3));
+    assertThat(voter.raft.commitIndex()).isEqualTo(2);
+    voter.receive("v3", voter.ack("v3", "v3", 3));
+    assertThat(voter.last("v2", RaftMessage::hasAppend).getAppend().getCommit()).isEqualTo(3);
+  }
+
+  @Test
+  void appendsArePipelinedWithinABoundedWindow() {
+    LoneVoter voter = LoneVoter.leading();
+    voter.receive("v2", voter.ack("v2", "v2", 2));
+    voter.run(() -> IntStream.range(0, 100).forEach(_ -> voter.raft.propose(PAYLOAD)));
+    voter.runFor(200);
+    List<Append> unanswered = appendsWithEntries(voter);
+
+    assertThat(unanswered).hasSizeGreaterThan(3);
+    assertThat(unanswered.stream().mapToInt(Append::getSerializedSize).sum())
+        .isBetween(
+            LoneVoter.MAX_IN_FLIGHT_BYTES,
+            LoneVoter.MAX_IN_FLIGHT_BYTES + 2 * LoneVoter.MAX_APPEND_BYTES);
+    long firstEnd = unanswered.getFirst().getEntriesList().getLast().getIndex();
+    voter.receive("v2", voter.ack("v2", "v2", firstEnd));
+    assertThat(appendsWithEntries(voter)).hasSize(unanswered.size() + 1);
+  }
+
+  @Test
+  void aFollowersNewStartOwesNothingToItsOldAcknowledgements() {
+    LoneVoter voter = LoneVoter.leading();
+    voter.receive("v2", voter.ack("v2", "v2", 2));
+    voter.runFor(60);
+    voter.receive("v2", voter.ack("v2", "v2 wiped", 0));
+
+    assertThat(voter.raft.status().followers().getFirst().durableIndex()).isZero();
+  }
+
+  @Test
+  void aLateReplyDoesNotBringBackAFollowersEarlierStart() {
+    LoneVoter voter = LoneVoter.leading();
+    RaftMessage.Builder late = voter.ack("v2", "v2", 2);
+    voter.receive("v2", voter.ack("v2", "v2 wiped", 0));
+    voter.receive("v2", late);
+
+    assertThat(voter.raft.membership().getMembers(1).getStartId().toStringUtf8())
+        .isEqualTo("v2 wiped");
+    assertThat(voter.raft.commitIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void anEntryThatBreaksTheHashChainIsNotTaken() {
+    LoneVoter voter = LoneVoter.verified();
+    Entry good = data(voter.log.last(), 1);
+    Entry flipped =
+        data(Chain.positionOf(good), 1).toBuilder().setPayload(PAYLOAD.substring(1)).build();
+    voter.append(1, voter.log.last(), 3, good, flipped);
+
+    assertThat(voter.log.last()).isEqualTo(Chain.positionOf(good));
+    assertThat(voter.raft.commitIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void aSyncThatBeganBeforeATruncationDoesNotCoverTheNewEntries() {
+    LoneVoter voter = LoneVoter.verified();
+    Position fork = voter.log.last();
+    voter.log.stall(50 * MILLIS);
+    voter.append(1, fork, 1, data(fork, 1));
+    voter.append(2, fork, 1, data(fork, 2));
+    voter.log.stall(150 * MILLIS);
+    voter.runFor(100);
+
+    assertThat(voter.last("v2", RaftMessage::hasAck).getAck().getDurable()).isEqualTo(1);
+    voter.runFor(100);
+    assertThat(voter.last("v2", RaftMessage::hasAck).getAck().getDurable()).isEqualTo(2);
+  }
+
+  @Test
+  void aCommittedEntryIsNeverReplaced() {
+    LoneVoter voter = LoneVoter.verified();
+    Position committed = voter.log.last();
+    voter.append(2, Position.getDefaultInstance(), 1, data(Position.getDefaultInstance(), 2));
+
+    assertThat(voter.log.last()).isEqualTo(committed);
+    assertThat(voter.last("v2", RaftMessage::hasAck).getTerm()).isEqualTo(1);
+  }
+
+  private static List<Append> appendsWithEntries(LoneVoter voter) {
+    return voter.all("v2", message -> message.getAppend().getEntriesCount() > 0).stream()
+        .map(RaftMessage::getAppend)
+        .toList();
+  }
+
+  private static Entry data(Position previous, long term) {
+    return Chain.next(previous, term, Entry.Kind.DATA, PAYLOAD);
+  }
+}
