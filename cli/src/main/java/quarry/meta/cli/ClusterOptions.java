@@ -39,6 +39,11 @@ final class ClusterOptions {
     return dir == null ? addresses : ClusterFile.read(dir).addresses();
   }
 
+  /** The mirror of the cluster in {@code --dir}, if that was given and has one. */
+  ClusterFile.@Nullable Ledgerview localLedgerview() throws IOException {
+    return dir == null ? null : ClusterFile.read(dir).ledgerview();
+  }
+
   /** A client's settings, with this timeout unless the user gave one. */
   QuarryClient.Builder builder(Duration usualTimeout) throws IOException {
     QuarryClient.Builder builder =

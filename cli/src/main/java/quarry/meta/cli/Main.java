@@ -14,7 +14,6 @@ import picocli.CommandLine.ScopeType;
 import quarry.meta.bench.BenchCommand;
 import quarry.meta.bench.DemoCommand;
 import quarry.meta.launcher.UpCommand;
-import quarry.meta.ledgerview.cli.LedgerviewCommand;
 
 /** Runs one subcommand. */
 @Command(

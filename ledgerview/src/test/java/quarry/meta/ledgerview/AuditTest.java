@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.audit.Cut;
@@ -132,10 +133,10 @@ class AuditTest extends OnEachEngine {
   }
 
   private Verifier.Report verify() throws Exception {
-    Verifier.Observer observer =
+    Consumer<Verifier.Difference> observer =
         row -> differences.add(cells(row.stored()) + " for " + cells(row.expected()));
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
-      return new Verifier(Rig.VIEWS, new SourceReader(cluster), observer)
+      return new Verifier(Rig.VIEWS, new SourceReader(cluster), observer, _ -> {})
           .verify(snapshot, cluster.pin(() -> cluster.writeRandom(1)), folder);
     }
   }

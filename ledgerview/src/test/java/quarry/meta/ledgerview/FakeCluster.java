@@ -141,7 +141,6 @@ final class FakeCluster implements Source {
     long index = head();
     return new Verifier.PinnedScan(
         index,
-        0,
         from -> {
           beforeEachPage.run();
           return CompletableFuture.completedFuture(page(index, from));

@@ -13,7 +13,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -38,8 +40,7 @@ import quarry.meta.protocol.wire.ScanPage;
  */
 public final class Verifier {
   /** The namespace at one index, as pages by their starting position. */
-  public record PinnedScan(
-      long index, long estimatedObjects, Function<ByteString, Future<ScanPage>> pages) {}
+  public record PinnedScan(long index, Function<ByteString, Future<ScanPage>> pages) {}
 
   /** A row that is wrong. {@code stored} is null if it is missing, {@code expected} if extra. */
   public record Difference(Table table, @Nullable Row stored, @Nullable Row expected) {}
@@ -47,23 +48,22 @@ public final class Verifier {
   /** The outcome, with the number of rows that were compared in each view. */
   public record Report(long index, long objects, Map<String, Long> rows, long differences) {}
 
-  /** Hears of the work as it goes, on the caller's thread. */
-  @FunctionalInterface
-  public interface Observer {
-    void differs(Difference difference);
-
-    default void scanned(long objects, long expectedObjects) {}
-  }
-
   private final List<View> views;
   private final SourceReader source;
-  private final Observer observer;
+  private final Consumer<Difference> onDifference;
+  private final LongConsumer onProgress;
   private long differences;
 
-  public Verifier(List<View> views, SourceReader source, Observer observer) {
+  /** Both callbacks run on the caller's thread. Progress is the number of objects scanned. */
+  public Verifier(
+      List<View> views,
+      SourceReader source,
+      Consumer<Difference> onDifference,
+      LongConsumer onProgress) {
     this.views = List.copyOf(views);
     this.source = source;
-    this.observer = observer;
+    this.onDifference = onDifference;
+    this.onProgress = onProgress;
   }
 
   /**
@@ -82,7 +82,7 @@ public final class Verifier {
     Path scratch = Files.createTempDirectory(scratchParent, "ledgerview-verify-");
     try (ExecutorService copier = Executors.newSingleThreadExecutor()) {
       Future<?> copied = copier.submit(() -> setAside(cut, stored, scratch));
-      Dialect expected = Dialect.of(scratch.resolve("expected.db").toString());
+      Dialect expected = Dialect.of(scratch.resolve("expected.db").toString()).withInventory();
       long objects = recompute(pin, expected);
       copied.get();
       Map<String, Long> rows = compare(scratch, expected);
@@ -116,7 +116,7 @@ public final class Verifier {
         call = page.getNext().isEmpty() ? null : pin.pages().apply(page.getNext());
         objects += page.getBucketsList().stream().mapToInt(b -> b.getObjectsCount()).sum();
         targets.forEach(target -> target.add(page));
-        observer.scanned(objects, pin.estimatedObjects());
+        onProgress.accept(objects);
       }
     }
     return objects;
@@ -142,7 +142,7 @@ public final class Verifier {
       compared++;
       if (!Objects.equals(pair.left(), pair.right())) {
         differences++;
-        observer.differs(new Difference(table, pair.left(), pair.right()));
+        onDifference.accept(new Difference(table, pair.left(), pair.right()));
       }
     }
     return compared;

@@ -15,6 +15,6 @@ public record Pacing(long fetchIntervalMs, long batchMs, int batchRows) {
 
   /** Totals gain from long batches, in which changes to one row merge. An inventory's do not. */
   public static Pacing of(Table table) {
-    return new Pacing(20, 500, table.kind() == Table.Kind.TOTALS ? 20_000 : 2_000);
+    return new Pacing(20, 1000, table.kind() == Table.Kind.TOTALS ? 100_000 : 10_000);
   }
 }

@@ -60,6 +60,9 @@ public record Row(List<Object> key, List<Object> values) {
 
   /** {@link String#compareTo} would put U+1F600 before U+FF21. */
   private static int compareText(String a, String b) {
+    if (a.equals(b)) {
+      return 0;
+    }
     int shared = Math.min(a.length(), b.length());
     for (int i = 0; i < shared; i++) {
       if (a.charAt(i) != b.charAt(i)) {

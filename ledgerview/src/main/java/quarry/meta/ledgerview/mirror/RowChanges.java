@@ -25,6 +25,9 @@ public final class RowChanges {
   private final Map<List<Object>, Sums> totals = new HashMap<>();
   private final Map<List<Object>, List<Object>> objects = new HashMap<>();
 
+  /** One instance of each name, so that hashing and sorting rows touch little memory. */
+  private final Map<String, String> bucketNames = new HashMap<>();
+
   public RowChanges(View view) {
     this.view = view;
     this.table = view.table();
@@ -44,11 +47,12 @@ public final class RowChanges {
 
   /** Changes to one key must arrive in the log's order. */
   public void apply(Change change) {
+    String bucket = bucketNames.computeIfAbsent(change.getBucket(), name -> name);
     if (change.hasBefore()) {
-      map(change.getBucket(), change.getKey(), change.getBefore(), -1);
+      map(bucket, change.getKey(), change.getBefore(), -1);
     }
     if (change.hasAfter()) {
-      map(change.getBucket(), change.getKey(), change.getAfter(), 1);
+      map(bucket, change.getKey(), change.getAfter(), 1);
     }
   }
 
@@ -69,6 +73,7 @@ public final class RowChanges {
     objects.forEach((key, values) -> rows.add(new Row(key, values)));
     totals.clear();
     objects.clear();
+    bucketNames.clear();
     rows.sort((a, b) -> Row.compareKeys(a.key(), b.key()));
     return rows;
   }

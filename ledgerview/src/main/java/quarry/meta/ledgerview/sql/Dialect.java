@@ -13,6 +13,11 @@ public interface Dialect {
   /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
   Connection connectReader() throws SQLException;
 
+  /** The same database, to be laid out for a row per object if it does not exist yet. */
+  default Dialect withInventory() {
+    return this;
+  }
+
   /** Whether views gain from a connection each, because they can write at the same time. */
   boolean writesInParallel();
 

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
@@ -21,20 +22,50 @@ final class SqliteDialect implements Dialect {
   /** What the write-ahead log shrinks to after a long reader has made it grow. */
   private static final int WAL_LIMIT_BYTES = 256 << 20;
 
+  /** Totals rewrite the same pages all the time, and a checkpoint copies each only once. */
+  private static final int CHECKPOINT_BYTES = 64 << 20;
+
+  /** A commit logs a whole page for each scattered row of totals, so small pages write less. */
+  private static final int TOTALS_PAGE_BYTES = 1024;
+
+  /** With small pages, long keys would make a very deep tree. */
+  private static final int INVENTORY_PAGE_BYTES = 4096;
+
   private final Path file;
 
+  /** Takes effect only when the file is created. */
+  private final int pageBytes;
+
   SqliteDialect(Path file) {
+    this(file, TOTALS_PAGE_BYTES);
+  }
+
+  private SqliteDialect(Path file, int pageBytes) {
     this.file = file.toAbsolutePath();
+    this.pageBytes = pageBytes;
+  }
+
+  @Override
+  public Dialect withInventory() {
+    return new SqliteDialect(file, INVENTORY_PAGE_BYTES);
   }
 
   @Override
   public Connection connectWriter() throws SQLException {
     SQLiteConfig config = config();
-    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setPageSize(pageBytes);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     config.setCacheSize(-CACHE_KIB);
     config.setJournalSizeLimit(WAL_LIMIT_BYTES);
     Connection connection = connect(config);
+    try (Statement statement = connection.createStatement()) {
+      // Not through the configuration, which might fix the page size before it is set.
+      statement.execute("PRAGMA journal_mode = WAL");
+      statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_BYTES / pageBytes);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
     Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
     return connection;
   }

@@ -1,16 +1,19 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.ledgerview.host;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import quarry.meta.ledgerview.mirror.ViewState;
 
 /** A running mirror's Prometheus metrics, each labelled by view. Thread-safe. */
-final class MirrorMetrics {
+public final class MirrorMetrics {
   private static final String PREFIX = "quarry_ledgerview_";
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -27,7 +30,7 @@ final class MirrorMetrics {
           .classicUpperBounds(.025, .05, .075, .1, .15, .25, .5, 1, 2.5, 10, 60)
           .register(registry);
 
-  MirrorMetrics() {
+  public MirrorMetrics() {
     gauge("applied_index", "The index that the view equals", ViewStatus::index);
     gauge("lag_entries", "Entries behind the source", ViewStatus::lagEntries);
     gauge("lag_seconds", "The age of what the view shows", s -> s.lagMs() / 1e3);
@@ -40,8 +43,9 @@ final class MirrorMetrics {
         s -> s.build() == null ? 0 : s.build().expectedObjects());
   }
 
-  PrometheusRegistry registry() {
-    return registry;
+  /** Serves {@code /metrics} until the result is closed. */
+  public Closeable serve(String host, int port) throws IOException {
+    return HTTPServer.builder().hostname(host).port(port).registry(registry).buildAndStart();
   }
 
   void stands(String view, ViewState state) {

@@ -1,9 +1,8 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -11,8 +10,13 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quarry.meta.client.UnavailableException;
+import quarry.meta.ledgerview.host.ClientSource;
+import quarry.meta.ledgerview.host.MirrorMetrics;
+import quarry.meta.ledgerview.host.MirrorThreads;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
 /** Runs the mirror. It has no orderly stop, since being killed at any moment is just as good. */
@@ -21,13 +25,11 @@ import quarry.meta.ledgerview.view.View;
     description = {
       "Build the views and keep them in step with the log, until stopped.",
       "Waits for a cluster or database that is down."
-    },
-    mixinStandardHelpOptions = true)
-final class RunCommand implements Callable<Integer> {
+    })
+final class LedgerviewRunCommand extends LedgerviewSubcommand {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+  private static final long RETRY_MS = 200;
 
-  @Mixin private DatabaseOption databaseOption;
-  @Mixin private SourceOptions cluster;
   @Mixin private ViewOptions viewOptions;
 
   @Option(names = "--inventory", description = "Also keep `objects`, with one row per object.")
@@ -53,24 +55,26 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<View> views = viewOptions.toRun(prefixDepth, inventory);
-    Dialect dialect = databaseOption.dialect();
+    boolean totalsOnly = views.stream().allMatch(view -> view.table().kind() == Table.Kind.TOTALS);
+    Dialect dialect = totalsOnly ? database() : database().withInventory();
     MirrorMetrics metrics = new MirrorMetrics();
-    try (HTTPServer _ = serve(metrics);
-        ClientSource source = cluster.awaitCluster();
+    try (Closeable _ = metricsPort == null ? null : metrics.serve(metricsHost, metricsPort);
+        ClientSource source = awaitCluster();
         Database database = new Database(dialect)) {
       LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
       MirrorThreads.run(views, source, database, metrics);
     }
-    return 0;
+    return ExitCode.OK;
   }
 
-  private @Nullable HTTPServer serve(MirrorMetrics metrics) throws IOException {
-    return metricsPort == null
-        ? null
-        : HTTPServer.builder()
-            .hostname(metricsHost)
-            .port(metricsPort)
-            .registry(metrics.registry())
-            .buildAndStart();
+  private ClientSource awaitCluster() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return connect();
+      } catch (UnavailableException e) {
+        LOG.warn("Waiting for the cluster: {}", e.getMessage());
+        Thread.sleep(RETRY_MS);
+      }
+    }
   }
 }

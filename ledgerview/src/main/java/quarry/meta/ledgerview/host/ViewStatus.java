@@ -1,4 +1,4 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.ledgerview.host;
 
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -12,16 +12,16 @@ import quarry.meta.ledgerview.mirror.ViewState;
  * @param lagMs the age of what the view shows; 0 while it is known to be up to date
  * @param build null unless one is under way
  */
-record ViewStatus(
+public record ViewStatus(
     String view, String state, long index, long lagEntries, long lagMs, @Nullable Build build) {
 
   /** A mirror commits every second even while idle, so this much silence means trouble. */
   private static final long STALLED_AFTER_MS = 3000;
 
   /** The total is the cluster's estimate. Both are 0 once the scan is over. */
-  record Build(long objects, long expectedObjects) {}
+  public record Build(long objects, long expectedObjects) {}
 
-  static ViewStatus of(String view, ViewState state, long nowMs) {
+  public static ViewStatus of(String view, ViewState state, long nowMs) {
     Build build = state.building() == null ? null : build(state.building());
     Generation published = state.published();
     if (published == null) {
@@ -40,7 +40,7 @@ record ViewStatus(
     return scan == null ? new Build(0, 0) : new Build(scan.objects(), scan.expectedObjects());
   }
 
-  String describeBuild() {
+  public String describeBuild() {
     if (build == null) {
       return "-";
     }

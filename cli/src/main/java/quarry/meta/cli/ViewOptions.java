@@ -1,4 +1,4 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
 import java.io.File;
 import java.net.MalformedURLException;

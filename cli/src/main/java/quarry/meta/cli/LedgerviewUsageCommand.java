@@ -1,13 +1,14 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.ledgerview.audit.Cut;
+import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -18,14 +19,9 @@ import quarry.meta.ledgerview.view.View;
 /** Prints {@code bucket_usage} with its index. */
 @Command(
     name = "usage",
-    description = "Print objects and bytes by bucket and storage class, with their index.",
-    mixinStandardHelpOptions = true)
-final class UsageCommand implements Runnable {
+    description = "Print objects and bytes by bucket and storage class, with their index.")
+final class LedgerviewUsageCommand extends LedgerviewSubcommand {
   private static final View VIEW = new BucketUsage();
-
-  @Mixin private DatabaseOption database;
-  @Mixin private SourceOptions cluster;
-  @Mixin private Output output;
 
   @Option(
       names = "--fresh",
@@ -40,22 +36,23 @@ final class UsageCommand implements Runnable {
   record Line(String bucket, String storageClass, BigInteger objects, BigInteger bytes) {}
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     if (!fresh) {
-      try (DatabaseSnapshot snapshot = database.snapshot()) {
-        print(snapshot.published(VIEW.table().name()).index(), snapshot.rows(VIEW.table()));
+      try (DatabaseSnapshot snapshot = readDatabase()) {
+        printUsage(snapshot.published(VIEW.table().name()).index(), snapshot.rows(VIEW.table()));
       }
-      return;
+      return ExitCode.OK;
     }
-    try (ClientSource source = cluster.connect();
-        DatabaseSnapshot snapshot = database.snapshot()) {
+    try (ClientSource source = connect();
+        DatabaseSnapshot snapshot = readDatabase()) {
       SourceReader reader = new SourceReader(source);
       Cut cut = new Cut(snapshot, List.of(VIEW), reader, reader.freshIndex());
-      print(cut.index(), cut.rows(VIEW.table()));
+      printUsage(cut.index(), cut.rows(VIEW.table()));
     }
+    return ExitCode.OK;
   }
 
-  private void print(long index, RowCursor rows) {
+  private void printUsage(long index, RowCursor rows) {
     List<Line> lines = new ArrayList<>();
     for (Row row = rows.next(); row != null; row = rows.next()) {
       List<String> cells = row.cells().stream().map(Object::toString).toList();
@@ -70,12 +67,10 @@ final class UsageCommand implements Runnable {
     }
     BigInteger objects = lines.stream().map(Line::objects).reduce(BigInteger.ZERO, BigInteger::add);
     BigInteger bytes = lines.stream().map(Line::bytes).reduce(BigInteger.ZERO, BigInteger::add);
-    List<List<Object>> table = new ArrayList<>();
-    table.add(List.of("BUCKET", "STORAGE CLASS", "OBJECTS", "BYTES"));
-    lines.forEach(l -> table.add(List.of(l.bucket(), l.storageClass(), l.objects(), l.bytes())));
-    output.print(
+    Table table = new Table().row("BUCKET", "STORAGE CLASS", "OBJECTS", "BYTES");
+    lines.forEach(l -> table.row(l.bucket(), l.storageClass(), l.objects(), l.bytes()));
+    print(
         new Usage(index, objects, bytes, lines),
-        "%s%n%,d objects and %,d bytes at index %d"
-            .formatted(Output.table(table), objects, bytes, index));
+        "%s%n%,d objects and %,d bytes at index %d".formatted(table, objects, bytes, index));
   }
 }

@@ -1,15 +1,15 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
 import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.View;
@@ -20,13 +20,9 @@ import quarry.meta.ledgerview.view.View;
     description = {
       "Write the views at one index, which covers every write acknowledged before now.",
       "The inventory is left out unless --views names it."
-    },
-    mixinStandardHelpOptions = true)
-final class ExportCommand implements Callable<Integer> {
-  @Mixin private DatabaseOption database;
-  @Mixin private SourceOptions cluster;
+    })
+final class LedgerviewExportCommand extends LedgerviewSubcommand {
   @Mixin private ViewOptions viewOptions;
-  @Mixin private Output output;
 
   @Option(
       names = "--output",
@@ -40,15 +36,15 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (ClientSource source = cluster.connect();
-        DatabaseSnapshot snapshot = database.snapshot()) {
+    try (ClientSource source = connect();
+        DatabaseSnapshot snapshot = readDatabase()) {
       List<View> views = viewOptions.storedTotals(snapshot);
       SourceReader reader = new SourceReader(source);
       Cut cut = new Cut(snapshot, views, reader, reader.freshIndex());
-      output.print(
+      print(
           Export.write(cut, views, format, folder),
           "Wrote %d views at index %d to %s".formatted(views.size(), cut.index(), folder));
     }
-    return 0;
+    return ExitCode.OK;
   }
 }

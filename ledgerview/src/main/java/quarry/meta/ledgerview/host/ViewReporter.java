@@ -1,4 +1,4 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.ledgerview.host;
 
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

@@ -1,11 +1,11 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
+import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.Database;
@@ -17,17 +17,12 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
     description = {
       "Have the running mirror build a view afresh and swap it in.",
       "The old rows stay readable, and keep following, until then."
-    },
-    mixinStandardHelpOptions = true)
-final class RebuildCommand implements Callable<Integer> {
+    })
+final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
   private static final Duration POLL = Duration.ofMillis(250);
-  private static final int POLLS_PER_REPORT = 8;
 
   /** Half a minute without a commit means that no mirror is at work. */
   private static final int IDLE_POLLS = 120;
-
-  @Mixin private DatabaseOption database;
-  @Mixin private Output output;
 
   @Parameters(paramLabel = "VIEW", description = "A view that `ledgerview status` lists.")
   private String view;
@@ -36,30 +31,34 @@ final class RebuildCommand implements Callable<Integer> {
   private boolean noWait;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     Generation old = state().newest();
     if (old == null) {
       throw new IllegalStateException(view + " has no generation to rebuild");
     }
-    try (Database writer = new Database(database.dialect())) {
+    try (Database writer = new Database(database())) {
       writer.startBuild(view, old.definition());
     }
-    ViewStatus status = status(noWait ? state() : awaitBuild());
-    output.print(
+    ViewStatus status;
+    try (ProgressBar bar = new ProgressBar(output.err())) {
+      status = ViewStatus.of(view, noWait ? state() : awaitBuild(bar), System.currentTimeMillis());
+    }
+    print(
         status,
         noWait
             ? "The rebuild of %s is requested".formatted(view)
             : "Rebuilt %s; it is at index %d".formatted(view, status.index()));
-    return 0;
+    return ExitCode.OK;
   }
 
-  private ViewState awaitBuild() throws InterruptedException {
+  private ViewState awaitBuild(ProgressBar bar) throws IOException, InterruptedException {
     ViewState state = state();
     int idlePolls = 0;
-    for (int poll = 1; state.building() != null; poll++) {
+    while (state.building() != null) {
       Generation before = state.building();
-      if (poll % POLLS_PER_REPORT == 0) {
-        output.progress("Scanned " + status(state).describeBuild());
+      Generation.ScanProgress scan = before.scan();
+      if (scan != null) {
+        bar.onProgress(scan.objects() / (scan.expectedObjects() + 1.0), scan.objects());
       }
       Thread.sleep(POLL);
       state = state();
@@ -72,12 +71,8 @@ final class RebuildCommand implements Callable<Integer> {
     return state;
   }
 
-  private ViewStatus status(ViewState state) {
-    return ViewStatus.of(view, state, System.currentTimeMillis());
-  }
-
-  private ViewState state() {
-    try (DatabaseSnapshot snapshot = database.snapshot()) {
+  private ViewState state() throws IOException {
+    try (DatabaseSnapshot snapshot = readDatabase()) {
       ViewState state = snapshot.states().get(view);
       if (state == null) {
         throw new IllegalArgumentException(

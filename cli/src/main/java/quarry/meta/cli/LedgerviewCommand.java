@@ -1,4 +1,4 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.cli;
 
 import picocli.CommandLine.Command;
 
@@ -6,13 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
     name = "ledgerview",
     description = "Keep and check SQL tables that equal the log.",
-    mixinStandardHelpOptions = true,
     subcommands = {
-      RunCommand.class,
-      StatusCommand.class,
-      UsageCommand.class,
-      ExportCommand.class,
-      VerifyCommand.class,
-      RebuildCommand.class
+      LedgerviewRunCommand.class,
+      LedgerviewStatusCommand.class,
+      LedgerviewUsageCommand.class,
+      LedgerviewExportCommand.class,
+      LedgerviewVerifyCommand.class,
+      LedgerviewRebuildCommand.class
     })
 public final class LedgerviewCommand {}

@@ -1,4 +1,4 @@
-package quarry.meta.ledgerview.cli;
+package quarry.meta.ledgerview.host;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -18,14 +18,14 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.view.View;
 
 /** Runs each view's mirror on a thread of its own. */
-final class MirrorThreads {
+public final class MirrorThreads {
   private MirrorThreads() {}
 
   /**
    * Returns only by throwing: when the caller is interrupted, or a mirror cannot go on. All the
    * threads have ended by then.
    */
-  static void run(List<View> views, Source source, Database database, MirrorMetrics metrics)
+  public static void run(List<View> views, Source source, Database database, MirrorMetrics metrics)
       throws InterruptedException, ExecutionException {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
