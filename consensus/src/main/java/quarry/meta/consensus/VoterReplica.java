@@ -2,14 +2,18 @@ package quarry.meta.consensus;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.check.Witness;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.raft.StallWatch;
 import quarry.meta.consensus.raft.Verdict;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Membership;
@@ -24,6 +28,8 @@ import quarry.meta.consensus.wire.Position;
  * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
  */
 public final class VoterReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterReplica.class);
+
   private static final Verdict CATCHING_UP =
       new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is catching up");
 
@@ -34,6 +40,8 @@ public final class VoterReplica implements Replica {
   private final KnownVoters voters = new KnownVoters();
   private final Proposals proposals;
   private final ReplicaParts parts;
+  private final StallWatch stalls;
+  private BooleanSupplier writesWaiting = () -> false;
 
   /** Present while the voter takes part in Raft. */
   private @Nullable Raft raft;
@@ -52,6 +60,7 @@ public final class VoterReplica implements Replica {
     this.store = store;
     this.options = options;
     this.applier = new Applier(settings, host);
+    this.stalls = new StallWatch(options, host.clock());
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::testify);
@@ -66,6 +75,11 @@ public final class VoterReplica implements Replica {
    */
   public boolean propose(long epoch, ByteString payload, LongConsumer onCommitted) {
     return raft != null && proposals.propose(raft, epoch, payload, onCommitted);
+  }
+
+  /** Says how to tell that the proposer holds writes that it has not been able to propose yet. */
+  public void watchWrites(BooleanSupplier waiting) {
+    writesWaiting = waiting;
   }
 
   public Verdict addVoter(Peer peer) {
@@ -149,6 +163,7 @@ public final class VoterReplica implements Replica {
   }
 
   private long pollRaft(Raft active) {
+    giveWayIfStalled(active);
     long deadline = active.poll();
     proposals.poll(active, applier.applied().getPosition().equals(host.log().last()));
     publish(new RaftView(active.term(), active.leader(), active.membership()));
@@ -162,6 +177,18 @@ public final class VoterReplica implements Replica {
       }
     }
     return deadline;
+  }
+
+  /** Entries that await their commit are no sign of a stall here: the followers may be slow. */
+  private void giveWayIfStalled(Raft active) {
+    long applied = applier.applied().getPosition().getIndex();
+    boolean hasWork =
+        active.isLeader()
+            && (applied < active.commitIndex()
+                || (applied == host.log().last().getIndex() && writesWaiting.getAsBoolean()));
+    if (stalls.hasStalled(hasWork, applied)) {
+      LOG.warn("Writes have stalled on this disk: {}", active.transferLeadership(null).message());
+    }
   }
 
   private void publish(RaftView view) {

@@ -113,7 +113,8 @@ final class ReplicaHost {
   private final class Events implements ReplicaEvents {
     @Override
     public void leading(long epoch) {
-      writes.lead(epoch, Objects.requireNonNull(voter)::propose);
+      Objects.requireNonNull(voter).watchWrites(writes::isBusy);
+      writes.lead(epoch, voter::propose);
     }
 
     @Override

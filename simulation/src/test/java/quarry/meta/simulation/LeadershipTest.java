@@ -125,6 +125,25 @@ class LeadershipTest {
   }
 
   @OnManySeeds
+  void aLeaderThatCannotReadItsStateGivesWay(long seed) {
+    Story story = new Story(seed, 3, 0);
+    node(story.leader()).stallReads(100 * SECONDS);
+
+    assertThat(story.write()).isLessThan(2500 * MILLIS);
+  }
+
+  @OnManySeeds
+  void aLeaderThatCannotApplyGivesWay(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine old = story.leader();
+    node(old).stallApply(100 * SECONDS);
+    story.write();
+    story.world.runFor(2500 * MILLIS);
+
+    assertThat(story.leader()).isNotEqualTo(old);
+  }
+
+  @OnManySeeds
   void aStallOfEveryDiskCausesNoElection(long seed) {
     Story story = new Story(seed, 3, 0);
     long term = story.term();

@@ -47,6 +47,7 @@ public final class WritePath implements AutoCloseable {
           Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
           new DefaultThreadFactory("write-read", true));
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong unfinishedReads = new AtomicLong();
   private volatile boolean leading;
 
   /** Belongs to the decider's thread. */
@@ -76,6 +77,11 @@ public final class WritePath implements AutoCloseable {
   public void stepDown() {
     leading = false;
     decider.execute(this::endEpoch);
+  }
+
+  /** Whether writes are waiting to be decided. */
+  public boolean isBusy() {
+    return queuedBytes.get() > 0 || unfinishedReads.get() > 0;
   }
 
   /** A NOT_LEADER reply has no body yet. */
@@ -130,6 +136,7 @@ public final class WritePath implements AutoCloseable {
 
     @Override
     public void runRead(Runnable task) {
+      unfinishedReads.incrementAndGet();
       try {
         readers.execute(() -> readOrFail(task));
       } catch (RejectedExecutionException closed) {
@@ -142,6 +149,8 @@ public final class WritePath implements AutoCloseable {
         task.run();
       } catch (RuntimeException | Error e) {
         onFailure.accept(e);
+      } finally {
+        unfinishedReads.decrementAndGet();
       }
     }
 

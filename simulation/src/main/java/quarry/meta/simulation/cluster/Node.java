@@ -140,6 +140,11 @@ public final class Node {
     voterStore.stall(nanos);
   }
 
+  /** Stalls the reads on which writes are decided. */
+  public void stallReads(long nanos) {
+    writes.stallReads(nanos);
+  }
+
   public void stallApply(long nanos) {
     state.stall(nanos);
   }

@@ -23,6 +23,8 @@ final class WritePath implements PipelineHost {
   private final WorkQueue toPipeline;
   private final long readNanos;
   private @Nullable WritePipeline pipeline;
+  private long readsStalledUntil;
+  private int unfinishedReads;
 
   WritePath(Cluster cluster, Node node) {
     this.cluster = cluster;
@@ -38,7 +40,12 @@ final class WritePath implements PipelineHost {
     return pipeline != null;
   }
 
+  void stallReads(long nanos) {
+    readsStalledUntil = cluster.world().now() + nanos;
+  }
+
   void lead(long epoch) {
+    node.voter().watchWrites(() -> unfinishedReads > 0);
     toPipeline.submit(
         () -> {
           pipeline = new WritePipeline(node.namespace(), this, cluster.setup().writeLimits());
@@ -82,7 +89,16 @@ final class WritePath implements PipelineHost {
 
   @Override
   public void runRead(Runnable task) {
-    node.process().after(cluster.world().dice().scale(10 * World.MICROS, readNanos), task);
+    World world = cluster.world();
+    long stall = Math.max(0, readsStalledUntil - world.now());
+    unfinishedReads++;
+    node.process()
+        .after(
+            stall + world.dice().scale(10 * World.MICROS, readNanos),
+            () -> {
+              unfinishedReads--;
+              task.run();
+            });
   }
 
   /** Slow, so that what a read saw may be old by the time it is used. */
