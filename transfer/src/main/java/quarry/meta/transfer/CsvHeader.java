@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -13,8 +14,9 @@ import org.apache.commons.csv.CSVRecord;
  *
  * @param linesBefore how many lines precede the first row
  */
-record CsvHeader(char separator, List<String> names, int linesBefore) {
-  private static final String SEPARATORS = ",;\t|";
+record CsvHeader(String separator, List<String> names, int linesBefore) {
+  /** A space belongs to the separator only if the header has it, since a key may begin with one. */
+  private static final List<String> SEPARATORS = List.of(", ", ",", "; ", ";", "\t", "|");
 
   /** Room for a title, notes and a spreadsheet's "sep=" line. */
   private static final int SEARCHED_LINES = 20;
@@ -23,12 +25,15 @@ record CsvHeader(char separator, List<String> names, int linesBefore) {
   static CsvHeader find(BufferedReader text) throws IOException {
     for (int number = 1; number <= SEARCHED_LINES; number++) {
       String line = text.readLine();
-      for (int i = 0; line != null && i < SEPARATORS.length(); i++) {
-        CsvHeader header =
-            new CsvHeader(SEPARATORS.charAt(i), split(line, SEPARATORS.charAt(i)), number);
-        if (header.hasKeyAndSize()) {
-          return header;
+      CsvHeader widest = new CsvHeader(",", List.of(), number);
+      for (String separator : SEPARATORS) {
+        CsvHeader header = new CsvHeader(separator, split(Objects.toString(line, ""), separator), number);
+        if (header.hasKeyAndSize() && header.names.size() > widest.names.size()) {
+          widest = header;
         }
+      }
+      if (widest.hasKeyAndSize()) {
+        return widest;
       }
     }
     throw new IOException(
@@ -36,7 +41,7 @@ record CsvHeader(char separator, List<String> names, int linesBefore) {
             + " manifest.json");
   }
 
-  static CSVFormat format(char separator) {
+  static CSVFormat format(String separator) {
     return CSVFormat.RFC4180.builder().setDelimiter(separator).get();
   }
 
@@ -48,7 +53,7 @@ record CsvHeader(char separator, List<String> names, int linesBefore) {
     return names.stream().anyMatch(name -> Column.named(name) == column);
   }
 
-  private static List<String> split(String line, char separator) throws IOException {
+  private static List<String> split(String line, String separator) throws IOException {
     try (CSVParser parser = CSVParser.parse(line, format(separator))) {
       return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of());
     } catch (UncheckedIOException notWithThisSeparator) {

@@ -62,7 +62,7 @@ record Input(Path file, ImportOptions.Format format, List<String> schema, String
     return switch (format) {
       case JSONL -> new JsonRows(text, unknown);
       case INVENTORY ->
-          new CsvRows(text, text, new CsvHeader(',', schema, 0), Row.Dialect.INVENTORY, _ -> {});
+          new CsvRows(text, text, new CsvHeader(",", schema, 0), Row.Dialect.INVENTORY, _ -> {});
       case CSV -> {
         BufferedReader lines = new BufferedReader(text);
         CsvHeader header = CsvHeader.find(lines);

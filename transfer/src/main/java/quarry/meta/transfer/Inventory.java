@@ -29,7 +29,7 @@ final class Inventory {
           manifestFile, "has the format " + Texts.quote(format) + "; only CSV can be read");
     }
     List<String> schema = List.of(manifest.path("fileSchema").asText().split(",", -1));
-    if (!new CsvHeader(',', schema, 0).hasKeyAndSize()) {
+    if (!new CsvHeader(",", schema, 0).hasKeyAndSize()) {
       throw invalid(
           manifestFile,
           "has no Key and Size in its fileSchema; add Size to the inventory's fields");

@@ -119,7 +119,7 @@ final class RowDecoder {
   private static long number(Row row, Column column, String name) throws BadRow {
     String text = row.text(column);
     try {
-      return Long.parseLong(text);
+      return Long.parseLong(text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
     } catch (NumberFormatException e) {
       throw new BadRow(
           text.isEmpty()

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -40,6 +41,7 @@ class ReadingTest {
         List.of(
             CSV,
             "\uFEFF" + CSV.replace("\n", "\r\n"),
+            semicolons.replace(";", ", ").replace("42", "42.0"),
             "sep=;\n" + semicolons,
             "My keys\n\n" + semicolons.replace("\n", ";\n\n;;;;;\n"),
             CSV.replace("bucket,key", " Bucket ,KEY")
@@ -82,6 +84,14 @@ class ReadingTest {
     assertThat(notices)
         .zipSatisfy(
             expected, (notice, pattern) -> assertThat(notice).containsPattern("k.csv:" + pattern));
+  }
+
+  @Test
+  void timesKeepTheirMillisecondsAndZones() throws BadRow {
+    assertThat(Times.parseMillis("1970-01-01T00:00:01.5Z", null)).isEqualTo(1500);
+    assertThat(Times.parseMillis("1970-01-01 02:00:00.012999 +0200", null)).isEqualTo(12);
+    assertThat(Times.parseMillis("1970-01-01 01:01", ZoneOffset.ofHours(1))).isEqualTo(60_000);
+    assertThatThrownBy(() -> Times.parseMillis("2025-02-30T00:00Z", null)).isInstanceOf(BadRow.class);
   }
 
   @Test
