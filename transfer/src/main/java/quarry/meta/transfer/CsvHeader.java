@@ -27,7 +27,8 @@ record CsvHeader(String separator, List<String> names, int linesBefore) {
       String line = text.readLine();
       CsvHeader widest = new CsvHeader(",", List.of(), number);
       for (String separator : SEPARATORS) {
-        CsvHeader header = new CsvHeader(separator, split(Objects.toString(line, ""), separator), number);
+        CsvHeader header =
+            new CsvHeader(separator, split(Objects.toString(line, ""), separator), number);
         if (header.hasKeyAndSize() && header.names.size() > widest.names.size()) {
           widest = header;
         }

@@ -29,18 +29,25 @@ final class Times {
       if (!iso.matches()) {
         return Instant.from(DateTimeFormatter.RFC_1123_DATE_TIME.parse(text)).toEpochMilli();
       }
-      ZoneId zone = iso.start(8) >= 0 ? ZoneOffset.UTC : iso.start(9) >= 0 ? ZoneOffset.of(iso.group(9)) : usualZone;
+      ZoneId zone =
+          iso.start(8) >= 0
+              ? ZoneOffset.UTC
+              : iso.start(9) >= 0 ? ZoneOffset.of(iso.group(9)) : usualZone;
       if (zone == null) {
-        throw new BadRow("the time " + Texts.quote(text) + " has no zone; give one, as in --time-zone UTC");
+        throw new BadRow(
+            "the time " + Texts.quote(text) + " has no zone; give one, as in --time-zone UTC");
       }
       int[] part = new int[8];
       for (int i = 1; i < part.length; i++) {
         part[i] = iso.start(i) < 0 ? 0 : Integer.parseInt(text, iso.start(i), iso.end(i), 10);
       }
-      long seconds = ZonedDateTime.of(part[1], part[2], part[3], part[4], part[5], part[6], 0, zone).toEpochSecond();
+      long seconds =
+          ZonedDateTime.of(part[1], part[2], part[3], part[4], part[5], part[6], 0, zone)
+              .toEpochSecond();
       return seconds * 1000 + (long) part[7] * MILLIS_BY_DIGITS[iso.end(7) - iso.start(7)];
     } catch (DateTimeException e) {
-      throw new BadRow("the time " + Texts.quote(text) + " is not of the form 2025-03-01T10:00:00Z");
+      throw new BadRow(
+          "the time " + Texts.quote(text) + " is not of the form 2025-03-01T10:00:00Z");
     }
   }
 }

@@ -91,7 +91,8 @@ class ReadingTest {
     assertThat(Times.parseMillis("1970-01-01T00:00:01.5Z", null)).isEqualTo(1500);
     assertThat(Times.parseMillis("1970-01-01 02:00:00.012999 +0200", null)).isEqualTo(12);
     assertThat(Times.parseMillis("1970-01-01 01:01", ZoneOffset.ofHours(1))).isEqualTo(60_000);
-    assertThatThrownBy(() -> Times.parseMillis("2025-02-30T00:00Z", null)).isInstanceOf(BadRow.class);
+    assertThatThrownBy(() -> Times.parseMillis("2025-02-30T00:00Z", null))
+        .isInstanceOf(BadRow.class);
   }
 
   @Test

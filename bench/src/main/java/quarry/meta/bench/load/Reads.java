@@ -1,11 +1,14 @@
 package quarry.meta.bench.load;
 
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import quarry.meta.bench.check.Checker;
 import quarry.meta.bench.check.TrackedKey;
 import quarry.meta.bench.check.WrongAnswer;
 import quarry.meta.bench.data.Directory;
 import quarry.meta.bench.report.Op;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Request;
@@ -20,8 +23,20 @@ final class Reads {
 
   private final Traffic traffic;
   private final KeyPicker picker;
+  private final Supplier<RequestHandler> sender;
+  private final UnaryOperator<Op> timedAs;
 
   Reads(Traffic traffic, KeyPicker picker) {
+    this(traffic, picker, traffic.sessions::reader, UnaryOperator.identity());
+  }
+
+  Reads(
+      Traffic traffic,
+      KeyPicker picker,
+      Supplier<RequestHandler> sender,
+      UnaryOperator<Op> timedAs) {
+    this.sender = sender;
+    this.timedAs = timedAs;
     this.traffic = traffic;
     this.picker = picker;
   }
@@ -87,7 +102,7 @@ final class Reads {
     read(Op.SMALL_LIST, due, list, objects(directory, false, maxKeys));
   }
 
-  private void page(long due) {
+  void page(long due) {
     Directory start = popularDirectory();
     for (int draw = 1; draw < PAGE_DRAWS && start.keysFromHere() < Limits.PAGE_KEYS; draw++) {
       start = popularDirectory();
@@ -131,9 +146,8 @@ final class Reads {
 
   private void read(Op op, long due, Request request, Traffic.Check check) {
     long floor = traffic.history.acknowledgedIndex();
-    traffic
-        .sessions
-        .reader()
-        .handle(request, reply -> traffic.onRead(op, due, floor, reply, check));
+    sender
+        .get()
+        .handle(request, reply -> traffic.onRead(timedAs.apply(op), due, floor, reply, check));
   }
 }

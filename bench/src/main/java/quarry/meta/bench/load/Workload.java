@@ -16,6 +16,7 @@ public enum Workload {
   BATCHES(BatchWrites::new),
   MASS_DELETE(MassDelete::new),
   MANY_CONNECTIONS(ManyConnections::new),
+  GREEDY(GreedyClient::new),
   SINGLE_CALLER(SingleCaller::new),
   JSON(JsonCallers::new);
 
