@@ -26,6 +26,7 @@
     <module>ledgerview</module>
     <module>launcher</module>
     <module>bench</module>
+    <module>faults</module>
     <module>transfer</module>
     <module>cli</module>
     <module>simulation</module>

@@ -35,7 +35,8 @@ class ArchitectureTest {
     "namespace, namespace protocol",
     "storage, storage consensus namespace",
     "gateway, gateway protocol",
-    "ledgerview, ledgerview client protocol"
+    "ledgerview, ledgerview client protocol",
+    "faults.check, faults protocol"
   })
   void aModuleKnowsOnlyThoseBelowIt(String module, String known) {
     String others =

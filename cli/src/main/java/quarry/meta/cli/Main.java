@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import quarry.meta.bench.BenchCommand;
 import quarry.meta.bench.DemoCommand;
+import quarry.meta.faults.FaultsCommand;
 import quarry.meta.launcher.UpCommand;
 
 /** Runs one subcommand. */
@@ -36,6 +37,7 @@ public final class Main {
     commands.put("node", NodeCommand.class);
     commands.put("listener", ListenerCommand.class);
     commands.put("bench", BenchCommand.class);
+    commands.put("faults", FaultsCommand.class);
 
     // Buckets and objects
     commands.put("mb", MakeBucketCommand.class);

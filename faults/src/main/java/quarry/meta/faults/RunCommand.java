@@ -1,0 +1,101 @@
+package quarry.meta.faults;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.inject.FaultKind;
+import quarry.meta.faults.inject.Nemesis;
+import quarry.meta.faults.inject.Rig;
+import quarry.meta.faults.workload.Workload;
+import quarry.meta.storage.Disk;
+
+/** The whole test, on a cluster of its own. */
+@Command(
+    name = "run",
+    description = "Start a local cluster, inject faults under load, and check every promise.")
+final class RunCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private TrafficOptions traffic;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "A new or empty folder for the cluster, its logs and the history.")
+  private Path dir;
+
+  @Option(names = "--voters", description = "At least 3. Default: 5.")
+  private int voters = 5;
+
+  @Option(names = "--listeners", description = "At least 1. Default: 5.")
+  private int listeners = 5;
+
+  @Option(names = "--base-port", description = "Default: any free ports.")
+  private @Nullable Integer basePort;
+
+  @Option(names = "--faults", description = "Go on until there have been this many.")
+  private int minFaults;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Draw from these: ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> only = new ArrayList<>();
+
+  @Option(names = "--tmpfs", description = "Mount small disks, for full-disk. Needs root.")
+  private boolean tmpfs;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    validate();
+    PrintWriter out = spec.commandLine().getOut();
+    Path history = Files.createDirectories(dir).resolve("history.jsonl.gz");
+    out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
+    try (Rig rig = new Rig(dir.toAbsolutePath(), voters, listeners, basePort, tmpfs);
+        Recorder recorder = new Recorder(history);
+        Workload workload = new Workload(rig.target(), recorder, traffic.seed)) {
+      workload.start(traffic.rate);
+      Nemesis nemesis = new Nemesis(rig, workload, recorder, kinds(), traffic.seed, out);
+      if (nemesis.run(traffic.duration(), minFaults)) {
+        workload.finish();
+      }
+    }
+    return CheckCommand.check(history, out);
+  }
+
+  private List<FaultKind> kinds() {
+    return !only.isEmpty()
+        ? only
+        : Arrays.stream(FaultKind.values())
+            .filter(kind -> tmpfs || kind != FaultKind.FULL_DISK)
+            .toList();
+  }
+
+  private void validate() throws IOException {
+    traffic.validate(spec.commandLine());
+    require(voters >= 3 && listeners >= 1, "faults need at least 3 voters and 1 listener");
+    require(tmpfs || !only.contains(FaultKind.FULL_DISK), "full-disk needs --tmpfs");
+    // The run empties and damages data folders, so it never takes one that it did not make.
+    require(Files.notExists(dir) || Disk.list(dir).isEmpty(), dir + " is not empty");
+  }
+
+  private void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), problem);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package quarry.meta.faults.check;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import quarry.meta.faults.history.Change;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Usage;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * P4: a view equals the log up to its index and never goes back, and every reader of the change
+ * stream gets the same changes, with no gap and no repeat.
+ */
+final class ExactViews extends Checker {
+  private final Map<String, Long> viewIndexes = new HashMap<>();
+
+  ExactViews(Facts facts) {
+    super("P4 exact views", facts);
+  }
+
+  @Override
+  void see(Event event) {
+    switch (event) {
+      case Event.View view when view.call().answered() -> check(view);
+      case Event.Changes page -> check(page);
+      default -> {}
+    }
+  }
+
+  @Override
+  void finish() {
+    for (List<Change> changes : facts.log.keyHistories()) {
+      Item current = null;
+      long version = 0;
+      for (Change change : changes) {
+        require(Objects.equals(change.before(), current), "%s came after %s", change, current);
+        current = change.after();
+        if (current != null) {
+          require(current.version() > version, "the version had been %d: %s", version, change);
+          version = current.version();
+        }
+      }
+    }
+  }
+
+  private void check(Event.View view) {
+    long index = view.call().index();
+    long previous = viewIndexes.getOrDefault(view.view(), 0L);
+    require(index >= previous, "the view had been at index %d: %s", previous, view);
+    viewIndexes.put(view.view(), index);
+    if (index <= facts.log.end()) {
+      Map<String, Usage> rows =
+          facts
+              .log
+              .objects(view.bucket(), view.prefix(), "", index)
+              .collect(
+                  toMap(item -> row(view, item), item -> new Usage(1, item.size()), Usage::plus));
+      require(rows.equals(view.rows()), "the log gives %s: %s", rows, view);
+    }
+  }
+
+  private void check(Event.Changes page) {
+    // Every cursor that the workload uses came from the cluster.
+    require(page.call().outcome() != ErrorCode.CURSOR_AHEAD, "the log has shrunk: %s", page);
+    if (!page.call().answered() || page.last() > facts.log.end()) {
+      return;
+    }
+    if (page.last() < page.after()) {
+      violated("the cursor went back: " + page);
+      return;
+    }
+    List<Change> logged =
+        facts.log.entries().subMap(page.after(), false, page.last(), true).values().stream()
+            .flatMap(List::stream)
+            .toList();
+    require(logged.equals(page.changes()), "another reader got %s: %s", logged, page);
+  }
+
+  private static String row(Event.View view, Item item) {
+    if (!view.view().equals("size_histogram")) {
+      return item.storageClass();
+    }
+    long least = Math.min(item.size(), 1);
+    for (long step = 1024; step <= item.size(); step *= 4) {
+      least = step;
+    }
+    return Long.toString(least);
+  }
+}

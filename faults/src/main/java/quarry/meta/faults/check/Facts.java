@@ -1,0 +1,47 @@
+package quarry.meta.faults.check;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.History;
+
+/** What a first pass gathers, so that a second can judge each read by itself. */
+final class Facts {
+  final Frontier frontier = new Frontier();
+  final List<Event.Write> writes = new ArrayList<>();
+  final List<Event.Fault> faults = new ArrayList<>();
+  Log log = new Log(0);
+  long lagLimitUs;
+
+  /** The log must be known this far, or some answer cannot be checked. */
+  long highestAnswer;
+
+  static Facts of(History history) throws IOException {
+    Facts facts = new Facts();
+    history.forEach(facts::add);
+    if (facts.lagLimitUs == 0) {
+      throw new IOException("the history does not begin in format " + Event.Start.FORMAT);
+    }
+    return facts;
+  }
+
+  private void add(Event event) {
+    if (event instanceof Event.Operation operation && operation.call().answered()) {
+      frontier.add(operation.call().endUs(), operation.call().index());
+      if (!(operation instanceof Event.Changes)) {
+        highestAnswer = Math.max(highestAnswer, operation.call().index());
+      }
+    }
+    switch (event) {
+      case Event.Start start when start.format() == Event.Start.FORMAT -> {
+        log = new Log(start.index());
+        lagLimitUs = start.lagLimitMs() * 1000;
+      }
+      case Event.Write write -> writes.add(write);
+      case Event.Changes page when page.call().answered() -> log.extend(page);
+      case Event.Fault fault -> faults.add(fault);
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package quarry.meta.faults.check;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import quarry.meta.faults.history.Call;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Freshness;
+
+/**
+ * Writes and default reads go on during a fault that spares a majority, which includes the loss of
+ * every listener, and every process serves again after healing.
+ */
+final class Progress extends Checker {
+  /** By the time from which each had to serve. They do not overlap. */
+  private final TreeMap<Long, Event.Fault> mustServe = new TreeMap<>();
+
+  private final Set<Event.Fault> wrote = new HashSet<>();
+  private final Set<Event.Fault> read = new HashSet<>();
+  private boolean recovered;
+
+  Progress(Facts facts) {
+    super("progress", facts);
+    facts.faults.stream()
+        .filter(fault -> fault.servingUs() > 0)
+        .forEach(fault -> mustServe.put(fault.servingUs(), fault));
+  }
+
+  @Override
+  void see(Event event) {
+    switch (event) {
+      case Event.Recovery recovery -> {
+        require(recovery.problem().isEmpty(), "%s", recovery);
+        recovered = true;
+      }
+      case Event.Write write -> note(write.call(), wrote);
+      case Event.Read any when any.freshness().equals(Freshness.DEFAULT) -> note(any.call(), read);
+      default -> {}
+    }
+  }
+
+  @Override
+  void finish() {
+    for (Event.Fault fault : mustServe.values()) {
+      require(wrote.contains(fault), "writes stopped during %s", fault);
+      require(read.contains(fault), "default reads stopped during %s", fault);
+    }
+    require(recovered, "the history ends without a check that the cluster serves");
+  }
+
+  private void note(Call call, Set<Event.Fault> served) {
+    Map.Entry<Long, Event.Fault> during = mustServe.floorEntry(call.startUs());
+    if (call.answered() && during != null && call.endUs() <= during.getValue().endUs()) {
+      served.add(during.getValue());
+    }
+  }
+}

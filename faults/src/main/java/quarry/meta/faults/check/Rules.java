@@ -1,0 +1,64 @@
+package quarry.meta.faults.check;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** What the documents say that a write does to a bucket's objects. */
+final class Rules {
+  /** Looks up a key. */
+  interface Objects extends Function<String, Optional<Item>> {}
+
+  private Rules() {}
+
+  /** Why the write must be refused. A batch with several reasons may give any. */
+  static Set<ErrorCode> refusals(Event.Write write, Objects objects) {
+    Set<ErrorCode> reasons = EnumSet.noneOf(ErrorCode.class);
+    for (Step step : write.steps()) {
+      Optional<Item> found = objects.apply(step.key());
+      String target = step.to() == null ? step.key() : step.to();
+      if (found.isEmpty() && (step.ifMatch() != null || step.to() != null)) {
+        reasons.add(ErrorCode.NO_SUCH_KEY);
+      }
+      boolean otherEtag =
+          step.ifMatch() != null && found.isPresent() && !found.get().etag().equals(step.ifMatch());
+      if (otherEtag || (step.ifAbsent() && objects.apply(target).isPresent())) {
+        reasons.add(ErrorCode.PRECONDITION_FAILED);
+      }
+    }
+    return reasons;
+  }
+
+  /** What each changed key holds after a write that is not refused. */
+  static Map<String, Optional<Item>> effects(Event.Write write, Objects objects, long version) {
+    Map<String, Optional<Item>> effects = new HashMap<>();
+    for (Step step : write.steps()) {
+      Optional<Item> found = objects.apply(step.key());
+      String to = step.to();
+      if (step.item() != null) {
+        effects.put(step.key(), Optional.of(step.item().at(step.key(), version)));
+      } else if (found.isPresent()) {
+        effects.put(step.key(), Optional.empty());
+        if (to != null) {
+          effects.put(to, Optional.of(found.get().at(to, version)));
+        }
+      }
+    }
+    return effects;
+  }
+
+  /** Whether the write, decided against these objects, gives its outcome and changes nothing. */
+  static boolean isIdle(Event.Write write, Objects objects) {
+    Set<ErrorCode> reasons = refusals(write, objects);
+    return write.call().outcome() == ErrorCode.OK
+        ? reasons.isEmpty() && effects(write, objects, 0).isEmpty()
+        : reasons.contains(write.call().outcome());
+  }
+}

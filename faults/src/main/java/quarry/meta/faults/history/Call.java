@@ -1,0 +1,21 @@
+package quarry.meta.faults.history;
+
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Who made a call, when, and how it ended.
+ *
+ * @param client names one session, which makes one call at a time
+ * @param node the only node that could have answered, or empty if the library chose
+ * @param index the log index in the reply, or 0
+ */
+public record Call(
+    String client, String node, long startUs, long endUs, ErrorCode outcome, long index) {
+  /** Whether the outcome depends on the data, as opposed to a refusal or silence. */
+  public boolean answered() {
+    return switch (outcome) {
+      case OK, NO_SUCH_KEY, NO_SUCH_BUCKET, PRECONDITION_FAILED -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package quarry.meta.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** One line of a history. Times are microseconds on the recording process's monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Start.class),
+  @JsonSubTypes.Type(Event.Write.class),
+  @JsonSubTypes.Type(Event.Stat.class),
+  @JsonSubTypes.Type(Event.Page.class),
+  @JsonSubTypes.Type(Event.Changes.class),
+  @JsonSubTypes.Type(Event.View.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Recovery.class)
+})
+public sealed interface Event {
+  /**
+   * The first line.
+   *
+   * @param epochMs the wall clock at time 0, for finding a moment in the nodes' logs
+   * @param index where the log stood before the run's buckets were made
+   * @param lagLimitMs the staleness past which nodes must refuse reads
+   */
+  record Start(int format, long epochMs, long index, long lagLimitMs) implements Event {
+    public static final int FORMAT = 1;
+  }
+
+  /** A call by a client. What follows the request's fields is empty unless it was answered. */
+  sealed interface Operation extends Event {
+    Call call();
+  }
+
+  /** A call that a node answers from its own copy. */
+  sealed interface Read extends Operation {
+    Freshness freshness();
+  }
+
+  /** One step, or a batch of several. All its keys are in one top-level folder. */
+  record Write(Call call, String bucket, List<Step> steps, long version) implements Operation {}
+
+  /** A stat of one or many keys. With none it is a read that gives only an index. */
+  record Stat(Call call, Freshness freshness, String bucket, List<String> keys, List<Item> found)
+      implements Read {}
+
+  /** One page of a listing or a scan. */
+  record Page(Call call, Freshness freshness, Query query, Listed listed) implements Read {}
+
+  /** A page of the change stream that covers the indexes above {@code after}, to {@code last}. */
+  record Changes(Call call, long after, long last, List<Change> changes) implements Read {
+    @Override
+    public Freshness freshness() {
+      return Freshness.AT_CURSOR;
+    }
+  }
+
+  /**
+   * A view's index, and its rows for a bucket or a folder, from one SQL statement.
+   *
+   * @param rows by storage class or, for the histogram, by least size
+   */
+  record View(Call call, String view, String bucket, String prefix, Map<String, Usage> rows)
+      implements Operation {}
+
+  /**
+   * A fault that was in force for all of a span of time.
+   *
+   * @param cutOff the nodes that could reach no majority of the voters, even through relays
+   * @param servingUs if not 0, calls begun from then on had to succeed before the fault ended
+   */
+  record Fault(
+      String kind,
+      List<String> targets,
+      long startUs,
+      long endUs,
+      List<String> cutOff,
+      long servingUs)
+      implements Event {}
+
+  /** A wait for every process to serve again. The problem is empty if they all did. */
+  record Recovery(long startUs, long endUs, String problem) implements Event {}
+}

@@ -1,0 +1,88 @@
+package quarry.meta.faults.inject;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import quarry.meta.launcher.Child;
+import quarry.meta.launcher.LocalCluster;
+
+/** The faults that a run draws from. */
+public enum FaultKind {
+  KILL_LEADER,
+  KILL_SOME,
+  KILL_LISTENERS,
+  KILL_LEDGERVIEW,
+  KILL_ALL,
+  STOP_LEADER,
+  STOP_SOME,
+  STOP_ALL,
+  PAUSE_LEADER,
+  PAUSE_SOME,
+  PAUSE_LISTENERS,
+  PAUSE_LEDGERVIEW,
+  REBOOT_SOME,
+  POWER_CUT,
+  POWER_CUT_BAD_DISKS,
+  ISOLATE_LEADER,
+  ISOLATE_SOME,
+  LEADER_WITH_LISTENERS,
+  ONE_WAY,
+  PARTIAL,
+  TANGLE,
+  SLOW_LINKS,
+  LOST_REPLIES,
+  EMPTY_DISK,
+  OLD_DISK,
+  FLIPPED_BITS,
+  FULL_DISK,
+  AMNESIA,
+  TRANSFER,
+  REPLACE_VOTER;
+
+  private static final List<String> MIRROR = List.of(LocalCluster.LEDGERVIEW);
+
+  Injury inflict(Episode on) throws IOException, InterruptedException {
+    List<String> all = on.rig.cluster.processes().stream().map(Child::id).toList();
+    return switch (this) {
+      case KILL_LEADER -> ProcessFaults.kill(on, List.of(on.leader()));
+      case KILL_SOME -> ProcessFaults.kill(on, on.someNodes());
+      case KILL_LISTENERS -> ProcessFaults.kill(on, on.rig.listeners);
+      case KILL_LEDGERVIEW -> ProcessFaults.kill(on, MIRROR);
+      case KILL_ALL -> outage(ProcessFaults.kill(on, all));
+      case STOP_LEADER -> ProcessFaults.stop(on, List.of(on.leader()));
+      case STOP_SOME -> ProcessFaults.stop(on, on.someNodes());
+      case STOP_ALL -> outage(ProcessFaults.stop(on, all));
+      case PAUSE_LEADER -> ProcessFaults.pause(on, List.of(on.leader()));
+      case PAUSE_SOME -> ProcessFaults.pause(on, on.someNodes());
+      case PAUSE_LISTENERS -> ProcessFaults.pause(on, on.rig.listeners);
+      case PAUSE_LEDGERVIEW -> ProcessFaults.pause(on, MIRROR);
+      case REBOOT_SOME -> ProcessFaults.reboot(on, on.someNodes());
+      case POWER_CUT -> outage(ProcessFaults.reboot(on, all));
+      case POWER_CUT_BAD_DISKS -> DiskFaults.powerCutWithBadDisks(on);
+      case ISOLATE_LEADER -> LinkFaults.split(on, List.of(on.leader()));
+      case ISOLATE_SOME -> LinkFaults.split(on, on.someNodes());
+      case LEADER_WITH_LISTENERS -> LinkFaults.leaderWithListeners(on);
+      case ONE_WAY -> LinkFaults.oneWay(on);
+      case PARTIAL -> LinkFaults.partial(on);
+      case TANGLE -> LinkFaults.tangle(on);
+      case SLOW_LINKS -> LinkFaults.slow(on);
+      case LOST_REPLIES -> LinkFaults.lostReplies(on);
+      case EMPTY_DISK -> DiskFaults.spoil(on, DiskFaults::empty);
+      case OLD_DISK -> DiskFaults.spoil(on, DiskFaults::old);
+      case FLIPPED_BITS -> DiskFaults.spoil(on, DiskFaults::flipped);
+      case FULL_DISK -> DiskFaults.full(on);
+      case AMNESIA -> DiskFaults.amnesia(on);
+      case TRANSFER -> MembershipFaults.transfer(on);
+      case REPLACE_VOTER -> MembershipFaults.replace(on);
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static Injury outage(Injury injury) {
+    return Injury.outage(injury.targets(), injury.cure());
+  }
+}

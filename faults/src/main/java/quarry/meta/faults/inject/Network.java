@@ -1,0 +1,116 @@
+package quarry.meta.faults.inject;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import quarry.meta.protocol.Addresses;
+
+/**
+ * A loopback proxy in front of each node. A cut holds bytes back rather than drop them, as TCP
+ * does, so healing either delivers them late or breaks their connections. Thread-safe.
+ */
+final class Network implements AutoCloseable {
+  /** The name of every caller that is not a node. */
+  static final String CLIENTS = "clients";
+
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  /** What befalls the bytes that go from one name to another. Compared by identity. */
+  static final class Rule {
+    private final BiPredicate<String, String> covers;
+    private final Duration delay;
+
+    private Rule(BiPredicate<String, String> covers, Duration delay) {
+      this.covers = covers;
+      this.delay = delay;
+    }
+  }
+
+  private final List<ServerSocket> ports = new CopyOnWriteArrayList<>();
+  private final List<Rule> cuts = new CopyOnWriteArrayList<>();
+  private final List<Rule> delays = new CopyOnWriteArrayList<>();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+  /** Opens a node's proxy, and returns its address. */
+  String proxy(String nodeId, String address) {
+    try {
+      ServerSocket port = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+      ports.add(port);
+      Thread.startVirtualThread(() -> accept(port, nodeId, address));
+      return port.getInetAddress().getHostAddress() + ":" + port.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** No byte that is sent after this returns gets through. */
+  Rule cut(BiPredicate<String, String> covers) {
+    Rule rule = new Rule(covers, Duration.ZERO);
+    cuts.add(rule);
+    return rule;
+  }
+
+  /** Holds each chunk for a time, which both delays a link and narrows it. */
+  Rule slow(BiPredicate<String, String> covers, Duration delay) {
+    Rule rule = new Rule(covers, delay);
+    delays.add(rule);
+    return rule;
+  }
+
+  /** Breaks the connections that a rule covers in either direction. */
+  void reset(Rule rule) {
+    connections.stream().filter(each -> each.joins(rule.covers)).forEach(Connection::close);
+  }
+
+  void heal(Rule rule) {
+    cuts.remove(rule);
+    delays.remove(rule);
+  }
+
+  /** Blocks until a chunk may go on its way. */
+  void pass(String from, String to, Connection connection) throws InterruptedException {
+    for (Rule rule : delays) {
+      if (rule.covers.test(from, to)) {
+        Thread.sleep(rule.delay);
+      }
+    }
+    while (connection.isOpen() && cuts.stream().anyMatch(rule -> rule.covers.test(from, to))) {
+      Thread.sleep(POLL);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (ServerSocket port : ports) {
+      port.close();
+    }
+    connections.forEach(Connection::close);
+  }
+
+  private void accept(ServerSocket port, String nodeId, String address) {
+    try {
+      while (true) {
+        Socket caller = port.accept();
+        Connection connection = new Connection(this, caller, nodeId);
+        connections.add(connection);
+        Thread.startVirtualThread(
+            () -> {
+              connection.run(Addresses.parse(address));
+              connections.remove(connection);
+            });
+      }
+    } catch (IOException e) {
+      if (!port.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

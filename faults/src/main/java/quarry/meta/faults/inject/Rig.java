@@ -1,0 +1,169 @@
+package quarry.meta.faults.inject;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.faults.workload.Target;
+import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.NodeConfig;
+
+/**
+ * A local cluster behind proxies, with limits so small that compaction and catch-up are routine.
+ */
+public final class Rig implements AutoCloseable {
+  private static final long LAG_LIMIT_MS = 2_000;
+
+  /** A few seconds of log, snapshots that take a second or two, and a tree with several levels. */
+  private static final NodeConfig.Tuning TUNING =
+      new NodeConfig.Tuning(512 << 10, LAG_LIMIT_MS, 16 << 20, 2 << 20, 1, 3_000);
+
+  private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+  final Network network = new Network();
+  final Disks disks;
+  final LocalCluster cluster;
+  final QuarryClient client;
+  final String clusterId;
+  final List<String> voters;
+  final List<String> listeners;
+
+  /** By node, the address of its proxy. */
+  final Map<String, String> advertised = new HashMap<>();
+
+  /**
+   * Starts a new cluster.
+   *
+   * @param tmpfs whether some nodes get disks of their own, which can be filled
+   */
+  public Rig(Path dir, int voterCount, int listenerCount, @Nullable Integer basePort, boolean tmpfs)
+      throws IOException, InterruptedException {
+    disks = new Disks(dir);
+    ClusterSpec spec =
+        new ClusterSpec(dir)
+            .voters(voterCount)
+            .listeners(listenerCount)
+            .basePort(basePort)
+            .small()
+            .advertise(
+                (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
+            .configure(Rig::tuned);
+    try {
+      for (String id : tmpfs ? ON_TMPFS : List.<String>of()) {
+        disks.mount(id);
+      }
+      cluster = LocalCluster.start(spec);
+    } catch (IOException | RuntimeException e) {
+      disks.close();
+      throw e;
+    }
+    voters = cluster.describe().voters().stream().map(ClusterFile.Node::id).toList();
+    listeners = cluster.describe().listeners().stream().map(ClusterFile.Node::id).toList();
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+    clusterId = client.clusterId();
+    // So that every node has an old disk to go back to.
+    for (String id : nodes()) {
+      process(id).pause();
+      disks.keepCopy(id);
+      process(id).resume();
+    }
+  }
+
+  /** The library goes through the proxies. Calls to a chosen node go around them. */
+  public Target target() {
+    ClusterFile file = cluster.describe();
+    return new Target(
+        voters.stream().map(advertised::get).toList(),
+        file.nodes().stream().map(node -> new Target.Node(node.id(), node.address())).toList(),
+        file.voters().stream().map(ClusterFile.Node::address).toList(),
+        null,
+        file.ledgerview() == null ? null : file.ledgerview().database(),
+        LAG_LIMIT_MS);
+  }
+
+  List<String> nodes() {
+    return Stream.concat(voters.stream(), listeners.stream()).toList();
+  }
+
+  Child process(String id) {
+    return cluster.process(id);
+  }
+
+  Optional<NodeStatus> status(String id) {
+    try {
+      String address = cluster.describe().node(id).address();
+      return Optional.of(client.withTimeout(STATUS_TIMEOUT).admin().status(address));
+    } catch (QuarryException silent) {
+      return Optional.empty();
+    }
+  }
+
+  /** The status of a leader that is serving, if these voters include one. */
+  Optional<NodeStatus> leaderAmong(List<String> ids) {
+    return ids.stream()
+        .flatMap(id -> status(id).stream())
+        .filter(status -> status.getRole().equals("leader") && status.getReady())
+        .findFirst();
+  }
+
+  /** What keeps the cluster from being whole, with every node at an index or beyond. */
+  List<String> problems(long index) {
+    List<String> problems = new ArrayList<>();
+    for (Child child : cluster.processes()) {
+      if (!child.isAlive()) {
+        problems.add(child.id() + " ended by itself, with code " + child.onExit().join());
+      }
+    }
+    for (String id : nodes()) {
+      NodeStatus status = status(id).orElse(null);
+      if (status == null) {
+        problems.add(id + " does not answer");
+      } else if (!status.getReady()
+          || status.getAppliedIndex() < index
+          || (voters.contains(id) && !status.getVerified())) {
+        problems.add(id + " is not well: " + status.toString().replaceAll("\\s+", " "));
+      }
+    }
+    return problems;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (network;
+        disks;
+        cluster;
+        client) {
+      cluster.processes().forEach(Child::kill);
+      for (String id : voters) {
+        Disks.forgetMark(clusterId, id);
+      }
+    }
+  }
+
+  private static NodeConfig tuned(NodeConfig config) {
+    return new NodeConfig(
+        config.version(),
+        config.id(),
+        config.role(),
+        config.clusterId(),
+        config.listen(),
+        config.advertise(),
+        config.dataDir(),
+        config.voters(),
+        config.credentials(),
+        TUNING);
+  }
+}

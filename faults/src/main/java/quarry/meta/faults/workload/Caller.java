@@ -1,0 +1,111 @@
+package quarry.meta.faults.workload;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
+import quarry.meta.faults.history.Call;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Freshness;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Listed;
+import quarry.meta.faults.history.Query;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** Makes one session's calls, one at a time, and records each. */
+final class Caller {
+  /** How a call ended, and its value or a stand-in. */
+  record Result<T>(Call call, T value) {
+    boolean ok() {
+      return call.outcome() == ErrorCode.OK;
+    }
+  }
+
+  private final String name;
+  private final Api api;
+  private final Recorder recorder;
+  private String nodeId = "";
+
+  Caller(String name, Api api, Recorder recorder) {
+    this.name = name;
+    this.api = api;
+    this.recorder = recorder;
+  }
+
+  /** With null, the library chooses. */
+  void readFrom(Target.@Nullable Node node) {
+    nodeId = node == null ? "" : node.id();
+    api.readFrom(node == null ? "" : node.address());
+  }
+
+  Result<Long> write(String bucket, List<Step> steps) {
+    return record(
+        () -> api.write(bucket, steps),
+        0L,
+        (call, version) -> new Event.Write(call, bucket, steps, version));
+  }
+
+  Result<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {
+    return record(
+        () -> api.stat(bucket, keys, freshness),
+        List.<Item>of(),
+        (call, found) -> new Event.Stat(call, freshness, bucket, keys, found));
+  }
+
+  /** Returns whether the listing ended within so many pages. */
+  boolean list(Query query, Freshness freshness, int maxPages) {
+    return walk(query, freshness, maxPages, (rest, token) -> api.list(rest, token, freshness));
+  }
+
+  /** As {@link #list}, with pages from elsewhere. */
+  boolean walk(
+      Query query,
+      Freshness freshness,
+      int maxPages,
+      BiFunction<Query, String, Indexed<Api.Page>> pages) {
+    Query rest = query;
+    String token = "";
+    for (int count = 0; count < maxPages; count++) {
+      Result<Api.Page> page = page(rest, token, freshness, pages);
+      Listed listed = page.value.listed();
+      if (!listed.more()) {
+        return page.ok();
+      }
+      String key = listed.items().isEmpty() ? rest.after() : listed.items().getLast().key();
+      String prefix = listed.prefixes().isEmpty() ? "" : listed.prefixes().getLast();
+      rest = rest.after(key.compareTo(prefix) > 0 ? key : prefix);
+      token = page.value.token();
+    }
+    return false;
+  }
+
+  <T> Result<T> record(Supplier<Indexed<T>> action, T otherwise, BiFunction<Call, T, Event> event) {
+    long startUs = recorder.nowUs();
+    Indexed<T> answer;
+    ErrorCode outcome = ErrorCode.OK;
+    try {
+      answer = action.get();
+    } catch (QuarryException e) {
+      answer = new Indexed<>(e.index(), otherwise);
+      outcome = e.code();
+    }
+    Call call = new Call(name, nodeId, startUs, recorder.nowUs(), outcome, answer.index());
+    recorder.record(event.apply(call, answer.value()));
+    return new Result<>(call, answer.value());
+  }
+
+  private Result<Api.Page> page(
+      Query query,
+      String token,
+      Freshness freshness,
+      BiFunction<Query, String, Indexed<Api.Page>> pages) {
+    return record(
+        () -> pages.apply(query, token),
+        new Api.Page(Listed.NOTHING, ""),
+        (call, page) -> new Event.Page(call, freshness, query, page.listed()));
+  }
+}

@@ -1,0 +1,52 @@
+package quarry.meta.faults.workload;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Session;
+import quarry.meta.faults.history.Change;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Item;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/** Reads the change stream, and records the changes to the run's own objects. Thread-safe. */
+record ChangeReader(String clusterId, List<String> buckets) {
+  private static final Duration WAIT = Duration.ofMillis(100);
+
+  /** A page's changes, and the index that it reaches. */
+  record Page(long last, List<Change> changes) {}
+
+  Caller.Result<Page> read(Caller caller, Session session, long after) {
+    return caller.record(
+        () -> fetch(session, after),
+        new Page(after, List.of()),
+        (call, page) -> new Event.Changes(call, after, page.last, page.changes));
+  }
+
+  private Indexed<Page> fetch(Session session, long after) {
+    ChangeStream stream = session.changesAfter(new Cursor(clusterId, after));
+    List<Change> changes = new ArrayList<>();
+    for (ChangeEntry entry : stream.next(WAIT)) {
+      for (var change : entry.getChangesList()) {
+        if (!change.getKey().isEmpty() && buckets.contains(change.getBucket())) {
+          String key = change.getKey().toStringUtf8();
+          Item before = item(key, change.hasBefore(), change.getBefore());
+          Item now = item(key, change.hasAfter(), change.getAfter());
+          changes.add(new Change(entry.getIndex(), change.getBucket(), key, before, now));
+        }
+      }
+    }
+    long last = stream.cursor().index();
+    return new Indexed<>(last + stream.lag(), new Page(last, changes));
+  }
+
+  private static @Nullable Item item(String key, boolean present, ObjectRecord record) {
+    return present ? NativeApi.item(new ObjectInfo(key, record)) : null;
+  }
+}

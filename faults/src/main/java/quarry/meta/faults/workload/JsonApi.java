@@ -1,0 +1,140 @@
+package quarry.meta.faults.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
+import quarry.meta.faults.history.Freshness;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Listed;
+import quarry.meta.faults.history.Query;
+import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** The JSON API of one node at a time, which also takes the writes. Nothing is retried. */
+final class JsonApi implements Api {
+  private final JsonTransport transport;
+  private final Duration timeout;
+  private String node = "";
+  private long seen;
+
+  JsonApi(JsonTransport transport, Duration timeout) {
+    this.transport = transport;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public void readFrom(String address) {
+    node = address;
+  }
+
+  @Override
+  public Indexed<Long> write(String bucket, List<Step> steps) {
+    Map<String, Object> fields = new HashMap<>();
+    if (steps.size() == 1) {
+      fields.putAll(fields(steps.getFirst()));
+    } else {
+      fields.put("op", "batch");
+      fields.put("ops", steps.stream().map(JsonApi::fields).toList());
+    }
+    JsonNode reply = post(String.valueOf(fields.remove("op")), bucket, fields, Freshness.DEFAULT);
+    return indexed(reply, reply.path("version").asLong());
+  }
+
+  @Override
+  public Indexed<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {
+    if (keys.size() > 1) {
+      JsonNode reply = post("stat-many", bucket, Map.of("keys", keys), freshness);
+      return indexed(reply, items(reply));
+    }
+    try {
+      JsonNode reply = post("stat", bucket, Map.of("key", keys.getFirst()), freshness);
+      return indexed(reply, List.of(item(reply.path("object"))));
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_KEY) {
+        throw e;
+      }
+      return new Indexed<>(e.index(), List.of());
+    }
+  }
+
+  @Override
+  public Indexed<Page> list(Query query, String token, Freshness freshness) {
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("prefix", query.prefix());
+    fields.put("delimiter", query.delimiter());
+    fields.put("maxKeys", query.maxKeys());
+    if (token.isEmpty()) {
+      fields.put("startAfter", query.after());
+    } else {
+      fields.put("continuationToken", token);
+    }
+    JsonNode reply = post("list", query.bucket(), fields, freshness);
+    List<String> prefixes = reply.path("prefixes").valueStream().map(JsonNode::asText).toList();
+    String next = reply.path("continuationToken").asText();
+    return indexed(reply, new Page(new Listed(items(reply), prefixes, !next.isEmpty()), next));
+  }
+
+  private JsonNode post(
+      String operation, String bucket, Map<String, Object> fields, Freshness freshness) {
+    Map<String, Object> request = new HashMap<>(fields);
+    request.put("bucket", bucket);
+    if (freshness.mode() == Freshness.Mode.STALE) {
+      request.put("maxStalenessMs", freshness.value());
+      request.put("minIndex", seen);
+    }
+    try {
+      JsonNode reply = transport.post(node, operation, request, timeout);
+      seen = Math.max(seen, reply.path("index").asLong());
+      return reply;
+    } catch (QuarryException e) {
+      seen = Math.max(seen, e.index());
+      throw e;
+    }
+  }
+
+  private static Map<String, Object> fields(Step step) {
+    Map<String, Object> fields = new HashMap<>(Map.of("op", "delete", "key", step.key()));
+    Item item = step.item();
+    if (item != null) {
+      fields.putAll(Map.of("op", "put", "size", item.size(), "etag", item.etag()));
+      fields.putAll(Map.of("storageClass", item.storageClass(), "location", item.location()));
+    }
+    if (step.to() != null) {
+      fields.putAll(Map.of("op", "rename", "to", step.to()));
+    }
+    if (step.ifMatch() != null) {
+      fields.put("ifMatch", step.ifMatch());
+    }
+    if (step.ifAbsent()) {
+      fields.put("ifAbsent", true);
+    }
+    return fields;
+  }
+
+  private static <T> Indexed<T> indexed(JsonNode reply, T value) {
+    return new Indexed<>(reply.path("index").asLong(), value);
+  }
+
+  private static List<Item> items(JsonNode reply) {
+    return reply
+        .path("objects")
+        .valueStream()
+        .filter(JsonNode::isObject)
+        .map(JsonApi::item)
+        .toList();
+  }
+
+  private static Item item(JsonNode object) {
+    return new Item(
+        object.path("key").asText(),
+        object.path("etag").asText(),
+        object.path("size").asLong(),
+        object.path("storageClass").asText(),
+        object.path("location").asText(),
+        object.path("version").asLong());
+  }
+}

@@ -1,0 +1,124 @@
+package quarry.meta.faults.workload;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.ListPage;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.Lookup;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Op;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.Receipt;
+import quarry.meta.client.Session;
+import quarry.meta.faults.history.Freshness;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Listed;
+import quarry.meta.faults.history.Query;
+import quarry.meta.faults.history.Step;
+
+/** The Java client, which keeps the session's index and retries by itself. */
+final class NativeApi implements Api {
+  private final Session session;
+  private Session reads;
+
+  NativeApi(Session session) {
+    this.session = session;
+    reads = session;
+  }
+
+  @Override
+  public void readFrom(String address) {
+    reads = address.isEmpty() ? session : session.at(address).withoutRetries();
+  }
+
+  @Override
+  public Indexed<Long> write(String bucket, List<Step> steps) {
+    Receipt receipt =
+        steps.size() == 1
+            ? write(bucket, steps.getFirst())
+            : session.batch(bucket, steps.stream().map(NativeApi::op).toList());
+    return new Indexed<>(receipt.index(), receipt.version());
+  }
+
+  @Override
+  public Indexed<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {
+    if (keys.size() == 1) {
+      Lookup lookup = reads(freshness).stat(bucket, keys.getFirst());
+      return new Indexed<>(lookup.index(), lookup.object().stream().map(NativeApi::item).toList());
+    }
+    Indexed<List<Optional<ObjectInfo>>> found = reads(freshness).statMany(bucket, keys);
+    return new Indexed<>(
+        found.index(),
+        found.value().stream().flatMap(Optional::stream).map(NativeApi::item).toList());
+  }
+
+  @Override
+  public Indexed<Page> list(Query query, String token, Freshness freshness) {
+    return page(reads(freshness).list(query(query, token)));
+  }
+
+  Session reads(Freshness freshness) {
+    return freshness.mode() == Freshness.Mode.STALE
+        ? reads.withMaxStaleness(Duration.ofMillis(freshness.value()))
+        : reads;
+  }
+
+  static ListQuery query(Query query, String token) {
+    ListQuery list =
+        ListQuery.of(query.bucket())
+            .prefix(query.prefix())
+            .delimiter(query.delimiter())
+            .maxKeys(query.maxKeys());
+    return token.isEmpty() ? list.startAfter(query.after()) : list.continuationToken(token);
+  }
+
+  static Indexed<Page> page(ListPage page) {
+    List<Item> items = page.objects().stream().map(NativeApi::item).toList();
+    Listed listed = new Listed(items, page.prefixes(), page.hasMore());
+    return new Indexed<>(page.index(), new Page(listed, page.continuationToken()));
+  }
+
+  static Item item(ObjectInfo object) {
+    return new Item(
+        object.key(),
+        object.etag(),
+        object.size(),
+        object.storageClass(),
+        Base64.getEncoder().encodeToString(object.location().toByteArray()),
+        object.version());
+  }
+
+  private Receipt write(String bucket, Step step) {
+    String to = step.to();
+    if (to != null) {
+      return step.ifAbsent()
+          ? session.renameIfAbsent(bucket, step.key(), to)
+          : session.rename(bucket, step.key(), to);
+    }
+    Op op = op(step);
+    return op instanceof PutOp put
+        ? session.put(bucket, put)
+        : session.delete(bucket, (DeleteOp) op);
+  }
+
+  private static Op op(Step step) {
+    Item item = step.item();
+    String etag = step.ifMatch();
+    if (item == null) {
+      return etag == null ? DeleteOp.of(step.key()) : DeleteOp.of(step.key()).ifMatch(etag);
+    }
+    PutOp put =
+        PutOp.of(item.key(), item.size(), item.etag())
+            .storageClass(item.storageClass())
+            .location(ByteString.copyFrom(Base64.getDecoder().decode(item.location())));
+    if (etag != null) {
+      return put.ifMatch(etag);
+    }
+    return step.ifAbsent() ? put.ifAbsent() : put;
+  }
+}

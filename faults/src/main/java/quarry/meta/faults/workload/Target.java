@@ -1,0 +1,32 @@
+package quarry.meta.faults.workload;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
+
+/**
+ * The cluster under test.
+ *
+ * @param nodes those that are addressed one by one; the library also uses any others
+ * @param witnesses the addresses to read the log from, or none to let the library choose
+ * @param ledgerview an SQLite file or a JDBC URL
+ */
+public record Target(
+    List<String> seeds,
+    List<Node> nodes,
+    List<String> witnesses,
+    @Nullable Path credentials,
+    @Nullable String ledgerview,
+    long lagLimitMs) {
+
+  /** A node, and its native address. */
+  public record Node(String id, String address) {}
+
+  public static QuarryClient connect(List<String> seeds, @Nullable Path credentials)
+      throws IOException {
+    QuarryClient.Builder builder = QuarryClient.builder(seeds);
+    return (credentials == null ? builder : builder.credentials(credentials)).build();
+  }
+}

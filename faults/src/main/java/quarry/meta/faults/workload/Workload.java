@@ -1,0 +1,202 @@
+package quarry.meta.faults.workload;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
+import quarry.meta.faults.history.Freshness;
+import quarry.meta.faults.history.Query;
+import quarry.meta.faults.history.Recorder;
+
+/** All the clients of one run. They work from {@link #start} until {@link #finish}. */
+public final class Workload implements AutoCloseable {
+  /** For each timeout, so many workers of each of the five sorts. */
+  private static final int WORKERS_PER_SORT = 3;
+
+  private static final int SORTS = 5;
+
+  /** Short ones give unknown outcomes and late reads of a paused node. Long ones give retries. */
+  private static final List<Duration> TIMEOUTS =
+      List.of(
+          Duration.ofMillis(150),
+          Duration.ofMillis(600),
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(8));
+
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(40);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration WITNESS_PERIOD = Duration.ofMillis(30);
+  private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
+  private static final int FULL_PAGE = 1000;
+
+  private final Target target;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private final Keyspace keyspace = new Keyspace(UUID.randomUUID().toString().substring(0, 8));
+  private final Crew traffic = new Crew();
+  private final Crew witnesses = new Crew();
+  private final QuarryClient client;
+
+  /** Has connections of its own, so that what befalls the other's does not hold it up. */
+  private final QuarryClient direct;
+
+  private final JsonTransport json;
+  private final ChangeReader changes;
+  private final Witness witness;
+  private final @Nullable ViewReader views;
+  private int callers;
+
+  /** Makes the run's buckets. */
+  public Workload(Target target, Recorder recorder, long seed) throws IOException, SQLException {
+    this.target = target;
+    this.recorder = recorder;
+    random = new SplittableRandom(seed);
+    client = Target.connect(target.seeds(), target.credentials());
+    direct = Target.connect(target.seeds(), target.credentials());
+    json = new JsonTransport(target.credentials());
+    changes = new ChangeReader(client.clusterId(), keyspace.buckets);
+    witness = new Witness(changes, client.readIndex());
+    recorder.start(witness.cursor(), target.lagLimitMs());
+    keyspace.buckets.forEach(client.withTimeout(Duration.ofMinutes(1))::createBucket);
+    String database = target.ledgerview();
+    views = database == null ? null : new ViewReader(database, keyspace, recorder, random.split());
+  }
+
+  /** Fills the buckets, and then starts about so many operations a second. */
+  public void start(int rate) throws InterruptedException {
+    startWitnesses();
+    fill();
+    int workers = TIMEOUTS.size() * WORKERS_PER_SORT * SORTS;
+    Duration period = Duration.ofSeconds(workers).dividedBy(rate);
+    for (Duration timeout : TIMEOUTS) {
+      for (int each = 0; each < WORKERS_PER_SORT; each++) {
+        traffic.start(worker(session(client, timeout), 70, List.of()), period);
+        traffic.start(worker(session(client, timeout), 40, target.nodes()), period);
+        traffic.start(worker(session(client, timeout), 0, List.of()), period);
+        traffic.start(worker(session(client, timeout), 0, target.nodes()), period);
+        traffic.start(worker(new JsonApi(json, timeout), 40, target.nodes()), period);
+      }
+    }
+    target.nodes().forEach(this::startProbers);
+    Session session = client.newSession();
+    traffic.start(
+        new Follower(caller(new NativeApi(session)), session, changes, witness, random.split()),
+        PROBE_PERIOD);
+    if (views != null) {
+      traffic.start(views, VIEW_PERIOD);
+    }
+  }
+
+  /** Stops the traffic, and reads what every node and view ends with. */
+  public void finish() throws IOException, InterruptedException {
+    traffic.stop();
+    List<Target.Node> unread = new ArrayList<>(target.nodes());
+    Patience.await(
+        recorder,
+        () -> {
+          unread.removeIf(this::readAll);
+          return unread.stream().map(node -> node.id() + " does not list its objects").toList();
+        });
+    long last = recorder.highestIndex();
+    Patience.await(recorder, () -> behind(last));
+    // Others may be writing, and a view may have got ahead of the witness.
+    Patience.await(
+        recorder,
+        () -> witness.await(recorder.highestIndex()) ? List.of() : List.of("the log is unread"));
+    witnesses.stop();
+  }
+
+  /** Says which of the change stream and the views have not reached an index. */
+  public List<String> behind(long index) throws InterruptedException {
+    List<String> late = new ArrayList<>();
+    if (!witness.await(index)) {
+      late.add("the change stream is short of index " + index);
+    }
+    if (views != null && views.sampleAll() < index) {
+      late.add("Ledgerview is short of index " + index);
+    }
+    return late;
+  }
+
+  /** Lists every object on a node, and returns whether it answered. */
+  private boolean readAll(Target.Node node) {
+    Caller caller = caller(session(direct, TIMEOUTS.getLast()));
+    caller.readFrom(node);
+    return keyspace.buckets.stream()
+        .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE))
+        .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (client;
+        direct;
+        json;
+        views) {
+      traffic.stop();
+      witnesses.stop();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void startWitnesses() {
+    Session any = direct.withTimeout(Duration.ofSeconds(2));
+    List<Session> sources =
+        target.witnesses().isEmpty()
+            ? List.of(any, any)
+            : target.witnesses().stream().map(node -> any.at(node).withoutRetries()).toList();
+    for (Session source : sources) {
+      witnesses.start(witness.reader(caller(new NativeApi(source)), source), WITNESS_PERIOD);
+    }
+  }
+
+  private void fill() throws InterruptedException {
+    Crew fillers = new Crew();
+    AtomicInteger next = new AtomicInteger();
+    for (int each = 0; each < WORKERS_PER_SORT * SORTS; each++) {
+      Worker worker = worker(session(client, TIMEOUTS.getLast()), 100, List.of());
+      Actor filler =
+          () -> {
+            int folder = next.getAndIncrement();
+            if (folder < keyspace.folders.size()) {
+              worker.fill(keyspace.folders.get(folder));
+            }
+          };
+      fillers.start(filler, Duration.ofMillis(1));
+    }
+    while (next.get() < keyspace.folders.size()) {
+      Thread.sleep(PROBE_PERIOD);
+    }
+    fillers.stop();
+  }
+
+  private void startProbers(Target.Node node) {
+    traffic.start(worker(session(direct, PROBE_TIMEOUT), 0, List.of(node)), PROBE_PERIOD);
+    NativeApi api = session(direct, PROBE_TIMEOUT);
+    Caller caller = caller(api);
+    caller.readFrom(node);
+    traffic.start(
+        new Prober(caller, api, keyspace, changes, witness.cursor(), random.split()), PROBE_PERIOD);
+  }
+
+  private Worker worker(Api api, int writePercent, List<Target.Node> nodes) {
+    Worker.Habits habits = new Worker.Habits(writePercent, nodes);
+    return new Worker(caller(api), habits, keyspace, witness, random.split());
+  }
+
+  private Caller caller(Api api) {
+    return new Caller((api instanceof JsonApi ? "json-" : "java-") + ++callers, api, recorder);
+  }
+
+  private static NativeApi session(QuarryClient on, Duration timeout) {
+    return new NativeApi(on.newSession().withTimeout(timeout));
+  }
+}

@@ -1,0 +1,148 @@
+package quarry.meta.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.faults.check.Story.item;
+import static quarry.meta.protocol.wire.ErrorCode.INTERNAL;
+import static quarry.meta.protocol.wire.ErrorCode.NO_SUCH_KEY;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.OUTCOME_UNKNOWN;
+import static quarry.meta.protocol.wire.ErrorCode.PRECONDITION_FAILED;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Step;
+
+/** Histories with a planted violation of P1 or P7, and legal ones that look much like them. */
+class WriteCheckersTest {
+  private static final Item FIRST = item("f/a", "first", 1);
+  private static final Item SECOND = item("f/a", "second", 2);
+
+  private final Story story = new Story();
+
+  @Test
+  void anAcknowledgedWriteThatIsNotInTheLogIsLost() throws IOException {
+    story.write(OK, 1, 1, Step.put(FIRST));
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void anAcknowledgedDeleteThatIsNotInTheLogIsLost() throws IOException {
+    story.put(1, FIRST);
+    story.write(OK, 2, 2, Step.delete("f/a"));
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void anIndexCannotBeUsedAgainByLaterWrites() throws IOException {
+    story.put(5, FIRST);
+    story.put(5, item("f/b", "later", 2));
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void answersBeyondTheLogCannotPassUnchecked() throws IOException {
+    story.write(OK, 101, 1, Step.put(FIRST));
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void refusalsNeedReasons() throws IOException {
+    story.write(PRECONDITION_FAILED, 1, 0, Step.put(FIRST).onlyIfAbsent());
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void twoPutsIfAbsentCannotBothSucceed() throws IOException {
+    story.concurrent = true;
+    story.write(OK, 1, 1, Step.put(FIRST).onlyIfAbsent());
+    story.write(OK, 1, 2, Step.put(SECOND).onlyIfAbsent());
+    story.logged(1, "f/a", FIRST);
+    story.logged(1, "f/a", SECOND);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void writesThatShareAnEntryMayTakeAnyOrder() throws IOException {
+    story.concurrent = true;
+    story.write(OK, 1, 3, Step.delete("f/a"));
+    story.write(OK, 1, 4, Step.delete("f/a"));
+    story.write(PRECONDITION_FAILED, 1, 0, Step.put(SECOND).onlyIfAbsent());
+    story.write(NO_SUCH_KEY, 1, 0, Step.rename("f/a", "f/b"));
+    story.put(1, FIRST);
+    story.logged(1, "f/a", null);
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void halfOfBatchIsCaught() throws IOException {
+    story.write(OK, 1, 1, Step.put(FIRST), Step.put(item("f/b", "other", 1)));
+    story.logged(1, "f/a", FIRST);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void renameThatLeavesItsSourceIsCaught() throws IOException {
+    story.put(1, FIRST);
+    story.write(OK, 2, 2, Step.rename("f/a", "f/b"));
+    story.logged(2, "f/b", FIRST.at("f/b", 2));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void unknownWritesMayHappenLateOrNever() throws IOException {
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.rename("f/a", "f/b"));
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.put(SECOND));
+    story.put(1, FIRST);
+    story.logged(9, "f/a", null);
+    story.logged(9, "f/b", FIRST.at("f/b", 7));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void anUnknownWriteCannotHappenBeforeItIsSent() throws IOException {
+    story.logged(1, "f/a", FIRST);
+    story.put(2, item("f/b", "other", 2));
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.put(FIRST));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void anUnknownDeleteCannotHappenTwice() throws IOException {
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.delete("f/a"));
+    story.put(1, FIRST);
+    story.logged(2, "f/a", null);
+    story.put(3, SECOND);
+    assertThat(story.broken()).isEmpty();
+    story.logged(4, "f/a", null);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void retryThatTakesEffectAgainIsCaught() throws IOException {
+    story.logged(1, "f/a", FIRST);
+    story.put(2, FIRST.at("f/a", 2));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void retryThatIsRefusedBecauseOfItselfIsCaught() throws IOException {
+    story.logged(1, "f/a", FIRST);
+    story.write(PRECONDITION_FAILED, 2, 0, Step.put(FIRST).onlyIfAbsent());
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void unavailableMeansThatItNeverHappens() throws IOException {
+    story.write(UNAVAILABLE, 0, 0, Step.put(FIRST));
+    story.logged(1, "f/a", FIRST);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void anErrorMustSayWhetherTheWriteHappened() throws IOException {
+    story.write(INTERNAL, 0, 0, Step.put(FIRST));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+}
