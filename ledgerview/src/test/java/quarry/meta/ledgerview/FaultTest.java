@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.sql.Database;
 
 /** Faults of the database, of the source, and of whoever runs the mirror. */
 class FaultTest extends OnEachEngine {
@@ -86,6 +89,20 @@ class FaultTest extends OnEachEngine {
       rig.settle(mirror);
       assertThat(early.check().values()).containsOnly(before);
     }
+  }
+
+  @Test
+  void aBuildIsNeverSwappedInAtALowerIndex() throws Exception {
+    rig.startBuilt().close();
+    try (Database database = new Database(rig.dialect())) {
+      ViewStore store = database.store(Rig.VIEWS.getFirst().table());
+      store.startBuild("");
+      Generation empty = Generation.empty(2, "");
+      Generation early = new Generation(2, true, "", 0, null, empty.freshness());
+      assertThat(store.commit(empty, early, List.of())).isFalse();
+      assertThat(store.load(cluster.clusterId()).building()).isEqualTo(empty);
+    }
+    assertThat(rig.step()).containsEntry("bucket_usage", cluster.head());
   }
 
   @Test

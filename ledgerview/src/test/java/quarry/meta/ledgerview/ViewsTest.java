@@ -99,6 +99,24 @@ class ViewsTest extends OnEachEngine {
   }
 
   @Test
+  void aRebuildOfManyRowsLeavesNoOldOnesBehind() throws Exception {
+
+    cluster.write(put("k", 1));
+    MirrorProcess mirror = rig.start();
+    rig.settle(mirror);
+    rig.requestRebuild(Rig.VIEWS.getLast());
+    rig.requestRebuild(Rig.VIEWS.getLast());
+    Engine.execute(
+        rig.url,
+        """
+        WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 12000)
+        INSERT INTO ledgerview_rows_objects SELECT 2, 'b' || n, 'k', 0, '', '', 0, 0 FROM numbers
+        """);
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT generation FROM ledgerview_rows_objects")).containsExactly("3");
+  }
+
+  @Test
   void aNewDepthRebuildsPrefixUsageAndAMirrorWithTheOldOneLetsGo() throws Exception {
     MirrorProcess old = rig.startBuilt();
     MirrorProcess changed = rig.start(List.of(new PrefixUsage(1)));

@@ -92,15 +92,20 @@ final class RowTable {
     }
   }
 
-  /** Deletes some of a generation's rows, and returns whether more may remain. */
+  /**
+   * Deletes some of a generation's rows, and returns whether more may remain. It deletes a range of
+   * the primary key, since a planner may answer a join by reading the whole table.
+   */
   boolean deleteSome(Sql sql, long generation) throws SQLException {
+    String all = "DELETE FROM %s WHERE generation = ?".formatted(name);
     String some =
-        """
-        DELETE FROM %1$s WHERE (generation, %2$s) IN
-        (SELECT generation, %2$s FROM %1$s WHERE generation = ? ORDER BY %2$s LIMIT %3$d)
-        """
-            .formatted(name, names(table.key()), DELETE_ROWS);
-    return sql.update(some, generation) == DELETE_ROWS;
+        "%s AND (%3$s) <= (SELECT %3$s FROM %s WHERE generation = ? ORDER BY %3$s LIMIT 1 OFFSET %4$d)"
+            .formatted(all, name, names(table.key()), DELETE_ROWS);
+    if (sql.update(some, generation, generation) > 0) {
+      return true;
+    }
+    sql.update(all, generation);
+    return false;
   }
 
   /** A query for what readers see, in the order of {@link Row#compareKeys}. */
