@@ -16,6 +16,7 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.server.request.Share;
 
 /**
  * A client's connection to the native port. It stops reading while the client has too much in
@@ -25,18 +26,24 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   private static final int MAX_IN_FLIGHT = 8192;
+
+  /** A request counts once more for each this many bytes, so that those in flight fit in 32 MiB. */
+  private static final int BYTES_PER_WEIGHT = 4096;
+
   private static final WriteBufferWaterMark UNREAD_REPLIES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private final Channel channel;
   private final RequestHandler requests;
   private final ReplyWriter replies;
+  private final Share share;
   private int inFlight;
 
   ClientConnection(Channel channel, RequestHandler requests) {
     this.channel = channel;
     this.requests = requests;
     this.replies = new ReplyWriter(channel);
+    this.share = new Share(channel.eventLoop(), channel::isWritable);
     channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
   }
 
@@ -44,20 +51,21 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
       throws InvalidProtocolBufferException {
     Request request = Frames.parse(frame, Request.parser());
-    long id = request.getId();
-    if (++inFlight == MAX_IN_FLIGHT) {
-      throttle();
-    }
+    Call call = new Call(request.getId(), 1 + frame.readableBytes() / BYTES_PER_WEIGHT);
+    addInFlight(call.weight);
     if (frame.readableBytes() > Limits.REQUEST_BYTES) {
-      reply(id, invalid("a request is limited to " + Limits.REQUEST_BYTES + " bytes"));
+      call.accept(invalid("a request is limited to " + Limits.REQUEST_BYTES + " bytes"));
     } else {
-      requests.handle(request, reply -> reply(id, reply));
+      requests.handle(request, call);
     }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     throttle();
+    if (channel.isWritable()) {
+      channel.eventLoop().execute(share::resume);
+    }
   }
 
   /** A bad frame has no id to answer, and the stream cannot be trusted after it. */
@@ -71,13 +79,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     context.close();
   }
 
-  private void reply(long id, Reply reply) {
-    if (!channel.eventLoop().inEventLoop()) {
-      channel.eventLoop().execute(() -> reply(id, reply));
-      return;
-    }
-    replies.write(id, reply);
-    if (inFlight-- == MAX_IN_FLIGHT) {
+  private void addInFlight(int weight) {
+    boolean wasFull = inFlight >= MAX_IN_FLIGHT;
+    inFlight += weight;
+    if (wasFull != (inFlight >= MAX_IN_FLIGHT)) {
       throttle();
     }
   }
@@ -88,5 +93,30 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static Reply invalid(String message) {
     return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  private final class Call implements Share.Caller {
+    private final long id;
+    private final int weight;
+
+    Call(long id, int weight) {
+      this.id = id;
+      this.weight = weight;
+    }
+
+    @Override
+    public Share share() {
+      return share;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      if (!channel.eventLoop().inEventLoop()) {
+        channel.eventLoop().execute(() -> accept(reply));
+        return;
+      }
+      replies.write(id, reply);
+      addInFlight(-weight);
+    }
   }
 }

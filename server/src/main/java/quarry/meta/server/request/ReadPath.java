@@ -3,6 +3,7 @@ package quarry.meta.server.request;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
@@ -25,23 +26,25 @@ final class ReadPath {
 
   private final ReadGate gate;
   private final LiveState state;
-  private final ChangeFeed changes;
   private final ParkedReads parked;
-  private final ReadBatcher stats;
-  private final ReadBatcher lists;
-  private final ReadBatcher scans;
+  private final Consumer<Read> toStats;
+  private final Consumer<Read> toLists;
+  private final Consumer<Read> toScans;
+  private final Consumer<Read> toChanges;
   private final Consumer<Read> serve = this::serve;
 
   ReadPath(EventExecutor loop, Dispatcher.Parts parts) {
     this.gate = parts.gate();
     this.state = parts.state();
-    this.changes = parts.changes();
     RequestCounters counters = parts.counters();
     ReadWorkers workers = parts.workers();
     this.parked = new ParkedReads(loop, gate, parts.requestCheck(), counters);
-    this.stats = new ReadBatcher(loop, workers.stats(), STATS_PER_BATCH, state::read, counters);
-    this.lists = new ReadBatcher(loop, workers.lists(), LISTS_PER_BATCH, state::read, counters);
-    this.scans = new ReadBatcher(loop, workers.scans(), 1, state::read, counters);
+    this.toStats =
+        new ReadBatcher(loop, workers.stats(), STATS_PER_BATCH, state::read, counters)::add;
+    this.toLists =
+        new ReadBatcher(loop, workers.lists(), LISTS_PER_BATCH, state::read, counters)::add;
+    this.toScans = new ReadBatcher(loop, workers.scans(), 1, state::read, counters)::add;
+    this.toChanges = read -> parts.changes().read(read.request().getReadChanges(), read.done());
   }
 
   void read(Request request, Consumer<Reply> done) {
@@ -55,22 +58,38 @@ final class ReadPath {
   }
 
   private void serve(Read read) {
-    Request request = read.request();
-    switch (request.getOperationCase()) {
-      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> fromCacheOr(stats, read);
+    Share share = read.done() instanceof Share.Caller caller ? caller.share() : null;
+    switch (read.request().getOperationCase()) {
+      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> {
+        if (!answerFromCache(read)) {
+          pass(read, share == null ? null : share.stats, toStats);
+        }
+      }
       case READ_INDEX -> read.done().accept(Replies.ok(state.appliedIndex()));
-      case READ_CHANGES -> changes.read(request.getReadChanges(), read.done());
-      case SCAN -> scans.add(read);
-      default -> fromCacheOr(lists, read);
+      case READ_CHANGES -> pass(read, share == null ? null : share.changes, toChanges);
+      case SCAN -> pass(read, share == null ? null : share.scans, toScans);
+      default -> {
+        // Even cached pages could fill the memory, if the client leaves them unread.
+        if ((share != null && !share.isWritable()) || !answerFromCache(read)) {
+          pass(read, share == null ? null : share.lists, toLists);
+        }
+      }
     }
   }
 
-  private void fromCacheOr(ReadBatcher workers, Read read) {
+  private boolean answerFromCache(Read read) {
     Reply cached = state.readCached(read.request());
-    if (cached == null) {
-      workers.add(read);
-    } else {
+    if (cached != null) {
       read.done().accept(cached);
+    }
+    return cached != null;
+  }
+
+  private static void pass(Read read, Share.@Nullable Window window, Consumer<Read> workers) {
+    if (window == null) {
+      workers.accept(read);
+    } else {
+      window.submit(read, workers);
     }
   }
 

@@ -1,0 +1,111 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.server.request.ParkedReads.Read;
+
+/**
+ * One connection's share of the read workers. Only a few milliseconds of its work may be queued for
+ * them, and the rest waits here, so the workers' queues take connections in turn and a greedy
+ * client delays mostly itself. Nothing is passed on while the client is not reading its replies.
+ * Used on the connection's loop; the connection bounds how many reads it holds.
+ */
+public final class Share {
+  /** Where the reply to a read goes, if it came on a connection that can pipeline. */
+  public interface Caller extends Consumer<Reply> {
+    Share share();
+  }
+
+  /** A list's cost is known only afterwards, so each is taken to be like those before it. */
+  private static final int LIST_BYTES_QUEUED = 256 << 10;
+
+  private static final int MIN_LISTS = 2;
+  private static final int MAX_LISTS = 64;
+
+  /** The mean covers about the last eight replies. */
+  private static final int MEAN_SHIFT = 3;
+
+  final Window stats = new Window(192, 192);
+  final Window lists = new Window(MIN_LISTS, MAX_LISTS);
+
+  /** Pages of megabytes; enough for a mirror's parallel ranges. */
+  final Window scans = new Window(16, 16);
+
+  /** Mostly waiting for news rather than working. */
+  final Window changes = new Window(64, 64);
+
+  private final EventExecutor loop;
+  private final BooleanSupplier isWritable;
+
+  public Share(EventExecutor loop, BooleanSupplier isWritable) {
+    this.loop = loop;
+    this.isWritable = isWritable;
+  }
+
+  boolean isWritable() {
+    return isWritable.getAsBoolean();
+  }
+
+  /** The client is reading its replies again. */
+  public void resume() {
+    stats.drain();
+    lists.drain();
+    scans.drain();
+    changes.drain();
+  }
+
+  /** The reads of one kind. */
+  final class Window {
+    private record Held(Read read, Consumer<Read> workers) {}
+
+    private final ArrayDeque<Held> held = new ArrayDeque<>(0);
+    private final int min;
+    private final int max;
+    private int limit;
+    private int meanReplyBytes;
+    private int passedOn;
+    private boolean draining;
+
+    private Window(int min, int max) {
+      this.min = min;
+      this.max = max;
+      this.limit = max;
+    }
+
+    void submit(Read read, Consumer<Read> workers) {
+      held.add(new Held(read, workers));
+      drain();
+    }
+
+    private void drain() {
+      // A refusal comes back from inside this loop.
+      if (draining) {
+        return;
+      }
+      draining = true;
+      while (!held.isEmpty() && passedOn < limit && isWritable()) {
+        Held next = held.removeFirst();
+        Read read = next.read;
+        passedOn++;
+        next.workers.accept(
+            new Read(read.request(), reply -> finish(read, reply), read.ticket(), read.serve()));
+      }
+      draining = false;
+    }
+
+    private void finish(Read read, Reply reply) {
+      if (!loop.inEventLoop()) {
+        loop.execute(() -> finish(read, reply));
+        return;
+      }
+      passedOn--;
+      meanReplyBytes += (reply.getBody().size() - meanReplyBytes) >> MEAN_SHIFT;
+      limit = Math.clamp(LIST_BYTES_QUEUED / Math.max(1, meanReplyBytes), min, max);
+      read.done().accept(reply);
+      drain();
+    }
+  }
+}
