@@ -26,7 +26,12 @@ final class ParkedReads {
       Replies.unavailable("too many reads are waiting at this node");
 
   /** A read, and what to do with it once it may be answered. */
-  record Read(Request request, Consumer<Reply> done, long ticket, Consumer<Read> serve) {}
+  record Read(Request request, Consumer<Reply> done, long ticket, Consumer<Read> serve) {
+    /** Whether one verdict, reached after both arrived, holds for both. */
+    boolean waitsLike(Read other) {
+      return ticket == other.ticket && request.getMinIndex() == other.request.getMinIndex();
+    }
+  }
 
   private final EventExecutor loop;
   private final ReadGate gate;
@@ -44,7 +49,9 @@ final class ParkedReads {
   }
 
   void admit(Read read) {
-    if (settle(read)) {
+    // Behind a parked read, one that must wait shares its fate, and need not read the clocks.
+    boolean follows = !parked.isEmpty() && read.ticket() > gate.confirmedTicket();
+    if (!follows && settle(read, judge(read))) {
       return;
     }
     if (parked.size() >= MAX_PARKED) {
@@ -70,8 +77,14 @@ final class ParkedReads {
   private void release() {
     // Set before looking at the gate, so that no advance can fall between the look and the flag.
     wantsWaking.set(true);
+    Read judged = null;
+    Verdict verdict = Verdict.WAIT;
     for (Read read = parked.poll(); read != null; read = parked.poll()) {
-      if (!settle(read)) {
+      if (judged == null || !judged.waitsLike(read)) {
+        judged = read;
+        verdict = judge(read);
+      }
+      if (!settle(read, verdict)) {
         parked.addFirst(read);
         return;
       }
@@ -79,9 +92,12 @@ final class ParkedReads {
     wantsWaking.set(false);
   }
 
+  private Verdict judge(Read read) {
+    return gate.judge(read.ticket(), read.request().getMinIndex());
+  }
+
   /** Serves or refuses a read, or returns false if it must wait. */
-  private boolean settle(Read read) {
-    Verdict verdict = gate.judge(read.ticket(), read.request().getMinIndex());
+  private boolean settle(Read read, Verdict verdict) {
     if (verdict == Verdict.SERVE) {
       counters.reads.increment();
       read.serve().accept(read);
