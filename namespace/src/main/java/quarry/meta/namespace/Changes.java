@@ -1,52 +1,95 @@
 package quarry.meta.namespace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
 
-/** Turns log payloads into the change stream. */
+/**
+ * Turns log payloads into one page of the change stream, straight in wire form, since every reader
+ * of the stream costs a node this work for every write. For one thread.
+ */
 public final class Changes {
-  private Changes() {}
+  private final ByteWriter out;
 
-  /** Returns the entry's changes, of which there may be none. Any thread. */
+  public Changes(int expectedBytes) {
+    out = new ByteWriter(expectedBytes);
+  }
+
+  /** Returns one entry's changes, of which there may be none. */
   public static ChangeEntry decode(long index, ByteString encoded) {
-    Payload payload = Payload.decode(encoded);
-    ChangeEntry.Builder entry =
-        ChangeEntry.newBuilder().setIndex(index).setTimeMs(payload.totals().timeMs());
-    for (Effect effect : payload.effects()) {
-      boolean isBucket = effect.key().bytes()[0] == Keys.BUCKET;
-      entry.addChanges(isBucket ? bucketChange(effect) : objectChange(effect));
+    Changes entry = new Changes(2 * encoded.size());
+    entry.writeEntry(index, Payload.decode(encoded));
+    try {
+      return ChangeEntry.parseFrom(entry.out.finish());
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("a logged change is invalid: " + e.getMessage());
     }
-    return entry.build();
   }
 
-  private static Change bucketChange(Effect effect) {
+  /** Adds an entry to the page, unless it changed nothing. */
+  public void add(long index, ByteString encoded) {
+    Payload payload = Payload.decode(encoded);
+    if (!payload.effects().isEmpty()) {
+      int start = out.beginMessage(ChangePage.ENTRIES_FIELD_NUMBER);
+      writeEntry(index, payload);
+      out.endMessage(start);
+    }
+  }
+
+  public int bytes() {
+    return out.size();
+  }
+
+  /** Returns the {@link ChangePage}. Nothing may be added afterwards. */
+  public ByteString finish(long lastIndex) {
+    return out.varintField(ChangePage.LAST_INDEX_FIELD_NUMBER, lastIndex).finish();
+  }
+
+  private void writeEntry(long index, Payload payload) {
+    out.varintField(ChangeEntry.INDEX_FIELD_NUMBER, index);
+    out.varintField(ChangeEntry.TIME_MS_FIELD_NUMBER, payload.totals().timeMs());
+    for (Effect effect : payload.effects()) {
+      int start = out.beginMessage(ChangeEntry.CHANGES_FIELD_NUMBER);
+      if (effect.key().bytes()[0] == Keys.BUCKET) {
+        writeBucketChange(effect);
+      } else {
+        writeObjectChange(effect);
+      }
+      out.endMessage(start);
+    }
+  }
+
+  private void writeBucketChange(Effect effect) {
     byte[] key = effect.key().bytes();
-    return Change.newBuilder()
-        .setKind(effect.after() == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED)
-        .setBucket(new String(key, 1, key.length - 1, UTF_8))
-        .build();
+    Change.Kind kind =
+        effect.after() == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED;
+    out.varintField(Change.KIND_FIELD_NUMBER, kind.getNumber());
+    out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, key.length - 1);
   }
 
-  private static Change objectChange(Effect effect) {
+  private void writeObjectChange(Effect effect) {
     byte[] key = effect.key().bytes();
     int name = Keys.nameOffset(key, key.length);
-    Change.Builder change =
-        Change.newBuilder()
-            .setBucket(new String(key, 1, name - 2, UTF_8))
-            .setKey(ByteString.copyFrom(key, name, key.length - name));
-    if (effect.before() != null) {
-      change.setBefore(Records.decode(effect.before()));
+    out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, name - 2);
+    out.bytesField(Change.KEY_FIELD_NUMBER, key, name, key.length - name);
+    writeRecord(Change.BEFORE_FIELD_NUMBER, effect.before());
+    writeRecord(Change.AFTER_FIELD_NUMBER, effect.after());
+  }
+
+  private void writeRecord(int field, byte @Nullable [] stored) {
+    if (stored != null) {
+      int start = out.beginMessage(field);
+      Records.writeFields(stored, stored.length, true, out);
+      out.endMessage(start);
     }
-    if (effect.after() != null) {
-      change.setAfter(Records.decode(effect.after()));
-    }
-    return change.build();
   }
 }

@@ -11,7 +11,6 @@ import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.Changes;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -113,7 +112,7 @@ public final class ChangeFeed {
       return;
     }
     try {
-      decoders.execute(() -> poll.done().accept(Replies.ok(applied, page(entries))));
+      decoders.execute(() -> poll.done().accept(page(entries, applied)));
     } catch (RejectedExecutionException full) {
       poll.done().accept(OVERLOADED);
     }
@@ -126,22 +125,19 @@ public final class ChangeFeed {
   }
 
   /** Stops early if compressed entries grow into more than a page should hold. */
-  private static ChangePage page(List<Entry> entries) {
-    ChangePage.Builder page = ChangePage.newBuilder();
-    long bytes = 0;
+  private static Reply page(List<Entry> entries, long applied) {
+    int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
+    Changes page = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES));
+    long last = 0;
     for (Entry entry : entries) {
       if (entry.getKind() == Entry.Kind.DATA) {
-        ChangeEntry changes = Changes.decode(entry.getIndex(), entry.getPayload());
-        if (changes.getChangesCount() > 0) {
-          page.addEntries(changes);
-          bytes += changes.getSerializedSize();
-        }
+        page.add(entry.getIndex(), entry.getPayload());
       }
-      page.setLastIndex(entry.getIndex());
-      if (bytes >= MAX_PAGE_BYTES) {
+      last = entry.getIndex();
+      if (page.bytes() >= MAX_PAGE_BYTES) {
         break;
       }
     }
-    return page.build();
+    return Reply.newBuilder().setIndex(applied).setBody(page.finish(last)).build();
   }
 }
