@@ -57,6 +57,7 @@ class NamespaceModelTest {
               1 << 20,
               1 + random.nextInt(400),
               1 + random.nextInt(3),
+              Duration.ZERO,
               9,
               999,
               999,
