@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Member;
@@ -11,6 +12,10 @@ import quarry.meta.consensus.wire.VoterView;
  * used to judge a quorum.
  */
 public final class KnownVoters {
+  private static final Comparator<VoterView> BY_AGE_OF_VOTERS =
+      Comparator.comparingLong(VoterView::getLogTerm)
+          .thenComparingLong(VoterView::getMembershipIndex);
+
   private VoterView view = VoterView.getDefaultInstance();
   private List<Peer> peers = List.of();
 
@@ -27,20 +32,36 @@ public final class KnownVoters {
     return peers.stream().filter(p -> p.id().equals(view.getLeaderId())).findAny().orElse(null);
   }
 
-  /** Takes a view, unless it is empty or from an earlier term. */
+  /** Takes a view's leader unless its term is earlier, and its voters unless they are older. */
   public void learn(VoterView heard) {
-    if (heard.getTerm() < view.getTerm() || heard.getVotersCount() == 0) {
+    if (heard.getVotersCount() == 0 || heard.equals(view)) {
       return;
     }
-    if (!heard.getVotersList().equals(view.getVotersList())) {
+    VoterView ofVoters = BY_AGE_OF_VOTERS.compare(heard, view) >= 0 ? heard : view;
+    VoterView ofLeader = heard.getTerm() >= view.getTerm() ? heard : view;
+    if (!ofVoters.getVotersList().equals(view.getVotersList())) {
       peers = heard.getVotersList().stream().map(m -> new Peer(m.getId(), m.getAddress())).toList();
     }
-    view = heard;
+    view =
+        ofVoters.toBuilder()
+            .setTerm(ofLeader.getTerm())
+            .setLeaderId(ofLeader.getLeaderId())
+            .build();
   }
 
-  /** Takes a voter's own account. The leader's id is empty if it knows of none. */
-  public void learn(long term, String leaderId, Membership membership) {
-    VoterView.Builder heard = VoterView.newBuilder().setTerm(term).setLeaderId(leaderId);
+  /**
+   * Takes a voter's own account.
+   *
+   * @param leaderId empty if it knows of none
+   * @param logTerm of the last entry in its log
+   */
+  public void learn(long term, String leaderId, Membership membership, long logTerm) {
+    VoterView.Builder heard =
+        VoterView.newBuilder()
+            .setTerm(term)
+            .setLeaderId(leaderId)
+            .setLogTerm(logTerm)
+            .setMembershipIndex(membership.getIndex());
     for (Member member : membership.getMembersList()) {
       if (!member.getJoining()) {
         heard.addVoters(member.toBuilder().clearStartId());

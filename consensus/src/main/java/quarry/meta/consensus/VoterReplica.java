@@ -52,7 +52,7 @@ public final class VoterReplica implements Replica {
   private boolean syncingToJoin;
   private @Nullable RaftView published;
 
-  private record RaftView(long term, @Nullable Peer leader, Membership membership) {}
+  private record RaftView(long term, @Nullable Peer leader, Membership membership, long logTerm) {}
 
   /** Starts from whatever the disk holds. It joins Raft in a poll, once its log is durable. */
   public VoterReplica(ReplicaSettings settings, Host host, VoterStore store, RaftOptions options) {
@@ -64,7 +64,7 @@ public final class VoterReplica implements Replica {
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::testify);
-    voters.learn(0, "", options.startupMembership());
+    voters.learn(0, "", options.startupMembership(), 0);
   }
 
   /**
@@ -166,7 +166,9 @@ public final class VoterReplica implements Replica {
     giveWayIfStalled(active);
     long deadline = active.poll();
     proposals.poll(active, applier.applied().getPosition().equals(host.log().last()));
-    publish(new RaftView(active.term(), active.leader(), active.membership()));
+    publish(
+        new RaftView(
+            active.term(), active.leader(), active.membership(), host.log().last().getTerm()));
     Position committed = active.snapshotNeeded();
     if (committed != null) {
       parts.restartLogAt(committed);
@@ -194,7 +196,8 @@ public final class VoterReplica implements Replica {
   private void publish(RaftView view) {
     if (!view.equals(published)) {
       published = view;
-      voters.learn(view.term(), view.leader() == null ? "" : view.leader().id(), view.membership());
+      String leaderId = view.leader() == null ? "" : view.leader().id();
+      voters.learn(view.term(), leaderId, view.membership(), view.logTerm());
       parts.tree().reportSoon();
     }
   }

@@ -105,7 +105,7 @@ final class QuorumGatherer {
         membership = report.getMembership();
         membershipFingerprint = report.getMembershipFingerprint();
       }
-      knownVoters.learn(term, leaderId, membership);
+      knownVoters.learn(term, leaderId, membership, term);
     }
     if (reports.isEmpty() || checkId > reports.getLast().checkId()) {
       if (reports.size() == MAX_REPORTS) {

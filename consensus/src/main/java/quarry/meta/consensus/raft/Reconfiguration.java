@@ -108,6 +108,7 @@ final class Reconfiguration {
   }
 
   private void append(Membership membership) {
-    voter.log().append(voter.record().term(), Entry.Kind.MEMBERSHIP, membership.toByteString());
+    Membership placed = membership.toBuilder().setIndex(voter.log().lastIndex() + 1).build();
+    voter.log().append(voter.record().term(), Entry.Kind.MEMBERSHIP, placed.toByteString());
   }
 }

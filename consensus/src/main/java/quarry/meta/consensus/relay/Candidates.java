@@ -106,7 +106,8 @@ final class Candidates {
         && (!isSparedLeader(info) || demand.getLastResort())
         && (hasPlace(info) || (!isOptional() && triesWithoutPlace < TRIES_WITHOUT_PLACE))
         && (!isOptional() || info.getDepth() + 1 < demand.getBelowDepth())
-        && !isAtOrBelowUnwanted(info);
+        // Old news of an ancestor may be all that rules a node out, and it can refuse for itself.
+        && (demand.getLastResort() || !isAtOrBelowUnwanted(info));
   }
 
   private boolean isSparedLeader(NodeInfo info) {
