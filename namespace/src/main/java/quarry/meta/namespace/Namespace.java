@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.read.QuickReads;
 import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.AppliedState;
@@ -31,12 +32,15 @@ public final class Namespace implements AutoCloseable {
   private final AppliedState state;
   private final Pins pins;
   private final Reads reads;
+  private final QuickReads quickReads;
 
   /** Takes ownership of the store. */
   public Namespace(OrderedStore store, NamespaceOptions options) {
-    this.state = new AppliedState(store, options.cacheBytes());
+    this.state = new AppliedState(store, options.cacheBytes(), options.residentBytes());
     this.pins = new Pins(options.nanoClock(), options.random());
-    this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
+    Tokens tokens = new Tokens(options.clusterId());
+    this.reads = new Reads(state, pins, tokens);
+    this.quickReads = new QuickReads(state, tokens);
   }
 
   /** Returns the basis in a store that no namespace has open; empty if nothing was ever applied. */
@@ -64,6 +68,20 @@ public final class Namespace implements AutoCloseable {
     }
     pins.expire();
     state.apply(decoded, lastIndex, basis);
+  }
+
+  /**
+   * Spends about half a millisecond on copying rows into memory, and returns false if there was
+   * nothing to do. The apply thread calls it between applies. It affects only speed.
+   */
+  public boolean warmUp() {
+    return state.buildResident();
+  }
+
+  /** Returns whether reads are served from a complete copy in memory. */
+  public boolean isResident() {
+    View view = state.views().peek();
+    return view != null && view.resident() != null;
   }
 
   public long appliedIndex() {
@@ -103,7 +121,7 @@ public final class Namespace implements AutoCloseable {
 
   /** As {@link #read} if the answer is in memory, and otherwise null. Never waits for the disk. */
   public @Nullable Reply readCached(Request request) {
-    return reads.readCached(request);
+    return quickReads.read(request);
   }
 
   /** Starts an audit at {@link #appliedIndex}. */

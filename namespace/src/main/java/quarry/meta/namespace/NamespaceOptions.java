@@ -7,8 +7,13 @@ import java.util.function.LongSupplier;
  *
  * @param clusterId binds continuation tokens to this cluster
  * @param cacheBytes heap for cached records and pages, claimed as the namespace grows
+ * @param residentBytes native memory for a copy of all rows, claimed only if they fit; may be 0
  * @param nanoClock monotonic; times the leases of pins
  * @param random names pins, so it must differ between nodes and between restarts
  */
 public record NamespaceOptions(
-    String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {}
+    String clusterId,
+    long cacheBytes,
+    long residentBytes,
+    LongSupplier nanoClock,
+    LongSupplier random) {}

@@ -38,10 +38,12 @@ class ConcurrentReadsTest {
     for (long cacheBytes : List.of(1_000L, 1L << 20)) {
       race(leader.log, new TestNode(WriteLimits.DEFAULT, cacheBytes));
     }
+    race(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
   }
 
   private static void race(List<LoggedPayload> log, TestNode replica) throws Exception {
     replica.namespace.apply(log.subList(0, 1), 1, new byte[0]);
+    replica.namespace.warmUp();
     AtomicLong reads = new AtomicLong();
     try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
       List<Future<?>> readers = new ArrayList<>();

@@ -62,7 +62,7 @@ class NamespaceModelTest {
               999,
               999,
               Duration.ofDays(1));
-      node = new TestNode(limits, 1L << random.nextInt(21));
+      node = new TestNode(limits, 1L << random.nextInt(21), random.nextInt(2) << 22);
       session = node.openSession();
     }
 

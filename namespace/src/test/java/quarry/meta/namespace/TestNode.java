@@ -41,8 +41,14 @@ final class TestNode implements PipelineHost {
   private long epoch;
 
   TestNode(WriteLimits limits, long cacheBytes) {
+    this(limits, cacheBytes, 0);
+  }
+
+  TestNode(WriteLimits limits, long cacheBytes, long residentBytes) {
     this.limits = limits;
-    options = new NamespaceOptions("cluster", cacheBytes, () -> nanos, new Random(1)::nextLong);
+    options =
+        new NamespaceOptions(
+            "cluster", cacheBytes, residentBytes, () -> nanos, new Random(1)::nextLong);
     namespace = new Namespace(store, options);
     pipeline = new WritePipeline(namespace, this, limits);
     pipeline.lead(epoch);
@@ -125,6 +131,7 @@ final class TestNode implements PipelineHost {
     int from = (int) namespace.appliedIndex();
     int to = Math.min(log.size(), from + entries);
     namespace.apply(log.subList(from, to), to, ("basis " + to).getBytes(UTF_8));
+    namespace.warmUp();
     pipeline.poll();
   }
 

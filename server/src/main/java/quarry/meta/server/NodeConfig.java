@@ -63,7 +63,8 @@ public record NodeConfig(
    *
    * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind
    * @param maxLagMs the staleness past which the node refuses every read
-   * @param memoryBytes the budget for caches and write buffers; by default, as much as the heap
+   * @param memoryBytes memory outside the heap, for write buffers and a listener's copy of all
+   *     records, which it keeps if they fit; by default, most of what the heap leaves
    * @param snapshotBytesPerSecond the most that this node sends to replicas that are catching up
    * @param maxChildren how many listeners this node feeds; by default, it depends on the cores
    * @param auditIntervalMs the pause between audits of the stored records against the log's digest
@@ -89,7 +90,7 @@ public record NodeConfig(
       return new Tuning(
           orDefault(logRetentionBytes, 512L << 20),
           orDefault(maxLagMs, 2_000),
-          orDefault(memoryBytes, machine.maxMemory()),
+          orDefault(memoryBytes, Sizing.defaultMemoryBytes()),
           orDefault(
               snapshotBytesPerSecond, Math.min(machine.availableProcessors(), 8) * (24L << 20)),
           (int) orDefault(maxChildren, machine.availableProcessors() == 1 ? 4 : 8),

@@ -45,9 +45,7 @@ final class ReplicaHost {
         lifetime.keep(
             new ReplicaStorage(
                 sizing.storage(), new ReplicaStorage.Host(core, this::install, this::fail)));
-    state =
-        lifetime.keep(
-            new LiveState(storage.store(), config.clusterId(), sizing.cacheBytes(), this::fail));
+    state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes = lifetime.keep(new WritePath(state, core, this::fail));
     peers =

@@ -1,16 +1,21 @@
 package quarry.meta.server;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
+import quarry.meta.storage.rocks.RocksStore;
 
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
-  private final long heapBytes = Runtime.getRuntime().maxMemory();
+  private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), machineBytes() / 2);
 
   Sizing(NodeConfig config) {
     this.config = config;
@@ -44,9 +49,26 @@ final class Sizing {
         ReplicaSettings.DEFAULT_BATCH_BYTES);
   }
 
-  /** A voter keeps its heap for writes in flight, and serves few reads. */
-  long cacheBytes() {
-    return isVoter() ? heapBytes / 8 : heapBytes * 2 / 5;
+  /** A voter keeps its memory for writes in flight, and serves few reads. */
+  NamespaceOptions namespace() {
+    return new NamespaceOptions(
+        config.clusterId(),
+        isVoter() ? heapBytes / 8 : heapBytes / 4,
+        isVoter() ? 0 : Math.max(0, tuning.memoryBytes() - RocksStore.MAX_MEMORY_BYTES),
+        System::nanoTime,
+        new SecureRandom()::nextLong);
+  }
+
+  /** Most of what the heap leaves, up to what about 170 million keys need. */
+  static long defaultMemoryBytes() {
+    long heap = Runtime.getRuntime().maxMemory();
+    long spare = (machineBytes() - heap) / 8 * 5;
+    return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, Math.min(16L << 30, 8 * heap));
+  }
+
+  /** Respects a container's limit. */
+  private static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   int requestLoops() {

@@ -21,9 +21,16 @@ public final class RowCache {
   private static final int WANTED_BYTES_PER_OBJECT = 400;
 
   private final Shards shards;
+  private final long maxObjects;
 
   public RowCache(long maxBytes, long objects) {
     shards = new Shards(maxBytes, BYTES_PER_SLOT, objects * WANTED_BYTES_PER_OBJECT);
+    maxObjects = maxBytes / WANTED_BYTES_PER_OBJECT;
+  }
+
+  /** Returns about how large a namespace it can hold whole. */
+  public long maxObjects() {
+    return maxObjects;
   }
 
   /**

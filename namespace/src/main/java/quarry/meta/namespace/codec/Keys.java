@@ -94,7 +94,11 @@ public final class Keys {
         && Arrays.equals(key, 0, prefixLength, prefix, 0, prefixLength);
   }
 
+  public static boolean isBelow(byte[] key, byte[] other) {
+    return Arrays.compareUnsigned(key, other) < 0;
+  }
+
   public static byte[] max(byte[] first, byte[] second) {
-    return Arrays.compareUnsigned(first, second) >= 0 ? first : second;
+    return isBelow(first, second) ? second : first;
   }
 }

@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import quarry.meta.namespace.cache.PageCache;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
@@ -23,7 +24,6 @@ final class Listing {
   private final byte[] delimiter;
   private final int nameOffset;
   private final int maxKeys;
-  private final ByteWriter out;
 
   Listing(ListObjects request, Tokens tokens) {
     this.request = request;
@@ -34,22 +34,30 @@ final class Listing {
     long asked =
         request.hasMaxKeys() ? Integer.toUnsignedLong(request.getMaxKeys()) : Long.MAX_VALUE;
     this.maxKeys = (int) Math.min(asked, Limits.PAGE_KEYS);
-    this.out = new ByteWriter(TYPICAL_ENTRY_BYTES * Math.min(maxKeys + 1, TYPICAL_ENTRIES));
+  }
+
+  int maxKeys() {
+    return maxKeys;
+  }
+
+  PageCache.Query query() {
+    return PageCache.Query.of(request.toByteArray(), prefix);
   }
 
   /** Returns the encoded {@link ObjectPage}, which is empty if nothing matched. */
   ByteString page(StoreView rows, ByteString startAfter) {
     byte[] from = startAfter.isEmpty() ? prefix : Keys.max(prefix, positionAfter(startAfter));
     byte[] to = Keys.afterPrefix(prefix, prefix.length);
-    if (maxKeys > 0 && Arrays.compareUnsigned(from, to) < 0) {
+    ByteWriter out = new ByteWriter(TYPICAL_ENTRY_BYTES * Math.min(maxKeys + 1, TYPICAL_ENTRIES));
+    if (maxKeys > 0 && Keys.isBelow(from, to)) {
       try (Cursor cursor = rows.cursor(from, to)) {
-        fill(cursor);
+        fill(cursor, out);
       }
     }
     return out.finish();
   }
 
-  private void fill(Cursor cursor) {
+  private void fill(Cursor cursor, ByteWriter out) {
     boolean more = cursor.next();
     for (int count = 1; more; count++) {
       byte[] key = cursor.keyBuffer();

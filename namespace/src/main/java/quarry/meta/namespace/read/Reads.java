@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.PageCache;
-import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
@@ -24,8 +23,14 @@ import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.StatResult;
 import quarry.meta.protocol.wire.StatResults;
 
-/** Answers read requests, each from one view. Any thread may call it. */
+/** Answers read requests, each from one view. Any thread may call it, and may wait for the disk. */
 public final class Reads {
+  private static final Reply CLOSED =
+      Replies.unavailable("this node is stopping or replacing its data");
+  private static final Reply PIN_LOST =
+      Replies.error(
+          ErrorCode.PIN_LOST, "the pin has expired, or this node does not hold it; start again");
+
   private final AppliedState state;
   private final Pins pins;
   private final Tokens tokens;
@@ -40,29 +45,11 @@ public final class Reads {
     long pinId = pinId(request);
     View view = pinId == 0 ? state.views().acquire() : pins.acquire(pinId);
     if (view == null) {
-      return pinId == 0
-          ? Replies.unavailable("this node is stopping or replacing its data")
-          : Replies.error(
-              ErrorCode.PIN_LOST,
-              "the pin has expired, or this node does not hold it; start again");
+      return pinId == 0 ? CLOSED : PIN_LOST;
     }
     try (view) {
       return read(view, request);
     }
-  }
-
-  /** Returns null unless the answer is in memory. */
-  public @Nullable Reply readCached(Request request) {
-    if (state.views().isClosed()) {
-      return null;
-    }
-    long index = state.views().position().index();
-    return switch (request.getOperationCase()) {
-      case STAT -> cachedStat(index, request.getStat());
-      case LIST_OBJECTS -> cachedList(index, request.getListObjects());
-      case READ_INDEX -> Replies.ok(index);
-      default -> null;
-    };
   }
 
   private Reply read(View view, Request request) {
@@ -73,7 +60,7 @@ public final class Reads {
       case STAT_BUCKET -> statBucket(view, request.getStatBucket().getBucketBytes());
       case LIST_OBJECTS -> list(view, request.getListObjects());
       case LIST_BUCKETS -> Replies.ok(index, Scans.buckets(view.rows(), request.getListBuckets()));
-      case SCAN -> ok(index, Scans.objects(view, request.getScan()));
+      case SCAN -> ReadReplies.ok(index, Scans.objects(view, request.getScan()));
       case OPEN_PIN -> openPin(view, request.getOpenPin());
       case CLOSE_PIN -> {
         pins.release(request.getClosePin().getPinId());
@@ -86,48 +73,19 @@ public final class Reads {
 
   private Reply stat(View view, Stat request) {
     ByteString bucket = request.getBucketBytes();
-    byte[] record = state.get(view, objectKey(bucket, request.getKey()));
-    return record == null
-        ? missing(view.index(), bucketRow(view, bucket) != null)
-        : ok(view.index(), Records.toWire(record));
-  }
-
-  private @Nullable Reply cachedStat(long index, Stat request) {
-    ByteString bucket = request.getBucketBytes();
-    byte[] cached = state.rowCache().get(objectKey(bucket, request.getKey()), index);
-    if (cached == null) {
-      return null;
-    }
-    byte[] record = RowCache.valueOf(cached);
-    if (record != null) {
-      return ok(index, Records.toWire(record));
-    }
-    return isBucketCached(index, bucket) ? missing(index, true) : null;
-  }
-
-  private @Nullable Reply cachedList(long index, ListObjects request) {
-    byte[] page = request.getPinId() == 0 ? state.pageCache().get(query(request), index) : null;
-    if (page == null || (page.length == 0 && !isBucketCached(index, request.getBucketBytes()))) {
-      return null;
-    }
-    return ok(index, UnsafeByteOperations.unsafeWrap(page));
-  }
-
-  /** Returns true only if the cache knows that the bucket exists. */
-  private boolean isBucketCached(long index, ByteString name) {
-    byte[] cached = state.rowCache().get(new RowKey(Keys.bucket(name)), index);
-    return cached != null && RowCache.valueOf(cached) != null;
+    byte[] record = objectRow(view, bucket, request.getKey());
+    return ReadReplies.stat(view.index(), record, () -> bucketRow(view, bucket) != null);
   }
 
   private Reply statMany(View view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
     if (bucketRow(view, bucket) == null) {
-      return noSuchBucket(view.index());
+      return ReadReplies.noSuchBucket(view.index());
     }
     ByteWriter out = new ByteWriter(80 * request.getKeysCount());
     for (ByteString key : request.getKeysList()) {
       int result = out.beginMessage(StatResults.RESULTS_FIELD_NUMBER);
-      byte[] record = state.get(view, objectKey(bucket, key));
+      byte[] record = objectRow(view, bucket, key);
       if (record != null) {
         int start = out.beginMessage(StatResult.RECORD_FIELD_NUMBER);
         Records.writeFields(record, record.length, true, out);
@@ -135,13 +93,13 @@ public final class Reads {
       }
       out.endMessage(result);
     }
-    return ok(view.index(), out.finish());
+    return ReadReplies.ok(view.index(), out.finish());
   }
 
   private Reply statBucket(View view, ByteString name) {
     byte[] row = bucketRow(view, name);
     return row == null
-        ? noSuchBucket(view.index())
+        ? ReadReplies.noSuchBucket(view.index())
         : Replies.ok(view.index(), Records.decodeBucket(name, row, row.length));
   }
 
@@ -152,30 +110,25 @@ public final class Reads {
           ErrorCode.INVALID_ARGUMENT,
           "the continuation token is damaged, or belongs to another cluster, bucket or pin");
     }
-    ByteString page = page(view, request, startAfter);
-    return page.isEmpty() && bucketRow(view, request.getBucketBytes()) == null
-        ? noSuchBucket(view.index())
-        : ok(view.index(), page);
+    Listing listing = new Listing(request, tokens);
+    ByteString page =
+        request.getPinId() == 0 && view.resident() == null
+            ? throughCache(view, listing, startAfter)
+            : listing.page(view.rows(), startAfter);
+    return ReadReplies.page(
+        view.index(), page, () -> bucketRow(view, request.getBucketBytes()) != null);
   }
 
-  private ByteString page(View view, ListObjects request, ByteString startAfter) {
-    if (request.getPinId() != 0) {
-      return new Listing(request, tokens).page(view.rows(), startAfter);
-    }
-    PageCache.Query query = query(request);
+  private ByteString throughCache(View view, Listing listing, ByteString startAfter) {
+    PageCache.Query query = listing.query();
     byte[] cached = state.pageCache().get(query, view.index());
     if (cached != null) {
       return UnsafeByteOperations.unsafeWrap(cached);
     }
     state.pageCache().prepareFill(query);
-    ByteString page = new Listing(request, tokens).page(view.rows(), startAfter);
+    ByteString page = listing.page(view.rows(), startAfter);
     state.pageCache().fill(query, page, view.index());
     return page;
-  }
-
-  private static PageCache.Query query(ListObjects request) {
-    return PageCache.Query.of(
-        request.toByteArray(), Keys.object(request.getBucketBytes(), request.getPrefix()));
   }
 
   private Reply openPin(View view, OpenPin request) {
@@ -194,8 +147,9 @@ public final class Reads {
     return state.get(view, new RowKey(Keys.bucket(name)));
   }
 
-  private static RowKey objectKey(ByteString bucket, ByteString key) {
-    return new RowKey(Keys.object(bucket, key));
+  private byte @Nullable [] objectRow(View view, ByteString bucket, ByteString name) {
+    byte[] key = Keys.object(bucket, name);
+    return view.resident() == null ? state.get(view, new RowKey(key)) : view.rows().get(key);
   }
 
   private static long pinId(Request request) {
@@ -205,23 +159,5 @@ public final class Reads {
       case SCAN -> request.getScan().getPinId();
       default -> 0;
     };
-  }
-
-  private static Reply ok(long index, ByteString body) {
-    return Reply.newBuilder().setIndex(index).setBody(body).build();
-  }
-
-  private static Reply missing(long index, boolean bucketExists) {
-    return bucketExists
-        ? Reply.newBuilder().setIndex(index).setError(ErrorCode.NO_SUCH_KEY).build()
-        : noSuchBucket(index);
-  }
-
-  private static Reply noSuchBucket(long index) {
-    return Reply.newBuilder()
-        .setIndex(index)
-        .setError(ErrorCode.NO_SUCH_BUCKET)
-        .setMessage("the bucket does not exist")
-        .build();
   }
 }

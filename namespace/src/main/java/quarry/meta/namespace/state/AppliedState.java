@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.resident.ResidentRows;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreView;
@@ -22,6 +23,7 @@ public final class AppliedState {
   private final OrderedStore store;
   private final RowCache rowCache;
   private final PageCache pageCache;
+  private final ResidentRows resident;
   private final Views views;
 
   /** Guards itself, because a new leader copies the table from its own thread. */
@@ -30,7 +32,7 @@ public final class AppliedState {
   /** The sessions and totals from which a new leader starts to decide. */
   public record Handover(Totals totals, SessionTable sessions) {}
 
-  public AppliedState(OrderedStore store, long cacheBytes) {
+  public AppliedState(OrderedStore store, long cacheBytes, long residentBytes) {
     this.store = store;
 
     StoreView rows = store.view();
@@ -39,8 +41,9 @@ public final class AppliedState {
       long pageBytes = cacheBytes / 3;
       this.rowCache = new RowCache(cacheBytes - pageBytes, position.totals().objects());
       this.pageCache = new PageCache(pageBytes, position.totals().objects());
+      this.resident = new ResidentRows(residentBytes, rowCache.maxObjects());
       this.journal = new SessionJournal(rows, position.journalRows());
-      this.views = new Views(new View(position, rows));
+      this.views = new Views(new View(position, rows, null));
     } catch (RuntimeException e) {
       rows.close();
       store.close();
@@ -94,8 +97,21 @@ public final class AppliedState {
       store.write(batch);
       rowCache.apply(effects, lastIndex, totals.objects());
       pageCache.apply(effects, lastIndex, totals.objects());
-      views.publish(new View(position, store.view()));
+      resident.apply(effects, totals.objects());
+      publish(position);
     }
+  }
+
+  /** See {@link ResidentRows#build}. On the apply thread. */
+  public boolean buildResident() {
+    View view = views.peek();
+    if (view == null || !resident.build(view.stored(), view.position().totals().objects())) {
+      return false;
+    }
+    if (resident.view() != null) {
+      publish(view.position());
+    }
+    return true;
   }
 
   public Handover handover() {
@@ -110,6 +126,11 @@ public final class AppliedState {
     store.close();
     rowCache.clear();
     pageCache.clear();
+    resident.close();
+  }
+
+  private void publish(Position position) {
+    views.publish(new View(position, store.view(), resident.view()));
   }
 
   private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {

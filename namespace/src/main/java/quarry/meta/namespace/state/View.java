@@ -1,6 +1,8 @@
 package quarry.meta.namespace.state;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.resident.ResidentView;
 import quarry.meta.namespace.store.StoreView;
 
 /**
@@ -9,12 +11,16 @@ import quarry.meta.namespace.store.StoreView;
  */
 public final class View implements AutoCloseable {
   private final Position position;
+  private final StoreView stored;
+  private final @Nullable ResidentView resident;
   private final StoreView rows;
   private final AtomicInteger references = new AtomicInteger(1);
 
-  View(Position position, StoreView rows) {
+  View(Position position, StoreView stored, @Nullable ResidentView resident) {
     this.position = position;
-    this.rows = rows;
+    this.stored = stored;
+    this.resident = resident;
+    this.rows = resident == null ? stored : resident.over(stored, Integer.MAX_VALUE);
   }
 
   public long index() {
@@ -25,6 +31,17 @@ public final class View implements AutoCloseable {
     return position;
   }
 
+  /** Returns the rows as the store has them. */
+  public StoreView stored() {
+    return stored;
+  }
+
+  /** Returns the copy in memory, if there is one. It needs no reference. */
+  public @Nullable ResidentView resident() {
+    return resident;
+  }
+
+  /** Returns the buckets and objects from wherever is fastest. */
   public StoreView rows() {
     return rows;
   }

@@ -28,6 +28,11 @@ public final class Views {
     return closed;
   }
 
+  /** Returns the newest view with no reference to its stored rows, or null once closed. */
+  public @Nullable View peek() {
+    return closed ? null : current;
+  }
+
   /** Returns the newest view, which the caller must close, or null once closed. Any thread. */
   public @Nullable View acquire() {
     while (!closed) {
@@ -64,7 +69,7 @@ public final class Views {
   private void freeUnused() {
     for (int i = retired.size() - 1; i >= 0; i--) {
       if (retired.get(i).isUnused()) {
-        retired.remove(i).rows().close();
+        retired.remove(i).stored().close();
       }
     }
   }

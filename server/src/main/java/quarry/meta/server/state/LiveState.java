@@ -2,7 +2,6 @@ package quarry.meta.server.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Basis;
@@ -39,10 +38,8 @@ public final class LiveState implements AutoCloseable {
   private volatile Generation current;
   private volatile boolean stopped;
 
-  public LiveState(
-      OrderedStore store, String clusterId, long cacheBytes, Consumer<Throwable> onFailure) {
-    this.options =
-        new NamespaceOptions(clusterId, cacheBytes, System::nanoTime, new SecureRandom()::nextLong);
+  public LiveState(OrderedStore store, NamespaceOptions options, Consumer<Throwable> onFailure) {
+    this.options = options;
     this.onFailure = onFailure;
     this.current = new Generation(new Namespace(store, options));
   }
@@ -55,6 +52,11 @@ public final class LiveState implements AutoCloseable {
     if (stopped) {
       close();
     }
+  }
+
+  /** See {@link Namespace#warmUp}. The lock keeps it apart from the closing of that namespace. */
+  synchronized boolean warmUp() {
+    return namespace().warmUp();
   }
 
   public Namespace namespace() {

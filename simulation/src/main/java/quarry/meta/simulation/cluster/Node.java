@@ -65,7 +65,11 @@ public final class Node {
     RandomGenerator random = world.dice().fork();
     NamespaceOptions options =
         new NamespaceOptions(
-            Cluster.ID, world.dice().scale(1, 1 << 16), machine.clock()::nanos, random::nextLong);
+            Cluster.ID,
+            world.dice().scale(1, 1 << 16),
+            0,
+            machine.clock()::nanos,
+            random::nextLong);
     state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
     snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
     configuredVoters = cluster.voters().stream().map(Machine::peer).toList();

@@ -11,6 +11,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 
 /**
@@ -74,8 +75,8 @@ final class GapFinder {
     int last = first + MAX_DELETES_PER_PROBE;
     byte[] end = firstRow(start, last < deleted.size() ? deleted.get(last) : ABOVE_ALL_KEYS);
     int next = first + 1;
-    if (Gaps.isBelow(start, end)) {
-      while (next < deleted.size() && Gaps.isBelow(deleted.get(next), end)) {
+    if (Keys.isBelow(start, end)) {
+      while (next < deleted.size() && Keys.isBelow(deleted.get(next), end)) {
         next++;
       }
       gaps = gaps.with(new Gaps.Gap(start, end, next - first, deletes));
@@ -87,8 +88,8 @@ final class GapFinder {
   private byte[] firstRow(byte[] from, byte[] to) {
     // A gap that comes next is joined by ending at its start.
     Gaps.Gap next = gaps.atOrAfter(from);
-    byte[] limit = next != null && Gaps.isBelow(next.start(), to) ? next.start() : to;
-    if (!Gaps.isBelow(from, limit)) {
+    byte[] limit = next != null && Keys.isBelow(next.start(), to) ? next.start() : to;
+    if (!Keys.isBelow(from, limit)) {
       return from;
     }
     try (Slice bound = new Slice(limit);

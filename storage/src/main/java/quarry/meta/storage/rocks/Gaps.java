@@ -50,10 +50,10 @@ final class Gaps {
     List<Gap> result = new ArrayList<>();
     Gap merged = added;
     for (Gap gap : gaps) {
-      if (isBelow(gap.end, added.start) || isBelow(added.end, gap.start)) {
+      if (Keys.isBelow(gap.end, added.start) || Keys.isBelow(added.end, gap.start)) {
         result.add(gap);
       } else {
-        byte[] start = isBelow(gap.start, merged.start) ? gap.start : merged.start;
+        byte[] start = Keys.isBelow(gap.start, merged.start) ? gap.start : merged.start;
         merged =
             new Gap(
                 start, Keys.max(gap.end, merged.end), gap.deletes + merged.deletes, added.grownAt);
@@ -73,7 +73,7 @@ final class Gaps {
   /** Cuts the gap, if any, in which a row has appeared. */
   Gaps withRow(byte[] key) {
     Gap gap = atOrAfter(key);
-    if (gap == null || isBelow(key, gap.start)) {
+    if (gap == null || Keys.isBelow(key, gap.start)) {
       return this;
     }
     Gaps result = without(gap);
@@ -82,13 +82,9 @@ final class Gaps {
         List.of(
             new Gap(gap.start, key, half, gap.grownAt),
             new Gap(Keys.after(key), gap.end, half, gap.grownAt))) {
-      result = half > 0 && isBelow(part.start, part.end) ? result.with(part) : result;
+      result = half > 0 && Keys.isBelow(part.start, part.end) ? result.with(part) : result;
     }
     return result;
-  }
-
-  static boolean isBelow(byte[] key, byte[] other) {
-    return Arrays.compareUnsigned(key, other) < 0;
   }
 
   private int firstEndingAbove(byte[] key) {
@@ -96,7 +92,7 @@ final class Gaps {
     int high = gaps.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (isBelow(key, gaps.get(middle).end)) {
+      if (Keys.isBelow(key, gaps.get(middle).end)) {
         high = middle;
       } else {
         low = middle + 1;

@@ -9,6 +9,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Cursor;
 
 /**
@@ -129,11 +130,11 @@ final class RocksCursor implements Cursor {
 
   /** Seeks in one stretch between gaps after another, until one has a row. */
   private boolean jumpTo(byte[] target) {
-    while (Gaps.isBelow(target, to)) {
+    while (Keys.isBelow(target, to)) {
       Gaps.Gap gap = gaps.atOrAfter(target);
-      gapAhead = gap != null && Gaps.isBelow(gap.start(), to) ? gap : null;
+      gapAhead = gap != null && Keys.isBelow(gap.start(), to) ? gap : null;
       byte[] limit = gapAhead == null ? to : gapAhead.start();
-      if (Gaps.isBelow(target, limit)) {
+      if (Keys.isBelow(target, limit)) {
         int length = Math.min(limit.length, MAX_BOUND_BYTES);
         boundBytes.put(0, limit, 0, length);
         bound.setLength(length);

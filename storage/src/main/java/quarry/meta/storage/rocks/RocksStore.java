@@ -36,6 +36,9 @@ public final class RocksStore implements OrderedStore {
   /** A memory budget for nodes with about 256 MiB in all. */
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
+  /** It makes no use of a larger budget. */
+  public static final long MAX_MEMORY_BYTES = 128 << 20;
+
   /** Idle cursors hold on to old files, so they are dropped about once a second under load. */
   private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
 
@@ -73,7 +76,7 @@ public final class RocksStore implements OrderedStore {
   /**
    * Makes an empty store in a folder that holds none.
    *
-   * @param memoryBytes native memory for write buffers and cached blocks
+   * @param memoryBytes native memory for write buffers
    */
   public static RocksStore create(Path folder, long memoryBytes) throws IOException {
     Files.createDirectories(folder);

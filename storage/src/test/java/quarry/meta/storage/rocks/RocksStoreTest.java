@@ -77,7 +77,7 @@ class RocksStoreTest {
       }
 
       Gaps.Gap gap = requireNonNull(finder.gaps().atOrAfter(keys.get(300)));
-      assertThat(Gaps.isBelow(gap.start(), keys.get(300))).isTrue();
+      assertThat(Keys.isBelow(gap.start(), keys.get(300))).isTrue();
       assertThat(gap.end()).isEqualTo(keys.getLast());
     }
   }
@@ -196,7 +196,7 @@ class RocksStoreTest {
   }
 
   private static Namespace namespace(RocksStore store) {
-    return new Namespace(store, new NamespaceOptions("cluster", 0, () -> 0, () -> 1));
+    return new Namespace(store, new NamespaceOptions("cluster", 0, 0, () -> 0, () -> 1));
   }
 
   private static List<Path> files(Path directory) throws IOException {

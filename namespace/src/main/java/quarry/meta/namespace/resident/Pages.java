@@ -1,0 +1,99 @@
+package quarry.meta.namespace.resident;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+
+/** Numbered pages of native memory. One thread allocates and writes; any thread reads. */
+final class Pages {
+  /**
+   * Holds the longest entry. With its stamp a page is 33 cache lines, which spreads them over sets.
+   */
+  static final int PAGE_BYTES = 33 * 64 - Long.BYTES;
+
+  private static final int STRIDE = PAGE_BYTES + Long.BYTES;
+
+  /** About 2 MiB, so that zeroing one does not hold up the apply thread. */
+  private static final int PAGES_PER_CHUNK = 1024;
+
+  /** The memory budget is used up. The tree is then half changed, and must be dropped. */
+  static final class FullException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Arena arena = Arena.ofShared();
+  private final MemorySegment[] chunks;
+  private int allocated;
+
+  /** Free pages form a list through their first bytes. Negative if there are none. */
+  private int firstFree = -1;
+
+  Pages(long maxBytes) {
+    int maxChunks = Integer.MAX_VALUE / PAGES_PER_CHUNK;
+    chunks = new MemorySegment[Math.clamp(maxBytes / STRIDE / PAGES_PER_CHUNK, 1, maxChunks)];
+  }
+
+  int allocate() throws FullException {
+    if (firstFree >= 0) {
+      int page = firstFree;
+      firstFree = chunk(page).get(ValueLayout.JAVA_INT, offset(page) + Long.BYTES);
+      return page;
+    }
+    if (allocated == chunks.length * PAGES_PER_CHUNK) {
+      throw new FullException();
+    }
+    if (allocated % PAGES_PER_CHUNK == 0) {
+      chunks[allocated / PAGES_PER_CHUNK] = arena.allocate((long) STRIDE * PAGES_PER_CHUNK, 64);
+    }
+    return allocated++;
+  }
+
+  void free(int page, long generation) {
+    stamp(page, generation).set(ValueLayout.JAVA_INT, offset(page) + Long.BYTES, firstFree);
+    firstFree = page;
+  }
+
+  void write(int page, long generation, byte[] content, int length) {
+    MemorySegment.copy(
+        content,
+        0,
+        stamp(page, generation),
+        ValueLayout.JAVA_BYTE,
+        offset(page) + Long.BYTES,
+        length);
+  }
+
+  /** Copies a page. Returns false if it has changed since {@code generation}, or is gone. */
+  boolean read(int page, long generation, byte[] target) {
+    MemorySegment chunk = chunk(page);
+    try {
+      MemorySegment.copy(
+          chunk, ValueLayout.JAVA_BYTE, offset(page) + Long.BYTES, target, 0, PAGE_BYTES);
+      VarHandle.loadLoadFence();
+      return chunk.get(ValueLayout.JAVA_LONG, offset(page)) <= generation;
+    } catch (IllegalStateException closed) {
+      return false;
+    }
+  }
+
+  /** Frees the memory. Safe while others read. */
+  void close() {
+    arena.close();
+  }
+
+  private MemorySegment stamp(int page, long generation) {
+    MemorySegment chunk = chunk(page);
+    chunk.set(ValueLayout.JAVA_LONG, offset(page), generation);
+    VarHandle.storeStoreFence();
+    return chunk;
+  }
+
+  private MemorySegment chunk(int page) {
+    return chunks[page / PAGES_PER_CHUNK];
+  }
+
+  private static long offset(int page) {
+    return (long) (page % PAGES_PER_CHUNK) * STRIDE;
+  }
+}
