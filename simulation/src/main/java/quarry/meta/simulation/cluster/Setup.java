@@ -69,6 +69,22 @@ public record Setup(
         WriteLimits.DEFAULT);
   }
 
+  public Setup withCatchUp(long newRetentionBytes, int chunkBytes, long bytesPerSecond) {
+    return new Setup(
+        voters,
+        listeners,
+        latencyNanos,
+        syncNanos,
+        heartbeatNanos,
+        maxLagNanos,
+        newRetentionBytes,
+        chunkBytes,
+        cachedEntries,
+        maxChildren,
+        bytesPerSecond,
+        writeLimits);
+  }
+
   ReplicaSettings replica(Peer self, List<Peer> seeds) {
     return new ReplicaSettings(
         self,

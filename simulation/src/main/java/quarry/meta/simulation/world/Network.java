@@ -8,7 +8,6 @@ import java.util.Objects;
  * weather decides: deliveries are lost, repeated, overtaken, or repeated seconds later.
  */
 public final class Network {
-  public static final int MAX_HOSTS = 32;
   private static final int LANES = 4;
 
   /** The chance of each mishap, per delivery. */
@@ -18,20 +17,25 @@ public final class Network {
 
   private final World world;
   private final long latencyNanos;
-  private final boolean[] cut = new boolean[MAX_HOSTS * MAX_HOSTS];
-  private final long[] extraNanos = new long[MAX_HOSTS];
-  private final long[] lastArrival = new long[MAX_HOSTS * MAX_HOSTS * LANES];
+  private final int maxHosts;
+  private final boolean[] cut;
+  private final long[] extraNanos;
+  private final long[] lastArrival;
   private Weather weather = Weather.CALM;
   private int hosts;
 
-  public Network(World world, long latencyNanos) {
+  public Network(World world, long latencyNanos, int maxHosts) {
     this.world = world;
     this.latencyNanos = latencyNanos;
+    this.maxHosts = maxHosts;
+    this.cut = new boolean[maxHosts * maxHosts];
+    this.extraNanos = new long[maxHosts];
+    this.lastArrival = new long[maxHosts * maxHosts * LANES];
   }
 
   /** Returns the new host's number. */
   public int addHost() {
-    return Objects.checkIndex(hosts++, MAX_HOSTS);
+    return Objects.checkIndex(hosts++, maxHosts);
   }
 
   public int hostCount() {
@@ -44,7 +48,7 @@ public final class Network {
 
   /** Cuts or mends one direction of a link. */
   public void setCut(int from, int to, boolean isCut) {
-    cut[from * MAX_HOSTS + to] = isCut && from != to;
+    cut[from * maxHosts + to] = isCut && from != to;
   }
 
   /** Delays everything that a host sends or receives. */
@@ -73,7 +77,7 @@ public final class Network {
   /** Carries something that may be lost or late, but is never repeated. */
   public void carryOnce(int from, int to, int lane, Runnable delivery) {
     Dice dice = world.dice();
-    int link = from * MAX_HOSTS + to;
+    int link = from * maxHosts + to;
     if (cut[link]) {
       return;
     }

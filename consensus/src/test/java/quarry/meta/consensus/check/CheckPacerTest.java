@@ -1,0 +1,55 @@
+package quarry.meta.consensus.check;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CheckPacerTest {
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
+
+  private final CheckPacer pacer = new CheckPacer(IDLE_NANOS);
+
+  @Test
+  void aLoneCallerNeverWaitsForPacing() {
+    for (int id = 1; id <= 100; id++) {
+      pacer.request();
+      assertThat(pacer.nextStartNanos(id)).isEqualTo(id);
+      pacer.answered(start(id, id), id);
+    }
+  }
+
+  @Test
+  void aRequestDuringACheckWaitsForTheGapButNotForTheAnswer() {
+    pacer.request();
+    start(1, 0);
+    pacer.request();
+
+    assertThat(pacer.nextStartNanos(1)).isEqualTo(CheckPacer.MIN_GAP_NANOS);
+  }
+
+  @Test
+  void anIdleCheckInFlightDoesNotDelayARead() {
+    start(1, 0);
+    pacer.request();
+
+    assertThat(pacer.nextStartNanos(1)).isEqualTo(1);
+  }
+
+  @Test
+  void retriesStopOnceTheAwaitedCheckIsAnswered() {
+    pacer.request();
+    CheckStart awaited = start(1, 0);
+    assertThat(pacer.nextStartNanos(1)).isEqualTo(CheckPacer.RETRY_NANOS);
+
+    CheckStart retry = start(2, CheckPacer.RETRY_NANOS);
+    pacer.answered(awaited, retry.nanos());
+    assertThat(pacer.nextStartNanos(retry.nanos())).isEqualTo(retry.nanos() + IDLE_NANOS);
+  }
+
+  private CheckStart start(long id, long nanos) {
+    CheckStart check = new CheckStart(id, nanos, 0);
+    pacer.started(check);
+    return check;
+  }
+}

@@ -1,0 +1,92 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.world.World.MICROS;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.load.Requests;
+
+/** What reads wait for, and when they are refused. All times are simulated. */
+class ReadCheckTest {
+  @OnManySeeds
+  void aBusyListenerAnswersManyReadsWithEachCheck(long seed) {
+    Story story = new Story(seed, 3, 1);
+    Machine listener = story.cluster.machine("l1");
+    long checksBefore = Tree.statusOf(listener).counters().checksStarted();
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < 2_000; i++) {
+      node(listener).handle(Requests.list(), replies::add);
+      story.world.runFor(20 * MICROS);
+    }
+    story.world.runFor(50 * MILLIS);
+
+    assertThat(replies).hasSize(2_000).allMatch(reply -> reply.getError() == ErrorCode.OK);
+    assertThat(Tree.statusOf(listener).counters().checksStarted() - checksBefore).isLessThan(100);
+  }
+
+  @OnManySeeds
+  void aReadParkedByTheLeadersDeathIsAnsweredByItsSuccessor(long seed) {
+    Story story = new Story(seed, 3, 12);
+    List<Machine> listeners = new Tree(story).listeners();
+    story.leader().kill();
+    List<Reply> replies = new ArrayList<>();
+    listeners.forEach(listener -> node(listener).handle(Requests.list(), replies::add));
+    story.write();
+    story.world.runFor(20 * MILLIS);
+
+    assertThat(replies)
+        .hasSameSizeAs(listeners)
+        .allMatch(reply -> reply.getError() == ErrorCode.OK);
+  }
+
+  @OnManySeeds
+  void anIdleListenerStaysWellWithinItsLagLimit(long seed) {
+    Story story = new Story(seed, 3, 12);
+    List<Machine> listeners = new Tree(story).listeners();
+    for (int i = 0; i < 100; i++) {
+      story.world.runFor(33 * MILLIS);
+      assertThat(listeners).allMatch(m -> node(m).replica().gate().stalenessNanos() < 500 * MILLIS);
+    }
+  }
+
+  @OnManySeeds
+  void aListenerThatCannotApplyRefusesItsParkedReadsButStillAnswersItsChildren(long seed) {
+    Story story = new Story(seed, 3, 12);
+    Tree tree = new Tree(story);
+    Machine relay = tree.relay();
+    node(relay).stallApply(20 * SECONDS);
+    story.write();
+    List<Reply> replies = new ArrayList<>();
+    node(relay).handle(Requests.list(), replies::add);
+    story.world.runFor(2500 * MILLIS);
+
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(tree.childrenOf(relay)).isNotEmpty().allMatch(story::servesRead);
+  }
+
+  @OnManySeeds
+  void aListenerThatIsCutOffRefusesEvenStaleReadsOncePastItsLimit(long seed) {
+    Story story = new Story(seed, 3, 1);
+    Machine listener = story.cluster.machine("l1");
+    Request anyAge = Requests.list().toBuilder().setMaxStalenessMs(3_600_000).build();
+    story.isolate(List.of(listener));
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      story.world.runFor(1200 * MILLIS);
+      node(listener).handle(anyAge, replies::add);
+      story.world.runFor(10 * MILLIS);
+    }
+
+    assertThat(replies)
+        .extracting(Reply::getError)
+        .containsExactly(ErrorCode.OK, ErrorCode.UNAVAILABLE);
+  }
+}
