@@ -78,7 +78,7 @@ final class ReplicaParts {
     long treeAt = tree.poll(now);
     checks.answerChildren();
     if (receiver == null && applier.needsSnapshot()) {
-      receiver = new SnapshotReceiver(settings, host, progress, voters, new CatchUpOwner());
+      receiver = new SnapshotReceiver(settings, host, progress, voters, source, new CatchUpOwner());
     }
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(Math.min(treeAt, checks.deadline(now)), Math.min(receiverAt, source.poll(now)));
@@ -170,6 +170,11 @@ final class ReplicaParts {
     @Override
     public List<NodeInfo> directory() {
       return tree.directory();
+    }
+
+    @Override
+    public @Nullable Peer parent() {
+      return tree.parent();
     }
 
     @Override

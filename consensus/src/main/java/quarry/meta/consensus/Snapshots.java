@@ -18,7 +18,10 @@ public interface Snapshots {
   void create(Consumer<SnapshotManifest> done);
 
   /**
-   * Reads a range, which lies inside a file of a checkpoint that is kept. Reads call back in order.
+   * Reads a range of a checkpoint that is kept, or bytes already held of the one being staged.
+   * Reads call back in order.
+   *
+   * @param done takes no bytes if staged ones have been deleted meanwhile
    */
   void read(ChunkRequest range, Consumer<ByteString> done);
 
@@ -40,7 +43,8 @@ public interface Snapshots {
   /**
    * Verifies and syncs the staged files, then replaces the state machine's data with them in one
    * durable step, so that {@link StateMachine#basis} and its flushed index are the checkpoint's. No
-   * apply is outstanding meanwhile.
+   * apply is outstanding meanwhile. The checkpoint is then kept, like one made here, until it is
+   * released.
    *
    * @param done takes false if a file was damaged; it is then deleted, and the state is unchanged
    */

@@ -61,6 +61,11 @@ class ReadCheckTest {
   void aListenerThatCannotApplyRefusesItsParkedReadsButStillAnswersItsChildren(long seed) {
     Story story = new Story(seed, 3, 12);
     Tree tree = new Tree(story);
+    // No node has a reason to move once the tree is as shallow as it can be.
+    story.await(
+        () ->
+            tree.depth() == 2
+                && story.followers().stream().allMatch(m -> tree.childrenOf(m).size() == 4));
     Machine relay = tree.relay();
     node(relay).stallApply(20 * SECONDS);
     story.write();

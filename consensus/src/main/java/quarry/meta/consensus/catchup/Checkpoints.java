@@ -15,7 +15,10 @@ import quarry.meta.consensus.Host;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.SnapshotManifest;
 
-/** The checkpoints that a source keeps. Each pins files on disk, so they are few and expire. */
+/**
+ * The checkpoints that a source can send: those it keeps, which pin files on disk and so are few
+ * and expire, and the one that it is still receiving, which it passes on as the bytes arrive.
+ */
 final class Checkpoints {
   /** Long enough for a receiver to restart and resume. */
   private static final long LINGER_NANOS = SECONDS.toNanos(60);
@@ -23,21 +26,38 @@ final class Checkpoints {
   /** More than the receivers served at once, so that the one to go is never in use. */
   private static final int MAX_KEPT = SnapshotSource.MAX_PLACES + 1;
 
-  private static final class Kept {
+  /** Whether a range can be read. */
+  enum Availability {
+    READY,
+    NOT_YET,
+    NEVER
+  }
+
+  private static final class Offer {
     final SnapshotManifest manifest;
     final Set<String> unfinished = new LinkedHashSet<>();
+
+    /** Until the checkpoint is installed here. */
+    @Nullable Download download;
+
     long usedNanos;
 
-    Kept(SnapshotManifest manifest, long now) {
+    Offer(SnapshotManifest manifest, long now) {
       this.manifest = manifest;
       this.usedNanos = now;
+    }
+
+    /** A stalled download is not offered, which also dissolves any loop of receivers. */
+    boolean covers(long index, long now) {
+      return manifest.getBasis().getPosition().getIndex() >= index
+          && (download == null || !download.isStalled(now));
     }
   }
 
   private final Host host;
 
   /** Oldest first. */
-  private final List<Kept> kept = new ArrayList<>();
+  private final List<Offer> offers = new ArrayList<>();
 
   private boolean creating;
 
@@ -45,20 +65,20 @@ final class Checkpoints {
     this.host = host;
   }
 
-  /**
-   * Returns the checkpoint that a receiver was given before, or else the newest, if it includes the
-   * index. Otherwise starts making one and returns null.
-   */
+  boolean covers(long index, long now) {
+    return offers.stream().anyMatch(offer -> offer.covers(index, now));
+  }
+
+  /** Returns the checkpoint that a receiver was given before, or else the newest, that will do. */
   @Nullable SnapshotManifest assign(String receiverId, long atLeastIndex, long now) {
-    Kept chosen = null;
-    for (Kept candidate : kept) {
+    Offer chosen = null;
+    for (Offer offer : offers) {
       boolean settled = chosen != null && chosen.unfinished.contains(receiverId);
-      if (!settled && candidate.manifest.getBasis().getPosition().getIndex() >= atLeastIndex) {
-        chosen = candidate;
+      if (!settled && offer.covers(atLeastIndex, now)) {
+        chosen = offer;
       }
     }
     if (chosen == null) {
-      create();
       return null;
     }
     finished(receiverId);
@@ -67,59 +87,89 @@ final class Checkpoints {
     return chosen.manifest;
   }
 
-  /** Whether the range lies in a file that is kept; if so, the file stays for a while. */
-  boolean use(ChunkRequest range, long now) {
-    for (Kept candidate : kept) {
-      SnapshotManifest manifest = candidate.manifest;
-      if (manifest.getId() == range.getSnapshotId()
-          && range.getFile() >= 0
-          && range.getFile() < manifest.getFilesCount()) {
-        candidate.usedNanos = now;
-        long size = manifest.getFiles(range.getFile()).getSize();
-        return range.getOffset() >= 0 && range.getOffset() <= size - range.getLength();
+  /** Asking keeps the checkpoint for a while. */
+  Availability availability(ChunkRequest range, long now) {
+    for (Offer offer : offers) {
+      if (offer.manifest.getId() == range.getSnapshotId() && liesIn(offer.manifest, range)) {
+        offer.usedNanos = now;
+        boolean held = offer.download == null || offer.download.holds(range);
+        return held ? Availability.READY : Availability.NOT_YET;
       }
     }
-    return false;
+    return Availability.NEVER;
   }
 
   void finished(String receiverId) {
-    kept.forEach(candidate -> candidate.unfinished.remove(receiverId));
+    offers.forEach(offer -> offer.unfinished.remove(receiverId));
   }
 
   /** The receivers that could resume here. */
   List<String> unfinishedReceivers() {
-    return kept.stream().flatMap(candidate -> candidate.unfinished.stream()).toList();
+    return offers.stream().flatMap(offer -> offer.unfinished.stream()).toList();
+  }
+
+  /** Starts making a checkpoint, unless one is being made. */
+  void create() {
+    if (!creating) {
+      creating = true;
+      host.snapshots()
+          .create(
+              manifest -> {
+                creating = false;
+                add(manifest);
+              });
+    }
+  }
+
+  /** Names this node's own download, in place of any before it. */
+  void passOn(@Nullable Download download) {
+    removeIf(offer -> offer.download != null);
+    if (download != null) {
+      add(download.manifest()).download = download;
+    }
+  }
+
+  /** This node's own download is complete, and is kept from now on. */
+  void installed(SnapshotManifest manifest) {
+    Offer offer =
+        offers.stream().filter(o -> o.download != null).findAny().orElseGet(() -> add(manifest));
+    offer.download = null;
+    offer.usedNanos = host.clock().nanos();
   }
 
   void discard(long snapshotId) {
-    releaseIf(candidate -> candidate.manifest.getId() == snapshotId);
+    removeIf(offer -> offer.manifest.getId() == snapshotId);
   }
 
   void expire(long now) {
-    releaseIf(candidate -> now - candidate.usedNanos > LINGER_NANOS);
-  }
-
-  private void create() {
-    if (!creating) {
-      creating = true;
-      host.snapshots().create(this::onCreated);
+    if (!offers.isEmpty()) {
+      removeIf(offer -> offer.download == null && now - offer.usedNanos > LINGER_NANOS);
     }
   }
 
-  private void onCreated(SnapshotManifest manifest) {
-    creating = false;
-    if (kept.size() == MAX_KEPT) {
-      discard(Collections.min(kept, Comparator.comparingLong(k -> k.usedNanos)).manifest.getId());
-    }
-    kept.add(new Kept(manifest, host.clock().nanos()));
+  private static boolean liesIn(SnapshotManifest manifest, ChunkRequest range) {
+    return range.getFile() >= 0
+        && range.getFile() < manifest.getFilesCount()
+        && range.getOffset() >= 0
+        && range.getOffset() <= manifest.getFiles(range.getFile()).getSize() - range.getLength();
   }
 
-  private void releaseIf(Predicate<Kept> condition) {
-    for (Iterator<Kept> all = kept.iterator(); all.hasNext(); ) {
-      Kept candidate = all.next();
-      if (condition.test(candidate)) {
+  private Offer add(SnapshotManifest manifest) {
+    if (offers.size() == MAX_KEPT) {
+      discard(Collections.min(offers, Comparator.comparingLong(o -> o.usedNanos)).manifest.getId());
+    }
+    offers.add(new Offer(manifest, host.clock().nanos()));
+    return offers.getLast();
+  }
+
+  private void removeIf(Predicate<Offer> condition) {
+    for (Iterator<Offer> all = offers.iterator(); all.hasNext(); ) {
+      Offer offer = all.next();
+      if (condition.test(offer)) {
         all.remove();
-        host.snapshots().release(candidate.manifest.getId());
+        if (offer.download == null) {
+          host.snapshots().release(offer.manifest.getId());
+        }
       }
     }
   }

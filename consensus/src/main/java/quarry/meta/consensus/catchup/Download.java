@@ -1,14 +1,19 @@
 package quarry.meta.consensus.catchup;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Host;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.ChunkRequest;
@@ -23,6 +28,11 @@ final class Download {
   /** Chunks asked for and not yet written: enough to fill a fast link, and a bound on memory. */
   static final int WINDOW_CHUNKS = 8;
 
+  /**
+   * Longer than a source takes to restart a chunk that was lost, or to serve its other receivers.
+   */
+  private static final long STALL_NANOS = SECONDS.toNanos(5);
+
   private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private static final class Slot {
@@ -36,30 +46,29 @@ final class Download {
 
   private final SnapshotManifest manifest;
   private final Snapshots snapshots;
+  private final Clock clock;
   private final int chunkBytes;
   private final Consumer<ChunkRequest> request;
   private final Deque<Slot> window = new ArrayDeque<>();
-  private @Nullable List<Long> bytesHeld;
-  private long copiedBytes;
+
+  /** How much of each file is written. Null until the staging is ready. */
+  private long @Nullable [] bytesHeld;
+
+  private long advancedNanos;
+
   private int writing;
   private int file;
   private long offset;
 
-  Download(
-      SnapshotManifest manifest,
-      Snapshots snapshots,
-      int chunkBytes,
-      Consumer<ChunkRequest> request) {
+  Download(SnapshotManifest manifest, Host host, int chunkBytes, Consumer<ChunkRequest> request) {
     this.manifest = manifest;
-    this.snapshots = snapshots;
+    this.snapshots = host.snapshots();
+    this.clock = host.clock();
+    this.advancedNanos = clock.nanos();
     this.chunkBytes = chunkBytes;
     this.request = request;
     snapshots.stage(
-        manifest,
-        held -> {
-          bytesHeld = held;
-          copiedBytes = held.stream().mapToLong(Long::longValue).sum();
-        });
+        manifest, held -> bytesHeld = held.stream().mapToLong(Long::longValue).toArray());
   }
 
   /** Whether the manifest can be staged without a file landing outside the staging folder. */
@@ -83,7 +92,21 @@ final class Download {
 
   /** Counts what an earlier transfer left. */
   long copiedBytes() {
-    return copiedBytes;
+    return bytesHeld == null ? 0 : Arrays.stream(bytesHeld).sum();
+  }
+
+  boolean holds(ChunkRequest range) {
+    return bytesHeld != null && range.getOffset() + range.getLength() <= bytesHeld[range.getFile()];
+  }
+
+  /** When a chunk last arrived, or was last first waited for. */
+  long advancedNanos() {
+    return advancedNanos;
+  }
+
+  /** Whether the source, rather than the local disk, has kept the download waiting for a while. */
+  boolean isStalled(long now) {
+    return !window.isEmpty() && now - advancedNanos > STALL_NANOS;
   }
 
   /** Returns whether the chunk was one that was missing. */
@@ -93,6 +116,7 @@ final class Download {
           && slot.range.equals(chunk.getRange())
           && chunk.getData().size() == slot.range.getLength()) {
         slot.data = chunk.getData();
+        advancedNanos = clock.nanos();
         writeInOrder();
         return true;
       }
@@ -102,11 +126,14 @@ final class Download {
 
   /** Asks for as many further chunks as the window has room for. */
   void fillWindow() {
-    List<Long> held = bytesHeld;
+    long[] held = bytesHeld;
+    if (window.isEmpty()) {
+      advancedNanos = clock.nanos();
+    }
     while (held != null
         && file < manifest.getFilesCount()
         && window.size() + writing < WINDOW_CHUNKS) {
-      offset = Math.max(offset, held.get(file));
+      offset = Math.max(offset, held[file]);
       int length = (int) Math.min(chunkBytes, manifest.getFiles(file).getSize() - offset);
       if (length > 0) {
         ChunkRequest range =
@@ -130,11 +157,6 @@ final class Download {
     window.stream().filter(slot -> slot.data == null).forEach(slot -> request.accept(slot.range));
   }
 
-  /** Whether it is the source, rather than the local disk, that the download waits for. */
-  boolean awaitsChunks() {
-    return !window.isEmpty();
-  }
-
   boolean isComplete() {
     return bytesHeld != null
         && file == manifest.getFilesCount()
@@ -150,8 +172,15 @@ final class Download {
       }
       window.removeFirst();
       writing++;
-      copiedBytes += first.data.size();
-      snapshots.write(first.range.getFile(), first.range.getOffset(), first.data, () -> writing--);
+
+      snapshots.write(
+          first.range.getFile(),
+          first.range.getOffset(),
+          first.data,
+          () -> {
+            writing--;
+            Objects.requireNonNull(bytesHeld)[first.range.getFile()] += first.range.getLength();
+          });
     }
   }
 }

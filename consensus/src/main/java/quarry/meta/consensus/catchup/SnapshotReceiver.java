@@ -42,8 +42,10 @@ public final class SnapshotReceiver {
 
   private static final long MAX_PATIENCE_NANOS = SECONDS.toNanos(20);
 
-  /** A source that answers but sends nothing for this long is given up. */
-  private static final long STALL_NANOS = SECONDS.toNanos(120);
+  /**
+   * A source that answers but sends nothing for this long is given up. It first reads every file.
+   */
+  private static final long STALL_NANOS = SECONDS.toNanos(600);
 
   /** With no transfer for this long, the spool is cut back to the log's retention. */
   private static final long SPOOL_HOLD_NANOS = SECONDS.toNanos(30);
@@ -51,6 +53,8 @@ public final class SnapshotReceiver {
   /** The replica that is catching up. */
   public interface Owner {
     List<NodeInfo> directory();
+
+    @Nullable Peer parent();
 
     /** Whether no apply is outstanding. */
     boolean mayInstall();
@@ -67,6 +71,7 @@ public final class SnapshotReceiver {
   private final ReplicaSettings settings;
   private final Host host;
   private final Owner owner;
+  private final Checkpoints offered;
   private final BulkLane lane;
   private final SourcePicker picker;
   private SourcePicker.@Nullable Choice source;
@@ -74,16 +79,22 @@ public final class SnapshotReceiver {
   private boolean installing;
   private long chosenNanos;
   private long heardNanos;
-  private long advancedNanos;
+
   private long nextActionNanos;
   private long spoolHeldNanos;
 
   public SnapshotReceiver(
-      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Owner owner) {
+      ReplicaSettings settings,
+      Host host,
+      Progress progress,
+      KnownVoters voters,
+      SnapshotSource onward,
+      Owner owner) {
     long now = host.clock().nanos();
     this.settings = settings;
     this.host = host;
     this.owner = owner;
+    this.offered = onward.checkpoints();
     this.lane = new BulkLane(host.transport());
     this.picker = new SourcePicker(settings.self().id(), progress, voters, host.random(), now);
     this.nextActionNanos = now;
@@ -120,19 +131,19 @@ public final class SnapshotReceiver {
       return;
     }
 
-    advancedNanos = heardNanos;
-    download =
+    Download started =
         new Download(
             manifest,
-            host.snapshots(),
+            host,
             settings.batchBytes(),
             range -> lane.send(from, CatchUpMessage.newBuilder().setChunkRequest(range)));
+    setDownload(started);
     LOG.info(
         "{} copies the checkpoint at {} from {}: {} bytes",
         settings.self().id(),
         manifest.getBasis().getPosition().getIndex(),
         from.id(),
-        download.totalBytes());
+        started.totalBytes());
   }
 
   private void onDelay(SnapshotDelay delay) {
@@ -140,13 +151,15 @@ public final class SnapshotReceiver {
       heardNanos = host.clock().nanos();
     } else if (download == null) {
       leaveSource(host.clock().nanos(), 0);
+      if (picker.refer(delay.getReceiversList())) {
+        nextActionNanos = host.clock().nanos();
+      }
     }
   }
 
   private void onChunk(Chunk chunk) {
     if (download != null && download.onChunk(chunk)) {
       heardNanos = host.clock().nanos();
-      advancedNanos = heardNanos;
       nextActionNanos = heardNanos + REPEAT_NANOS;
       owner.received(chunk.getData().size());
     }
@@ -158,15 +171,13 @@ public final class SnapshotReceiver {
       return Long.MAX_VALUE;
     }
     if (download != null && !joinsLog(download.manifest())) {
-      download = null;
+      setDownload(null);
     }
     Download current = download;
     if (current != null) {
       spoolHeldNanos = now;
       current.fillWindow();
-      if (!current.awaitsChunks()) {
-        advancedNanos = now;
-      }
+
       if (current.isComplete() && owner.mayInstall()) {
         install(current.manifest());
         return Long.MAX_VALUE;
@@ -186,16 +197,17 @@ public final class SnapshotReceiver {
     long patience =
         download == null
             ? MIN_PATIENCE_NANOS
-            : Math.clamp(advancedNanos - chosenNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
-    if (source != null && (now - heardNanos > patience || now - advancedNanos > STALL_NANOS)) {
+            : Math.clamp(
+                download.advancedNanos() - chosenNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
+    long stalled = now - (download == null ? chosenNanos : download.advancedNanos());
+    if (source != null && (now - heardNanos > patience || stalled > STALL_NANOS)) {
       leaveSource(now, 0);
     }
     if (source == null) {
       trimSpool(now);
-      source = picker.pick(owner.directory(), host.log().base().getIndex(), now);
+      source = picker.pick(owner.directory(), owner.parent(), host.log().base().getIndex(), now);
       chosenNanos = now;
       heardNanos = now;
-      advancedNanos = now;
     }
     nextActionNanos = now + (download == null ? PICK_INTERVAL_NANOS : REPEAT_NANOS);
     if (source != null) {
@@ -223,6 +235,7 @@ public final class SnapshotReceiver {
   private void onInstalled(SnapshotManifest manifest, boolean intact) {
     installing = false;
     if (intact) {
+      offered.installed(manifest);
       owner.installed();
     } else {
       LOG.warn("{} found its copy of a checkpoint damaged, and tries again", settings.self().id());
@@ -236,7 +249,12 @@ public final class SnapshotReceiver {
     }
     sendFinished(damagedSnapshotId);
     source = null;
-    download = null;
+    setDownload(null);
+  }
+
+  private void setDownload(@Nullable Download next) {
+    download = next;
+    offered.passOn(next);
   }
 
   private void sendFinished(long damagedSnapshotId) {

@@ -18,15 +18,15 @@ import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.NodeInfo;
-import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotDelay;
 import quarry.meta.consensus.wire.SnapshotFinished;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.SnapshotRequest;
 
 /**
- * Sends checkpoints to a few receivers at a time, within one rate limit. Few places make a crowd
- * fill fastest, because each receiver that finishes becomes a source. Used on the core thread.
+ * Sends checkpoints to a few receivers at a time, within one rate limit. Each receiver passes on
+ * what it has so far, so a crowd fills in little more than the time that one node takes. Used on
+ * the core thread.
  */
 public final class SnapshotSource {
   /** Voters may take places beyond those that listeners can, and their chunks go first. */
@@ -83,7 +83,13 @@ public final class SnapshotSource {
 
   /** Whether a listener that asked now would get a place. */
   public boolean isOffering() {
-    return places.size() < LISTENER_PLACES && isWilling(false) && progress.appliedIndex() > 0;
+    return places.size() < LISTENER_PLACES
+        && isWilling(false)
+        && canServe(Math.max(1, host.log().base().getIndex()));
+  }
+
+  Checkpoints checkpoints() {
+    return checkpoints;
   }
 
   /** The receivers that could resume here. */
@@ -99,7 +105,9 @@ public final class SnapshotSource {
     Place place = places.get(from.id());
     if (place == null) {
       boolean room = places.size() < (fromVoter ? MAX_PLACES : LISTENER_PLACES);
-      if (!room || !isWilling(request.getLastResort()) || !hasCommitted(request.getAtLeast())) {
+      if (!room
+          || !isWilling(request.getLastResort())
+          || !canServe(request.getAtLeast().getIndex())) {
         delay(from, false);
         return;
       }
@@ -142,7 +150,7 @@ public final class SnapshotSource {
     }
     places.values().removeIf(place -> now - place.heardNanos > PLACE_TIMEOUT_NANOS);
     List.copyOf(places.values()).forEach(place -> answer(place, now));
-    for (Place place = nextToServe(); place != null; place = nextToServe()) {
+    for (Place place = nextToServe(now); place != null; place = nextToServe(now)) {
       if (now < nextChunkNanos) {
         return nextChunkNanos;
       }
@@ -153,11 +161,12 @@ public final class SnapshotSource {
 
   private boolean isWilling(boolean lastResort) {
     boolean spared = progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;
-    return !progress.needsSnapshot() && (lastResort || !spared);
+    return lastResort || !spared;
   }
 
-  private boolean hasCommitted(Position position) {
-    return position.getIndex() <= progress.commitIndex();
+  private boolean canServe(long atLeastIndex) {
+    return (!progress.needsSnapshot() && atLeastIndex <= progress.commitIndex())
+        || checkpoints.covers(atLeastIndex, host.clock().nanos());
   }
 
   private void answer(Place place, long now) {
@@ -165,28 +174,43 @@ public final class SnapshotSource {
     if (request == null) {
       return;
     }
-    if (progress.needsSnapshot() || !hasCommitted(request.getAtLeast())) {
+    long atLeastIndex = request.getAtLeast().getIndex();
+    SnapshotManifest manifest = checkpoints.assign(place.receiver.id(), atLeastIndex, now);
+    if (manifest != null) {
+      place.unanswered = null;
+      place.wanted.removeIf(range -> range.getSnapshotId() != manifest.getId());
+      lane.send(place.receiver, CatchUpMessage.newBuilder().setManifest(manifest));
+    } else if (!canServe(atLeastIndex)) {
       place.unanswered = null;
       places.remove(place.receiver.id());
       delay(place.receiver, false);
-    } else if (request.getAtLeast().getIndex() <= progress.appliedIndex()) {
-      SnapshotManifest manifest =
-          checkpoints.assign(place.receiver.id(), request.getAtLeast().getIndex(), now);
-      if (manifest != null) {
-        place.unanswered = null;
-        lane.send(place.receiver, CatchUpMessage.newBuilder().setManifest(manifest));
-      }
+    } else if (atLeastIndex <= progress.appliedIndex()) {
+      checkpoints.create();
     }
   }
 
   private void delay(Peer receiver, boolean preparing) {
     SnapshotDelay.Builder delay = SnapshotDelay.newBuilder().setPreparing(preparing);
+    if (!preparing) {
+      places
+          .values()
+          .forEach(
+              place ->
+                  delay
+                      .addReceiversBuilder()
+                      .setId(place.receiver.id())
+                      .setAddress(place.receiver.address()));
+    }
     lane.send(receiver, CatchUpMessage.newBuilder().setDelay(delay));
   }
 
-  private @Nullable Place nextToServe() {
+  private @Nullable Place nextToServe(long now) {
     return places.values().stream()
-        .filter(place -> !place.wanted.isEmpty())
+        .filter(
+            place ->
+                !place.wanted.isEmpty()
+                    && checkpoints.availability(place.wanted.getFirst(), now)
+                        != Checkpoints.Availability.NOT_YET)
         .min(Comparator.comparing(place -> !place.voter))
         .orElse(null);
   }
@@ -194,7 +218,7 @@ public final class SnapshotSource {
   private void sendChunk(Place place, long now) {
     ChunkRequest range = place.wanted.removeFirst();
     places.putLast(place.receiver.id(), place);
-    if (!checkpoints.use(range, now)) {
+    if (checkpoints.availability(range, now) == Checkpoints.Availability.NEVER) {
       return;
     }
     nextChunkNanos =

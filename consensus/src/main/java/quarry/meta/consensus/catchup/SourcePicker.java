@@ -5,17 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
+import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 
 /**
- * Chooses whom to ask for a checkpoint: first a node where an earlier transfer can resume, then any
- * that offers one, listeners before voters, and the leader only after all else has failed. A voter
- * asks only voters.
+ * Chooses whom to ask for a checkpoint: a receiver that a busy source has named, or a node where an
+ * earlier transfer can resume, or any that offers one, listeners before voters, or the parent. The
+ * leader is asked only after all else has failed. A voter asks only voters.
  */
 final class SourcePicker {
   /** The directory takes about this long to show that a node has stopped offering. */
@@ -33,6 +35,7 @@ final class SourcePicker {
   private final RandomGenerator random;
   private final Map<String, Long> failedNanos = new HashMap<>();
   private long promisingNanos;
+  private @Nullable Peer referral;
 
   SourcePicker(
       String selfId, Progress progress, KnownVoters voters, RandomGenerator random, long now) {
@@ -47,11 +50,34 @@ final class SourcePicker {
     failedNanos.put(source.id(), now);
   }
 
-  @Nullable Choice pick(List<NodeInfo> directory, long atLeastIndex, long now) {
+  /** Takes the receivers of a source that had no place. Returns whether one is worth asking. */
+  boolean refer(List<Member> receivers) {
+    List<Member> fresh =
+        receivers.stream()
+            .filter(m -> !m.getId().equals(selfId) && !failedNanos.containsKey(m.getId()))
+            .toList();
+    if (fresh.isEmpty() || progress.isVoter()) {
+      return false;
+    }
+    Member chosen = fresh.get(random.nextInt(fresh.size()));
+    referral = new Peer(chosen.getId(), chosen.getAddress());
+    return true;
+  }
+
+  @Nullable Choice pick(
+      List<NodeInfo> directory, @Nullable Peer parent, long atLeastIndex, long now) {
+    if (referral != null) {
+      Choice referred = new Choice(referral, false);
+      referral = null;
+      return referred;
+    }
     failedNanos.values().removeIf(nanos -> now - nanos > AVOID_NANOS);
     List<NodeInfo> filled =
         directory.stream()
-            .filter(node -> !node.getId().equals(selfId) && !node.getCatchingUp())
+            .filter(
+                node ->
+                    !node.getId().equals(selfId)
+                        && (!node.getCatchingUp() || node.getOffersSnapshot() || canResume(node)))
             .filter(node -> !progress.isVoter() || node.getRole() != NodeInfo.Role.LISTENER)
             .toList();
     if (filled.stream().anyMatch(node -> isMerelyBusy(node, atLeastIndex))) {
@@ -68,7 +94,10 @@ final class SourcePicker {
     int bestRank = usable.stream().mapToInt(this::rank).min().orElse(0);
     List<NodeInfo> best = usable.stream().filter(node -> rank(node) == bestRank).toList();
     if (best.isEmpty()) {
-      return lastResort ? anyVoter() : null;
+      Choice voter = lastResort ? anyVoter() : null;
+      // Not before the directory has come, which may show a better source.
+      boolean askParent = voter == null && parent != null && directory.size() > 1;
+      return askParent ? new Choice(Objects.requireNonNull(parent), false) : voter;
     }
     NodeInfo chosen = best.get(random.nextInt(best.size()));
     return new Choice(

@@ -32,6 +32,7 @@ final class Children {
 
   private final TreeNode node;
   private final Supplier<NodeInfo> self;
+  private final RestartPoint restartPoint;
   private final Map<String, Child> children = new LinkedHashMap<>();
 
   /** From a voter down to this node, or empty while this node is cut off. */
@@ -43,6 +44,7 @@ final class Children {
   Children(TreeNode node, Supplier<NodeInfo> self) {
     this.node = node;
     this.self = self;
+    this.restartPoint = new RestartPoint(node);
   }
 
   /** Whether a subtree of one size may take the place of one of another. */
@@ -124,6 +126,7 @@ final class Children {
   /** Feeds every child, and tells them at once when the way to the voters or the role changes. */
   void poll(long now, List<String> currentPath) {
     boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
+    restartPoint.poll(now);
     path = currentPath;
     handingOver = node.isSparedLeader();
     for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
@@ -226,8 +229,10 @@ final class Children {
             .setReason(reason)
             .setVoters(node.voters().view())
             .addNodes(self.get());
-    if (reason != FeedRefusal.Reason.UNSUITABLE) {
-      refusal.setCommit(node.log().positionAt(node.progress().commitIndex()));
+    if (reason == FeedRefusal.Reason.BEHIND) {
+      refusal.setRestartAt(restartPoint.position());
+    } else if (reason == FeedRefusal.Reason.DIVERGED) {
+      refusal.setRestartAt(node.log().positionAt(node.progress().commitIndex()));
     }
     listeners().forEach(child -> refusal.addNodes(child.subtree.getFirst()));
     descendants()

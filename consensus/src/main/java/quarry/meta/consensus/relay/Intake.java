@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 
@@ -18,6 +19,7 @@ final class Intake {
   private static final int MAX_UNSYNCED_BATCHES = 128;
 
   private final Log log;
+  private final Progress progress;
   private final long batchBytes;
 
   /** Chained to the log's last entry, and not known to be committed. */
@@ -28,9 +30,10 @@ final class Intake {
   private long syncedBytes;
   private boolean syncing;
 
-  Intake(Log log, int batchBytes) {
-    this.log = log;
-    this.batchBytes = batchBytes;
+  Intake(TreeNode node) {
+    this.log = node.log();
+    this.progress = node.progress();
+    this.batchBytes = node.settings().batchBytes();
   }
 
   /** Returns false if an entry does not follow those before it, and so the feed must restart. */
@@ -92,7 +95,9 @@ final class Intake {
   }
 
   private void syncIfDue() {
-    if (!syncing && appendedBytes - syncedBytes >= SYNC_EVERY_BATCHES * batchBytes) {
+    // A crash that cut a spool short of the others' logs would make its checkpoint useless.
+    int batches = progress.needsSnapshot() ? 1 : SYNC_EVERY_BATCHES;
+    if (!syncing && appendedBytes - syncedBytes >= batches * batchBytes) {
       long covered = appendedBytes;
       syncing = true;
       log.sync(

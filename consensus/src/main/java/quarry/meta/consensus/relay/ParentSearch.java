@@ -115,7 +115,7 @@ final class ParentSearch {
     // Only a voter can have logged an entry that was never committed.
     if (refusal.getReason() == FeedRefusal.Reason.BEHIND
         || (refusal.getReason() == FeedRefusal.Reason.DIVERGED && node.progress().isVoter())) {
-      restartPoint = refusal.getCommit();
+      restartPoint = refusal.getRestartAt();
       tooFarBehind++;
     }
   }

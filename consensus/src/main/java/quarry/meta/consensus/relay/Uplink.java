@@ -73,7 +73,7 @@ final class Uplink {
     this.owner = owner;
     this.subtreeSize = subtreeSize;
     this.lastPollNanos = node.now();
-    this.intake = new Intake(node.log(), node.settings().batchBytes());
+    this.intake = new Intake(node);
     this.rebalancer = new Rebalancer(node.host().random(), directory, lastPollNanos);
     this.search =
         new ParentSearch(node, () -> withoutShunned(directory.get()), owner::restartLogAt);

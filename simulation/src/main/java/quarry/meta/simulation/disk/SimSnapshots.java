@@ -29,6 +29,7 @@ public final class SimSnapshots implements Snapshots {
   private final WorkQueue receiver;
   private final RandomGenerator ids;
   private final Map<Long, List<ByteString>> checkpoints = new HashMap<>();
+  private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
   /** A chunk is corrupted on its way to the disk whenever {@code corrupts} says so. */
   public SimSnapshots(Drive drive, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
@@ -77,10 +78,19 @@ public final class SimSnapshots implements Snapshots {
 
   @Override
   public void read(ChunkRequest range, Consumer<ByteString> done) {
-    List<ByteString> files =
-        Objects.requireNonNull(checkpoints.get(range.getSnapshotId()), "a released checkpoint");
+    boolean staged = range.getSnapshotId() == staging.getId();
+    ByteString file =
+        staged
+            ? stagedBytes(staging.getFiles(range.getFile()))
+            : Objects.requireNonNull(
+                    checkpoints.get(range.getSnapshotId()), "a released checkpoint")
+                .get(range.getFile());
     int offset = Math.toIntExact(range.getOffset());
-    ByteString chunk = files.get(range.getFile()).substring(offset, offset + range.getLength());
+    ByteString chunk =
+        staged && file.isEmpty() ? file : file.substring(offset, offset + range.getLength());
+    if (staged) {
+      drive.hit(Probe.CHUNK_PASSED_ON);
+    }
     source.submit(() -> done.accept(chunk));
   }
 
@@ -94,6 +104,7 @@ public final class SimSnapshots implements Snapshots {
     receiver.submit(
         () -> {
           List<StagedFile> kept = manifest.getFilesList().stream().map(this::keep).toList();
+          staging = manifest;
           drive.disk().image().staged = new ArrayList<>(kept);
           done.accept(kept.stream().map(held -> (long) held.bytes().size()).toList());
         });
@@ -120,7 +131,10 @@ public final class SimSnapshots implements Snapshots {
         () -> {
           boolean intact = staged().stream().allMatch(SimSnapshots::isIntact);
           if (intact) {
-            state.install(CheckpointFiles.read(staged().stream().map(StagedFile::bytes).toList()));
+            List<ByteString> files = staged().stream().map(StagedFile::bytes).toList();
+            state.install(CheckpointFiles.read(files));
+            checkpoints.put(staging.getId(), files);
+            staging = SnapshotManifest.getDefaultInstance();
             staged().clear();
             drive.hit(Probe.SNAPSHOT_INSTALLED);
             onInstall.run();
@@ -157,6 +171,14 @@ public final class SimSnapshots implements Snapshots {
     byte[] bytes = data.toByteArray();
     bytes[0] ^= 1;
     return ByteString.copyFrom(bytes);
+  }
+
+  private ByteString stagedBytes(SnapshotFile file) {
+    return staged().stream()
+        .filter(held -> held.file().equals(file))
+        .map(StagedFile::bytes)
+        .findAny()
+        .orElse(ByteString.EMPTY);
   }
 
   private List<StagedFile> staged() {

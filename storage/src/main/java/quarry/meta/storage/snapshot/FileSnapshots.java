@@ -3,7 +3,7 @@ package quarry.meta.storage.snapshot;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -29,8 +29,15 @@ import quarry.meta.storage.Worker;
 public final class FileSnapshots implements Snapshots, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileSnapshots.class);
 
+  /**
+   * A checkpoint that can be read.
+   *
+   * @param received whether it is or was staged, and so may lose files while it is read
+   */
+  private record Kept(Path folder, List<Path> files, boolean received) {}
+
   private final SecureRandom random = new SecureRandom();
-  private final Map<Long, SnapshotManifest> kept = new ConcurrentHashMap<>();
+  private final Map<Long, Kept> kept = new ConcurrentHashMap<>();
   private final Disk disk;
   private final StateFolder folder;
   private final LiveState state;
@@ -82,33 +89,50 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
             .setBasis(state.basisOf(checkpoint))
             .addAllFiles(Manifests.describe(checkpoint))
             .build();
-    kept.put(id, manifest);
+    kept.put(
+        id,
+        new Kept(
+            checkpoint,
+            manifest.getFilesList().stream()
+                .map(file -> checkpoint.resolve(file.getName()))
+                .toList(),
+            false));
     return manifest;
   }
 
   @Override
   public void read(ChunkRequest range, Consumer<ByteString> done) {
-    SnapshotManifest manifest = Objects.requireNonNull(kept.get(range.getSnapshotId()), "not kept");
-    String name = manifest.getFiles(range.getFile()).getName();
-    Path file = folder.checkpoint(manifest.getId()).resolve(name);
-    sender.submit(
-        () -> {
-          ByteBuffer bytes = Disk.read(file, range.getOffset(), range.getLength());
-          complete(done, UnsafeByteOperations.unsafeWrap(bytes));
-        });
+    Kept checkpoint = Objects.requireNonNull(kept.get(range.getSnapshotId()), "not kept");
+    sender.submit(() -> complete(done, read(checkpoint, range)));
+  }
+
+  private static ByteString read(Kept checkpoint, ChunkRequest range) throws IOException {
+    Path file = checkpoint.files().get(range.getFile());
+    try {
+      return UnsafeByteOperations.unsafeWrap(Disk.read(file, range.getOffset(), range.getLength()));
+    } catch (NoSuchFileException | DamagedDataException e) {
+      if (checkpoint.received()) {
+        return ByteString.EMPTY;
+      }
+      throw e;
+    }
   }
 
   @Override
   public void release(long snapshotId) {
-    kept.remove(snapshotId);
-    sender.submit(() -> Disk.deleteTree(folder.checkpoint(snapshotId)));
+    Kept released = Objects.requireNonNull(kept.remove(snapshotId), "not kept");
+    sender.submit(() -> Disk.deleteTree(released.folder()));
   }
 
   @Override
   public void stage(SnapshotManifest manifest, Consumer<List<Long>> done) {
     changer.submit(
         () -> {
+          if (staging != null) {
+            kept.remove(staging.manifest().getId());
+          }
           staging = new Staging(disk, folder.staging(), manifest);
+          kept.put(manifest.getId(), new Kept(folder.staging(), staging.files(), true));
           complete(done, staging.resume());
         });
   }
@@ -136,7 +160,6 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
           state.switchTo(folder.live());
           staging = null;
           complete(done, true);
-          received.delete();
           Disk.deleteTree(old);
         });
   }

@@ -47,6 +47,11 @@ final class Staging {
     return manifest;
   }
 
+  /** In the manifest's order. */
+  List<Path> files() {
+    return List.copyOf(files);
+  }
+
   /** Deletes what is of no use, and returns how many bytes of each file are held. */
   List<Long> resume() throws IOException {
     disk.createFolder(folder);

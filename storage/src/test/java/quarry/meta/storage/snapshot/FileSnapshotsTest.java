@@ -142,13 +142,29 @@ class FileSnapshotsTest {
   }
 
   @Test
+  void aCheckpointIsPassedOnWhileItArrivesAndAfterItIsInstalled() throws IOException {
+    try (Side source = create("source", 9);
+        Side middle = create("middle", 1);
+        Side last = create("last", 2)) {
+      SnapshotManifest manifest = Calls.result(source.snapshots::create);
+      middle.receive(source, manifest, 4);
+      last.receive(middle, manifest, 4);
+      assertThat(middle.copyFrom(source, manifest)).isTrue();
+      assertThat(last.copyFrom(middle, manifest)).isTrue();
+      assertThat(last.contents()).isEqualTo(manifest.getFilesList());
+    }
+  }
+
+  @Test
   void aRestartedReceiverResumesFromAnotherCheckpointWithTheSameFiles() throws IOException {
     try (Side source = create("source", 9)) {
       try (Side receiver = create("receiver", 1)) {
         receiver.receive(source, Calls.result(source.snapshots::create), 4);
       }
       try (Side receiver = new Side(CrashDisk.withoutSyncs(), temp.resolve("receiver"))) {
-        assertThat(receiver.copyFrom(source, Calls.result(source.snapshots::create))).isTrue();
+        SnapshotManifest manifest = Calls.result(source.snapshots::create);
+        assertThat(receiver.copyFrom(source, manifest)).isTrue();
+        receiver.snapshots.release(manifest.getId());
         assertThat(receiver.chunksReceived).isEqualTo(7 - 4);
         assertThat(receiver.contents()).isEqualTo(source.contents());
       }
