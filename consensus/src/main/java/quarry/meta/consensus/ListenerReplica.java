@@ -51,7 +51,11 @@ public final class ListenerReplica implements Replica {
     if (tree.parent() != null) {
       asksVoters = tree.isParentVoter();
     }
-    checks.route(tree.parent(), asksVoters);
+    if (asksVoters && Experiment.LEADER_GATHERS) {
+      checks.route(voters.leader(), false);
+    } else {
+      checks.route(tree.parent(), asksVoters && !Experiment.FOLLOWER_GATHERS);
+    }
     checks.send(host.clock().nanos());
     tree.learnCommitted(checks.newestAnswer());
     return parts.poll();

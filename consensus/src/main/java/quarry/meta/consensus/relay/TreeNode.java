@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Log;
@@ -27,7 +28,9 @@ record TreeNode(ReplicaSettings settings, Host host, Progress progress, KnownVot
 
   /** A leader feeds others only when no follower can. */
   boolean isSparedLeader() {
-    return progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;
+    return !Experiment.LEADER_FEEDS_ALL
+        && progress.role() == NodeInfo.Role.LEADER
+        && voters.peers().size() > 1;
   }
 
   /** Sends in order with the entries. */
