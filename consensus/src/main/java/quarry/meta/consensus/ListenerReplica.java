@@ -51,11 +51,7 @@ public final class ListenerReplica implements Replica {
     if (tree.parent() != null) {
       asksVoters = tree.isParentVoter();
     }
-    if (asksVoters && Experiment.LEADER_GATHERS) {
-      checks.route(voters.leader(), false);
-    } else {
-      checks.route(tree.parent(), asksVoters && !Experiment.FOLLOWER_GATHERS);
-    }
+    checks.route(tree.parent(), asksVoters);
     checks.send(host.clock().nanos());
     tree.learnCommitted(checks.newestAnswer());
     return parts.poll();

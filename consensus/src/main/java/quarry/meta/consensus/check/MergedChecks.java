@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.CheckAnswer;
 import quarry.meta.consensus.wire.CheckMessage;
@@ -34,9 +33,7 @@ final class MergedChecks {
   void onAnswered(long checkId, Position commit) {
     while (!waiting.isEmpty() && waiting.getFirst().ticket() <= checkId) {
       Waiting covered = waiting.removeFirst();
-      unsent.put(
-          covered.child().id() + (Experiment.CHECK_PER_READ ? covered.request().getCheckId() : 0),
-          new Answer(covered, commit));
+      unsent.put(covered.child().id(), new Answer(covered, commit));
     }
   }
 

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Log;
@@ -84,9 +83,6 @@ public final class ReadChecks {
   /** Asks for a check to start as soon as pacing allows. */
   public void request() {
     pacer.request();
-    if (Experiment.CHECK_PER_READ && !asksVoters) {
-      start(host.clock().nanos());
-    }
   }
 
   /** Says whom to ask from now on: the voters themselves, or else the parent. */

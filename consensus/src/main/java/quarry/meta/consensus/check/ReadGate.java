@@ -5,7 +5,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Clock;
-import quarry.meta.consensus.Experiment;
 
 /**
  * Decides when a replica may answer a read. Public methods are safe on any thread.
@@ -67,9 +66,6 @@ public final class ReadGate {
 
   /** True once per ticket, so that only one of the reads that wait for it wakes the core thread. */
   public boolean isFirstToWait(long ticket) {
-    if (Experiment.CHECK_PER_READ) {
-      return true;
-    }
     return newestWaitedFor.get() < ticket
         && newestWaitedFor.getAndAccumulate(ticket, Math::max) < ticket;
   }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Follow;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -112,8 +111,7 @@ final class Candidates {
   }
 
   private boolean isSparedLeader(NodeInfo info) {
-    return !Experiment.LEADER_FEEDS_ALL
-        && node.voters().peers().size() > 1
+    return node.voters().peers().size() > 1
         && info.getId().equals(node.voters().view().getLeaderId());
   }
 

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Entry;
@@ -88,10 +87,7 @@ final class ChildFeed {
       }
     }
     long commitIndex = node.progress().commitIndex();
-    long limit =
-        Math.min(
-            log.last().getIndex(),
-            commitIndex + (Experiment.COMMITTED_ONLY ? 0 : MAX_UNCOMMITTED_ENTRIES));
+    long limit = Math.min(log.last().getIndex(), commitIndex + MAX_UNCOMMITTED_ENTRIES);
     int batchBytes = node.settings().batchBytes();
     while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
       List<Entry> entries = log.recent(sent.getIndex() + 1, limit, batchBytes);

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.Feeding;
@@ -180,9 +179,6 @@ final class Children {
     if (path.isEmpty() || (node.isSparedLeader() && !follow.getLastResort())) {
       return false;
     }
-    if (Experiment.LEADER_FEEDS_ALL) {
-      return node.progress().role() == NodeInfo.Role.LEADER;
-    }
     if (forVoter) {
       return node.progress().isVoter();
     }
@@ -197,7 +193,7 @@ final class Children {
   }
 
   private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
-    if (!voter && isFull() && !Experiment.LEADER_FEEDS_ALL) {
+    if (!voter && isFull()) {
       Child displaced = smallest().orElseThrow();
       displaced.displaced = true;
       sendFeeding(displaced);

@@ -1,6 +1,5 @@
 package quarry.meta.consensus.relay;
 
-import quarry.meta.consensus.Experiment;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Log;
@@ -28,9 +27,7 @@ record TreeNode(ReplicaSettings settings, Host host, Progress progress, KnownVot
 
   /** A leader feeds others only when no follower can. */
   boolean isSparedLeader() {
-    return !Experiment.LEADER_FEEDS_ALL
-        && progress.role() == NodeInfo.Role.LEADER
-        && voters.peers().size() > 1;
+    return progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;
   }
 
   /** Sends in order with the entries. */
