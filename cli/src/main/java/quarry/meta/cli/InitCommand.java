@@ -63,8 +63,8 @@ final class InitCommand implements Callable<Integer> {
     return """
     Created cluster %s in %s. Copy each machine its own folder, and none the authority's.
       Each voter:     quarry-meta node --config voter-N/node.json --create   (--create only once)
-      Each listener:  quarry-meta listener --credentials listener --seed %3$s --data-dir DIR
-      You:            quarry-meta status --credentials admin --server %3$s\
+      Each listener:  quarry-meta listener --credentials listener --seeds %3$s --data-dir DIR
+      You:            quarry-meta status --credentials admin --seeds %3$s\
     """
         .formatted(clusterId, folder, addresses.getFirst());
   }

@@ -30,7 +30,7 @@ final class ListenerCommand implements Callable<Integer> {
   private Path credentials;
 
   @Option(
-      names = "--seed",
+      names = {"--seeds", "--seed"},
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
