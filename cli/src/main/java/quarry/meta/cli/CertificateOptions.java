@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import quarry.meta.security.Authority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class CertificateOptions {
   private int days = 365;
 
   List<String> hosts() {
+    hosts.forEach(Authority::checkHost);
     return hosts;
   }
 

@@ -47,13 +47,14 @@ final class InitCommand implements Callable<Integer> {
     addresses.forEach(at -> voters.add(new Peer(Holder.VOTER_PREFIX + (voters.size() + 1), at)));
     List<NodeConfig> configs =
         voters.stream().map(voter -> voterOptions.config(clusterId, voter, voters)).toList();
+    List<String> hosts = certificate.hosts();
     Duration lifetime = certificate.lifetime();
 
     Authority authority = Authority.create(folder, clusterId);
     for (NodeConfig config : configs) {
-      VoterOptions.issue(authority, config, certificate.hosts(), lifetime);
+      VoterOptions.issue(authority, config, hosts, lifetime);
     }
-    authority.add("listener", Role.LISTENER, certificate.hosts(), lifetime);
+    authority.add("listener", Role.LISTENER, hosts, lifetime);
     authority.add("admin", Role.ADMIN, List.of(), lifetime);
     output.print(() -> nextSteps(clusterId), () -> Output.object().put("clusterId", clusterId));
     return 0;

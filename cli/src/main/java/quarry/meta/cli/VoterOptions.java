@@ -36,6 +36,7 @@ final class VoterOptions {
     InetSocketAddress address = Addresses.parse(self.address());
     String listen = bind == null ? self.address() : bind + ":" + address.getPort();
     Addresses.parse(listen);
+    Authority.checkHost(address.getHostString());
     return new NodeConfig(
         NodeConfig.VERSION,
         self.id(),

@@ -69,6 +69,11 @@ public final class Authority {
     this.clusterId = Files.readString(own.path().resolve(CLUSTER_FILE)).strip();
   }
 
+  /** Refuses what a certificate cannot name as a host. */
+  public static void checkHost(String host) {
+    Certificates.hostName(host);
+  }
+
   public String clusterId() {
     return clusterId;
   }

@@ -108,7 +108,7 @@ final class Certificates {
     return sign(certificate, authorityKey);
   }
 
-  private static GeneralName hostName(String host) {
+  static GeneralName hostName(String host) {
     if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
       return new GeneralName(GeneralName.iPAddress, host);
     }

@@ -1,0 +1,142 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.Audit;
+import quarry.meta.namespace.LoggedPayload;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.server.NodeConfig;
+import quarry.meta.server.backup.BackupReader;
+import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.StorageOptions;
+import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.log.LogOptions;
+
+/** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
+class FixtureTest {
+  private static final Path FIXTURE = Path.of("src/test/fixtures/0.1.0.zip");
+
+  @TempDir Path temp;
+
+  @BeforeEach
+  void unpack() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+        Stream<Path> files = Files.walk(zip.getPath("/"))) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, temp.resolve(file.toString().substring(1)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"voter-1", "listener-1"})
+  void aNodesStoreAndItsLogEachHoldTheNamespace(String id) throws IOException {
+    NodeConfig config = NodeConfig.read(temp.resolve(id).resolve("node.json"));
+    boolean voter = config.role() == NodeConfig.Role.VOTER;
+    var options =
+        new StorageOptions(
+            Path.of(config.dataDir()),
+            config.clusterId(),
+            id,
+            voter,
+            LogOptions.forRetention(0, 0, voter),
+            16 << 20,
+            temp.resolve("marks"));
+    var host = new ReplicaStorage.Host(Runnable::run, store -> {}, Throwable::printStackTrace);
+    try (ReplicaStorage storage = new ReplicaStorage(options, host)) {
+      assertThat(options.folder().resolve("damaged")).doesNotExist();
+      if (voter) {
+        assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.UNPROVEN);
+        assertThat(storage.voterStore().initial().getVerified()).isTrue();
+      }
+      try (Namespace stored = open(storage.store())) {
+        assertThat(Chain.holds(storage.log(), Basis.parseFrom(stored.basis()).getPosition()))
+            .isTrue();
+        assertContents(stored);
+      }
+      try (Namespace replayed = replay(storage.log())) {
+        assertContents(replayed);
+      }
+    }
+  }
+
+  @Test
+  void theBackupHoldsTheNamespace() throws IOException {
+    MemoryStore store = new MemoryStore();
+    BackupReader.load(temp.resolve("backup.qmb"), store);
+    try (Namespace restored = open(store)) {
+      assertContents(restored);
+    }
+  }
+
+  @Test
+  void ledgerviewHoldsTheTotals() {
+    Path database = temp.resolve("ledgerview/ledgerview.db");
+    assertThat(Cli.PLAIN.ok("ledgerview", "usage", "--database", database).out())
+        .containsPattern("photos +GLACIER +1 +1,?000")
+        .containsPattern("photos +STANDARD +1 +5");
+  }
+
+  private static Namespace open(OrderedStore store) {
+    return new Namespace(store, new NamespaceOptions("c", 1 << 20, System::nanoTime, () -> 1));
+  }
+
+  private static Namespace replay(FileLog log) {
+    Namespace namespace = open(new MemoryStore());
+    for (long index = 1; index <= log.last().getIndex(); index++) {
+      Entry entry = log.read(index, index, 1).join().getFirst();
+      assertThat(Chain.follows(log.positionAt(index - 1), entry)).isTrue();
+      if (entry.getKind() == Entry.Kind.DATA) {
+        namespace.apply(List.of(new LoggedPayload(index, entry.getPayload())), index, new byte[0]);
+      }
+    }
+    return namespace;
+  }
+
+  private static void assertContents(Namespace namespace) throws IOException {
+    ObjectInfo note = ObjectInfo.of(ObjectRecord.parseFrom(stat(namespace, "2026/é.txt").getBody()));
+    assertThat(note.body()).contains(ByteString.copyFromUtf8("hello"));
+    assertThat(note.location().toStringUtf8()).isEqualTo("disk-7");
+    assertThat(note.userMetadata()).isEqualTo(Map.of("owner", "ops"));
+    assertThat(ObjectRecord.parseFrom(stat(namespace, "new").getBody()))
+        .extracting(ObjectRecord::getSize, ObjectRecord::getEtag, ObjectRecord::getStorageClass)
+        .containsExactly(1000L, "abc", "GLACIER");
+    assertThat(stat(namespace, "gone").getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
+    assertThat(namespace.totals().objects()).isEqualTo(2);
+    try (Audit audit = namespace.startAudit()) {
+      assertThat(audit.step(100)).isEqualTo(Audit.Verdict.MATCHES);
+    }
+  }
+
+  private static Reply stat(Namespace namespace, String key) {
+    Stat.Builder stat = Stat.newBuilder().setBucket("photos").setKey(ByteString.copyFromUtf8(key));
+    return namespace.read(Request.newBuilder().setStat(stat).build());
+  }
+}
