@@ -5,7 +5,9 @@ import quarry.meta.client.ListQuery;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 
-/** Writes an object and reads it back. Takes a node's address and, for TLS, a credentials folder. */
+/**
+ * Writes an object and reads it back. Takes a node's address and, for TLS, a credentials folder.
+ */
 public final class Example {
   private Example() {}
 

@@ -121,7 +121,8 @@ class FixtureTest {
   }
 
   private static void assertContents(Namespace namespace) throws IOException {
-    ObjectInfo note = ObjectInfo.of(ObjectRecord.parseFrom(stat(namespace, "2026/é.txt").getBody()));
+    ObjectInfo note =
+        ObjectInfo.of(ObjectRecord.parseFrom(stat(namespace, "2026/é.txt").getBody()));
     assertThat(note.body()).contains(ByteString.copyFromUtf8("hello"));
     assertThat(note.location().toStringUtf8()).isEqualTo("disk-7");
     assertThat(note.userMetadata()).isEqualTo(Map.of("owner", "ops"));

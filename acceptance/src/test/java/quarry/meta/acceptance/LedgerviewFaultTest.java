@@ -170,7 +170,7 @@ class LedgerviewFaultTest {
       command.addAll(
           List.of(
               "--dir",
-              cli.clusterDir().toString(),
+              String.valueOf(cli.clusterDir()),
               "--database",
               url,
               "--metrics-port",

@@ -60,7 +60,7 @@ final class SecureCluster implements AutoCloseable {
         "listener",
         "--credentials=" + listenerCopy(),
         "--seed=" + address(0),
-        "--advertise=" + listener(),
+        "--listen=" + listener(),
         "--data-dir=" + temp.resolve("listener-data"));
   }
 

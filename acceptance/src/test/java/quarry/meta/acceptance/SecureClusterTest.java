@@ -42,6 +42,8 @@ class SecureClusterTest {
       admin.createBucket("photos");
       admin.put("photos", PutOp.of("first", 1, "e"));
       admin.at(cluster.listener()).stat("photos", "first");
+      assertThat(admin.admin().status(cluster.listener()).getAddress())
+          .isEqualTo(cluster.listener());
     }
   }
 

@@ -1,10 +1,10 @@
 package quarry.meta.cli;
 
-import quarry.meta.security.Authority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
+import quarry.meta.security.Authority;
 
 /** The options of a certificate. */
 final class CertificateOptions {

@@ -47,13 +47,14 @@ final class ListenerCommand implements Callable<Integer> {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "Default: this machine's address toward the first seed, with port 7100.")
+      description = "Default: --listen, or this machine's address toward the first seed.")
   private @Nullable String advertise;
 
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "Default: the advertised address. HTTP and S3 take the next two ports.")
+      description =
+          "Default: the advertised address, with port 7100. HTTP and S3 take the next two.")
   private @Nullable String listen;
 
   @Option(names = "--id", description = "Unique in the cluster. Default: kept in the data folder.")
@@ -64,7 +65,7 @@ final class ListenerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     seeds.forEach(Addresses::parse);
-    String address = advertise != null ? advertise : addressToward(seeds.getFirst());
+    String address = advertise != null ? advertise : ownAddress();
     Node.runListener(
         new NodeConfig(
             NodeConfig.VERSION,
@@ -92,12 +93,17 @@ final class ListenerCommand implements Callable<Integer> {
             });
   }
 
-  /** Connecting a datagram socket sends nothing; it only consults the routing table. */
-  private static String addressToward(String seed) throws IOException {
-    InetSocketAddress target = Addresses.parse(seed);
+  private String ownAddress() throws IOException {
+    InetSocketAddress bound = Addresses.parse(listen != null ? listen : "0.0.0.0:7100");
+    if (listen != null && !InetAddress.getByName(bound.getHostString()).isAnyLocalAddress()) {
+      return listen;
+    }
+    InetSocketAddress seed = Addresses.parse(seeds.getFirst());
+    // Connecting a datagram socket sends nothing; it only consults the routing table.
     try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(InetAddress.getByName(target.getHostString()), target.getPort());
-      return NetUtil.toSocketAddressString(new InetSocketAddress(socket.getLocalAddress(), 7100));
+      socket.connect(InetAddress.getByName(seed.getHostString()), seed.getPort());
+      return NetUtil.toSocketAddressString(
+          new InetSocketAddress(socket.getLocalAddress(), bound.getPort()));
     }
   }
 }
