@@ -96,6 +96,25 @@ class MembershipTest {
     assertThat(status(leader).membership().getMembersCount()).isEqualTo(3);
   }
 
+  @OnManySeeds
+  void aNewVoterThatAloneHoldsItsOwnRemovalStillCampaigns(long seed) {
+    Story story = new Story(seed, 1, 0);
+    Machine founder = story.leader();
+    Machine added = story.cluster.machine("v2");
+    story.addVoter(added);
+    story.ask(founder, voter -> voter.transferLeadership(added.id()));
+    story.await(() -> story.cluster.leaders().equals(List.of(Story.node(added))));
+    story.cut(added, founder);
+    remove(story, added, added.id());
+    story.await(() -> added.disk().lastIndex() > founder.disk().lastIndex());
+    added.kill();
+    story.heal();
+    added.start();
+
+    assertThat(story.write()).isLessThan(2 * SECONDS);
+    assertThat(story.cluster.voters()).containsExactly(founder);
+  }
+
   @Test
   void changesThatMakeNoSenseOrWouldStopTheClusterAreRefused() {
     Story story = new Story(1, 3, 0);

@@ -31,7 +31,7 @@ record Voter(
   boolean mayCampaign() {
     boolean votes =
         Members.isVoter(log.membership(), id())
-            || (!log.isMembershipCommitted() && Members.isVoter(log.settledMembership(), id()));
+            || (!log.isMembershipCommitted() && log.membership().getLastRemoved().equals(id()));
     return votes && record.isSaved() && log.isSynced();
   }
 
