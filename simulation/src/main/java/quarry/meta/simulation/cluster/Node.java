@@ -135,6 +135,13 @@ public final class Node {
         });
   }
 
+  /** Shows the checkers the entries up to a committed index that they have not seen. */
+  public void reportCommitted(long index) {
+    for (long next = cluster.checkers().history().lastIndex() + 1; next <= index; next++) {
+      onCommitted(log.entry(next));
+    }
+  }
+
   public void whenDead(Runnable action) {
     onDeath.add(action);
   }

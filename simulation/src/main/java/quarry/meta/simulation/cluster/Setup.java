@@ -33,7 +33,7 @@ public record Setup(
         dice.pick(List.of(0, 0, 1, 1, 1, 2, 2, 3, 5)),
         dice.scale(50 * World.MICROS, 8 * World.MILLIS),
         dice.scale(100 * World.MICROS, 15 * World.MILLIS),
-        RaftOptions.DEFAULT_HEARTBEAT_NANOS,
+        dice.chance(0.75) ? RaftOptions.DEFAULT_HEARTBEAT_NANOS : 15 * World.MILLIS,
         dice.pick(List.of(500, 1000, 2000)) * World.MILLIS,
         dice.scale(16, 16_000),
         (int) dice.scale(64, 4_000),

@@ -134,10 +134,8 @@ final class WritePath implements PipelineHost {
   /** The acknowledgement may come before the entry is applied anywhere. */
   private void reportCommitted(long index, ByteString payload) {
     cluster.world().hit(Probe.WRITE_COMMITTED, node.machine().id());
-    long known = cluster.checkers().history().lastIndex();
-    for (long next = Math.min(known + 1, index); next <= index; next++) {
-      node.onCommitted(node.log().entry(next));
-    }
+    node.reportCommitted(index);
+    node.onCommitted(node.log().entry(index));
     Violation.unless(
         node.log().entry(index).getPayload().equals(payload),
         "P1 durable writes",

@@ -54,6 +54,11 @@ public final class Nemesis {
   /** A clock that both misses a suspension and steps back can hide any amount of time. */
   private final boolean suspends;
 
+  /**
+   * With changes asked for at random, nobody can keep harmed disks a minority, so there are none.
+   */
+  private final boolean reckless;
+
   private boolean healed;
 
   public Nemesis(Cluster cluster) {
@@ -66,6 +71,7 @@ public final class Nemesis {
     meanGapNanos = dice.scale(40 * World.MILLIS, 600 * World.MILLIS);
     longestNanos = dice.scale(300 * World.MILLIS, 3 * World.SECONDS);
     suspends = dice.chance(0.5);
+    reckless = dice.chance(0.15);
   }
 
   public Operator operator() {
@@ -84,6 +90,18 @@ public final class Nemesis {
       }
     }
     faults.add(this::crash);
+    for (int grudges = dice.between(-2, 3); grudges > 0; grudges--) {
+      holdGrudge(dice.pick(DELICATE_MOMENTS), dice.pick(faults));
+    }
+    if (dice.chance(0.2)) {
+      // No leader lasts, so logs fork again and again.
+      holdGrudge(Probe.ELECTED, machine -> network.partition(machine, false));
+      holdGrudge(Probe.UNVERIFIED_LEADER, dice.pick(faults));
+    }
+    if (reckless) {
+      faults.add(_ -> operator.changeRecklessly());
+      holdGrudge(Probe.ELECTED, _ -> operator.changeRecklessly());
+    }
     if (dice.chance(0.6)) {
       network.changeWeather();
     }
@@ -116,7 +134,7 @@ public final class Nemesis {
         _ -> cutSitePower(),
         machine -> takeDown(machine, dice.chance(0.6), Probe.DISK_ROLLED_BACK),
         machine -> takeDown(machine, dice.chance(0.5), dice.pick(DISK_HARMS)),
-        _ -> operator.changeMembership(),
+        reckless ? _ -> operator.changeRecklessly() : _ -> operator.changeMembership(),
         _ -> operator.transferLeadership());
   }
 
@@ -132,6 +150,20 @@ public final class Nemesis {
       world.after(dice.around(meanGapNanos / 2), () -> strike(fault, victim()));
     }
     world.after(dice.around(meanGapNanos), this::scheduleNext);
+  }
+
+  /** Strikes at most occurrences of the moment, from now on. */
+  private void holdGrudge(Probe moment, Consumer<Machine> fault) {
+    world.afterNext(
+        moment,
+        id -> {
+          if (dice.chance(0.7)) {
+            strike(fault, cluster.machine(id));
+          }
+          if (!healed) {
+            world.after(meanGapNanos / 4, () -> holdGrudge(moment, fault));
+          }
+        });
   }
 
   private void strike(Consumer<Machine> fault, Machine machine) {
@@ -209,7 +241,7 @@ public final class Nemesis {
     } else {
       machine.kill();
     }
-    if (harm != null) {
+    if (harm != null && !(reckless && machine.isVoter())) {
       disks.harm(machine, harm);
     }
     world.after(duration() / 2, () -> restart(machine));

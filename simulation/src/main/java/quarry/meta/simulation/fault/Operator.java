@@ -42,6 +42,23 @@ public final class Operator {
     }
   }
 
+  /** Asks every node that thinks it leads for several changes at once, and forgets about them. */
+  void changeRecklessly() {
+    List<Machine> voters = cluster.machines().stream().filter(Machine::isVoter).toList();
+    askLeaders(
+        voter -> {
+          for (int changes = world.dice().between(1, 3); changes > 0; changes--) {
+            Machine machine = world.dice().pick(voters);
+            if (world.dice().chance(0.5)) {
+              voter.removeVoter(machine.id());
+            } else {
+              machine.start();
+              voter.addVoter(machine.peer());
+            }
+          }
+        });
+  }
+
   void transferLeadership() {
     String target = world.dice().chance(0.3) ? null : world.dice().pick(cluster.voters()).id();
     askLeaders(voter -> voter.transferLeadership(target));
@@ -109,6 +126,9 @@ public final class Operator {
   private void askLeaders(Consumer<VoterReplica> request) {
     for (Node leader : cluster.leaders()) {
       if (leader.process().isRunning()) {
+        // Configurations follow what is committed, which the history must know before the next
+        // change.
+        leader.reportCommitted(leader.replica().status().commitIndex());
         leader.process().run(() -> request.accept(leader.voter()));
       }
     }

@@ -76,7 +76,7 @@ public final class World {
     probes.add(probe);
     Consumer<String> trap = traps.remove(probe);
     if (trap != null) {
-      after(dice.scale(MICROS, 5 * MILLIS), () -> trap.accept(where));
+      after(dice.scale(10 * MICROS, 20 * MILLIS), () -> trap.accept(where));
     }
     if (isTracing()) {
       trace(where + " " + probe);
@@ -85,7 +85,7 @@ public final class World {
 
   /** Acts just after the probe is next hit, since random times seldom fall in narrow windows. */
   public void afterNext(Probe probe, Consumer<String> action) {
-    traps.put(probe, action);
+    traps.merge(probe, action, Consumer::andThen);
   }
 
   public Set<Probe> probes() {
