@@ -1,12 +1,14 @@
 package quarry.meta.consensus.raft;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
+import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
 
@@ -17,7 +19,6 @@ final class Follower implements Role {
   private ByteString leaderStartId = ByteString.EMPTY;
   private long loyalUntil;
   private long campaignAt;
-  private final long randomTurn;
   private boolean gaveWay;
   private boolean takeOver;
 
@@ -34,7 +35,6 @@ final class Follower implements Role {
 
   Follower(Voter voter) {
     this.voter = voter;
-    randomTurn = voter.random().nextLong(4 * voter.options().staggerNanos());
     campaignAt = voter.now() + voter.options().electionNanos() + stagger();
   }
 
@@ -175,9 +175,15 @@ final class Follower implements Role {
     return Math.min(matchedIndex, voter.log().durableIndex());
   }
 
-  /** Followers campaign in a random order. */
+  /** Followers campaign in the order in which they come after the leader in the membership. */
   private long turn() {
-    return leader == null ? 0 : randomTurn;
+    if (leader == null) {
+      return 0;
+    }
+    List<String> ids =
+        Members.voters(voter.log().membership()).stream().map(Member::getId).toList();
+    int places = ids.indexOf(voter.id()) - ids.indexOf(leader.id()) - 1;
+    return Math.floorMod(places, Math.max(1, ids.size())) * voter.options().staggerNanos();
   }
 
   /** With no leader to count from, chance sets the order. */
