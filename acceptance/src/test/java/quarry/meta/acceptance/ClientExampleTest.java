@@ -15,10 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 @ExtendWith(SharedCluster.Extension.class)
 class ClientExampleTest {
   private static final Pattern CLIENTS_OWN =
-      Pattern.compile(".*/((quarry-meta-)?(client|protocol)[/-].*|(netty|protobuf-java|jspecify)[^/]*)");
+      Pattern.compile(
+          ".*/((quarry-meta-)?(client|protocol)[/-].*|(netty|protobuf-java|jspecify)[^/]*)");
 
   @Test
-  void documentedExampleRunsAsJava17WithTheClientAlone(SharedCluster cluster, @TempDir Path dir) throws Exception {
+  void documentedExampleRunsAsJava17WithTheClientAlone(SharedCluster cluster, @TempDir Path dir)
+      throws Exception {
     String page = Files.readString(Path.of("../docs/client.md"));
     Path source = Files.writeString(dir.resolve("Example.java"), page.split("```(java)?\n", -1)[2]);
     String classPath =

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -155,7 +156,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
       root = root.getCause();
     }
     String what = Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
-    fail(welcomed ? what : "cannot connect to a quarry-meta node (" + what + ")");
+    if (!welcomed && root instanceof TooLongFrameException) {
+      what = "this is not a node's native port, or it needs credentials";
+    }
+    fail(what);
   }
 
   private void fail(String reason) {
