@@ -28,11 +28,11 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
       previous = key;
     }
     SessionEvent.writeAll(events, totals.timeMs(), out);
-    return out.finish();
+    return Compression.pack(out);
   }
 
   public static Payload decode(ByteString encoded) {
-    byte[] bytes = encoded.toByteArray();
+    byte[] bytes = Compression.unpack(encoded);
     ByteReader in = new ByteReader(bytes);
     in.expectFormat("a log entry", FORMAT);
     Totals totals = Totals.read(in);
