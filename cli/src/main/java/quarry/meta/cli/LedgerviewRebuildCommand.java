@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.ScanProgress;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -56,7 +57,7 @@ final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
     int idlePolls = 0;
     while (state.building() != null) {
       Generation before = state.building();
-      Generation.ScanProgress scan = before.scan();
+      ScanProgress scan = before.scan();
       if (scan != null) {
         bar.onProgress(scan.objects() / (scan.expectedObjects() + 1.0), scan.objects());
       }

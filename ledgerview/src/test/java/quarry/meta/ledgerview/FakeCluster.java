@@ -19,8 +19,10 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.ScanPage;
 
 /**
@@ -47,6 +49,10 @@ final class FakeCluster implements Source {
   private static final List<String> SEGMENTS = List.of("a", "a\0b", "😀", "Ａ", "=x'\"", "");
   private static final long[] SIZES = {0, 1, 1023, 1024, 4096, 5_000_000, Long.MAX_VALUE};
 
+  /** One on a key that is often written, and one between keys. */
+  private static final List<ByteString> SPLITS =
+      List.of(ByteString.copyFromUtf8("logs-2\0k.gz"), ByteString.copyFromUtf8("m"));
+
   private final String clusterId;
   private final Random random;
   private final List<ChangeEntry> log = new ArrayList<>(List.of(ChangeEntry.getDefaultInstance()));
@@ -66,6 +72,7 @@ final class FakeCluster implements Source {
   /** Whether replies wait for {@link #deliver}. */
   boolean delayed;
 
+  final List<Scan> scannedRanges = new ArrayList<>();
   int scansFromStart;
   int linearizableReads;
 
@@ -143,7 +150,8 @@ final class FakeCluster implements Source {
         index,
         from -> {
           beforeEachPage.run();
-          return CompletableFuture.completedFuture(page(index, from));
+          return CompletableFuture.completedFuture(
+              page(index, Scan.newBuilder().setFrom(from).build()));
         });
   }
 
@@ -174,9 +182,13 @@ final class FakeCluster implements Source {
       return Replies.ok(head());
     }
     long applied = Math.max(request.getMinIndex(), head() - random.nextInt(maxLag + 1));
+    if (request.hasOpenPin()) {
+      scansFromStart++;
+      return Replies.ok(applied, Pin.newBuilder().addAllSplits(SPLITS).build());
+    }
     if (request.hasScan()) {
-      scansFromStart += request.getScan().getFrom().isEmpty() ? 1 : 0;
-      return Replies.ok(applied, page(applied, request.getScan().getFrom()));
+      scannedRanges.add(request.getScan());
+      return Replies.ok(applied, page(applied, request.getScan()));
     }
     return changes(applied, request.getReadChanges().getAfterIndex());
   }
@@ -193,9 +205,13 @@ final class FakeCluster implements Source {
     return Replies.ok(applied, page.build());
   }
 
-  private ScanPage page(long index, ByteString from) {
-    ScanPage.Builder page = ScanPage.newBuilder().setEstimatedObjects(objectsAt(index).size());
-    for (Map.Entry<ByteString, Item> each : objectsAt(index).tailMap(from).entrySet()) {
+  private ScanPage page(long index, Scan range) {
+    ScanPage.Builder page = ScanPage.newBuilder();
+    Map<ByteString, Item> objects =
+        range.getTo().isEmpty()
+            ? objectsAt(index).tailMap(range.getFrom())
+            : objectsAt(index).subMap(range.getFrom(), range.getTo());
+    for (Map.Entry<ByteString, Item> each : objects.entrySet()) {
       if (page.getBucketsCount() == PAGE_ITEMS) {
         return page.setNext(each.getKey()).build();
       }

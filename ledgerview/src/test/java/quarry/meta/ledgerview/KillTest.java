@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class KillTest extends OnEachEngine {
   private static final String STATES =
       """
-      SELECT view_name, state, CASE WHEN length(scan_position) > 0 THEN 'mid-scan' ELSE '' END
+      SELECT view_name, state, CASE WHEN scanned_objects > 0 THEN 'mid-scan' ELSE '' END
       FROM ledgerview_generations
       """;
 

@@ -9,6 +9,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MemoryViewStore;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.view.View;
@@ -30,6 +31,7 @@ class SeededMirrorTest {
     private final int seed;
     private final Random random;
     private final FakeCluster cluster;
+    private final SharedScans shared;
     private final View view;
     private final MemoryViewStore store;
     private long index;
@@ -39,6 +41,7 @@ class SeededMirrorTest {
       this.seed = seed;
       random = new Random(seed);
       cluster = new FakeCluster("cluster", random);
+      shared = new SharedScans(cluster, () -> nowMs);
       view = Rig.VIEWS.get(seed % Rig.VIEWS.size());
       store = new MemoryViewStore(view.table());
     }
@@ -76,7 +79,7 @@ class SeededMirrorTest {
     }
 
     private ViewMirror start() {
-      SourceReader source = new SourceReader(cluster);
+      SourceReader source = new SourceReader(random.nextBoolean() ? cluster : shared);
       return new ViewMirror(
           view, source, store, MirrorProcess.SMALL_BATCHES, InstantSource.system(), this);
     }

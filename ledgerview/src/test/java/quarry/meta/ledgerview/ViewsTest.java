@@ -7,6 +7,7 @@ import static quarry.meta.ledgerview.FakeCluster.Op.put;
 import example.UsageByExtension;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.view.PrefixUsage;
 import quarry.meta.ledgerview.view.StoredObject;
 import quarry.meta.ledgerview.view.Table;
@@ -70,6 +71,18 @@ class ViewsTest extends OnEachEngine {
     cluster.write(delete("k\0"));
     rig.settle(mirror);
     assertThat(rig.query("SELECT key FROM objects")).containsExactly("k", "k\0/x", longest);
+  }
+
+  @Test
+  void viewsThatBuildTogetherShareOneScan() throws Exception {
+    cluster.writeRandom(60);
+    try (MirrorProcess mirror =
+        new MirrorProcess(rig.url, new SharedScans(cluster, () -> 0), Rig.VIEWS)) {
+      rig.traffic(5, mirror);
+      rig.settle(mirror);
+    }
+    assertThat(cluster.scansFromStart).isOne();
+    assertThat(cluster.scannedRanges).doesNotHaveDuplicates();
   }
 
   @Test

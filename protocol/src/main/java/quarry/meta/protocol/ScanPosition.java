@@ -9,9 +9,4 @@ public final class ScanPosition {
   public static ByteString of(String bucket, ByteString key) {
     return ByteString.copyFromUtf8(bucket + '\0').concat(key);
   }
-
-  /** Whether a scan that has reached {@code position} has passed this key, present or not. */
-  public static boolean isBefore(String bucket, ByteString key, ByteString position) {
-    return ByteString.unsignedLexicographicalComparator().compare(of(bucket, key), position) < 0;
-  }
 }

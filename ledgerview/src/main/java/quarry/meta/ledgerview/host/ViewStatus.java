@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.host;
 
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.ScanProgress;
 import quarry.meta.ledgerview.mirror.ViewState;
 
 /**
@@ -36,7 +37,7 @@ public record ViewStatus(
   }
 
   private static Build build(Generation building) {
-    Generation.ScanProgress scan = building.scan();
+    ScanProgress scan = building.scan();
     return scan == null ? new Build(0, 0) : new Build(scan.objects(), scan.expectedObjects());
   }
 

@@ -1,12 +1,11 @@
 package quarry.meta.ledgerview.mirror;
 
-import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where one copy of a view's rows stands. Its rows are always exactly the view of the objects that
- * were live at {@code index} and lie before {@code scan.position}.
+ * were live at {@code index} and that the scan has covered.
  *
  * @param number grows with each build of the view
  * @param published whether these are the rows that SQL readers see
@@ -20,15 +19,6 @@ public record Generation(
     long index,
     @Nullable ScanProgress scan,
     Freshness freshness) {
-
-  /**
-   * How far a build has read.
-   *
-   * @param expectedObjects the source's estimate of the total
-   */
-  public record ScanProgress(ByteString position, long objects, long expectedObjects) {
-    public static final ScanProgress START = new ScanProgress(ByteString.EMPTY, 0, 0);
-  }
 
   /**
    * For monitoring only: no decision depends on it.

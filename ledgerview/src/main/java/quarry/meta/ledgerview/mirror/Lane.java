@@ -4,9 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation.Freshness;
-import quarry.meta.ledgerview.mirror.Generation.ScanProgress;
 import quarry.meta.ledgerview.view.View;
-import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ScanPage;
@@ -31,11 +29,10 @@ final class Lane {
 
   // Where the committed rows and the pending changes stand together.
   private long index;
-  private @Nullable ScanProgress scan;
+  private @Nullable ParallelScan scan;
 
   private ChangeFeed feed;
-  private SourceReader.@Nullable Call<ScanPage> scanCall;
-  private SourceReader.@Nullable Answer<ScanPage> page;
+
   private long nextFetchMs = Long.MIN_VALUE;
   private long currentAtMs;
 
@@ -50,7 +47,7 @@ final class Lane {
     this.pending = new RowChanges(view);
     this.committed = committed;
     this.index = committed.index();
-    this.scan = committed.scan();
+    this.scan = committed.scan() == null ? null : new ParallelScan(source, committed.scan());
     this.feed = new ChangeFeed(source, index);
     this.currentAtMs = committed.freshness().currentAtMs();
   }
@@ -84,10 +81,11 @@ final class Lane {
    */
   Batch takeBatch(long publishedIndex, long wallMs) {
     Freshness freshness = new Freshness(Math.max(index, feed.sourceIndex()), currentAtMs, wallMs);
+    ScanProgress covered = scan == null ? null : scan.progress();
     boolean published = scan == null && index >= publishedIndex;
     committed =
         new Generation(
-            committed.number(), published, committed.definition(), index, scan, freshness);
+            committed.number(), published, committed.definition(), index, covered, freshness);
     Batch batch = new Batch(committed, pending.drain(), oldestEntryMs, changes);
     uncommitted = false;
     changes = 0;
@@ -114,58 +112,36 @@ final class Lane {
     return Long.MAX_VALUE;
   }
 
-  private long advanceScan(ScanProgress covered, long nowMs, long wallMs) {
-    SourceReader.Answer<ScanPage> next = page != null ? page : receivePage(covered);
-    if (next == null) {
+  private long advanceScan(ParallelScan pages, long nowMs, long wallMs) {
+    SourceReader.Answer<ScanPage> page = pages.peek(index);
+    if (page == null) {
       return Long.MAX_VALUE;
     }
-    if (index == next.index()) {
-      addPage(covered, next.body());
+    if (page.index() < index) {
+      throw new IllegalStateException("a page at " + page.index() + " came after " + index);
+    }
+    if (pages.isAtStart()) {
+      // Nothing is covered yet, so no earlier entry matters.
+      index = page.index();
+      feed = new ChangeFeed(source, index);
+    }
+    if (index == page.index()) {
+      scan = pages.remove(page.body(), pending.add(page.body())) ? pages : null;
       currentAtMs = wallMs;
-    } else {
-      boolean received = feed.receive();
-      if (feed.fetchedIndex() < next.index()) {
-        feed.fetch();
-      }
-      if (!applyEntries(next.index()) && !received) {
-        return Long.MAX_VALUE;
-      }
+    } else if (!followUpTo(page.index())) {
+      return Long.MAX_VALUE;
     }
     markUncommitted(nowMs);
     return nowMs;
   }
 
-  /** Takes the page in flight, and asks for the next so that the source reads while we fold. */
-  private SourceReader.@Nullable Answer<ScanPage> receivePage(ScanProgress covered) {
-    if (scanCall == null) {
-      scanCall = source.scan(covered.position(), index);
+  /** Returns whether anything happened. */
+  private boolean followUpTo(long limit) {
+    boolean received = feed.receive();
+    if (feed.fetchedIndex() < limit) {
+      feed.fetch();
     }
-    SourceReader.Call<ScanPage> call = scanCall;
-    if (!call.isDone()) {
-      return null;
-    }
-    scanCall = null;
-    SourceReader.Answer<ScanPage> answer = call.get();
-    if (answer.index() < index) {
-      throw new IllegalStateException("a page at " + answer.index() + " came after " + index);
-    }
-    if (covered.position().isEmpty()) {
-      // Nothing is covered yet, so no earlier entry matters.
-      index = answer.index();
-      feed = new ChangeFeed(source, index);
-    }
-    if (!answer.body().getNext().isEmpty()) {
-      scanCall = source.scan(answer.body().getNext(), answer.index());
-    }
-    page = answer;
-    return answer;
-  }
-
-  private void addPage(ScanProgress covered, ScanPage body) {
-    long objects = covered.objects() + pending.add(body);
-    long expected = Math.max(covered.expectedObjects(), body.getEstimatedObjects());
-    scan = body.getNext().isEmpty() ? null : new ScanProgress(body.getNext(), objects, expected);
-    page = null;
+    return applyEntries(limit) || received;
   }
 
   /** Applies whole entries up to {@code limit}, while there is room. Returns whether it moved. */
@@ -176,8 +152,7 @@ final class Lane {
       currentAtMs = entry.getTimeMs();
       changes += entry.getChangesCount();
       for (Change change : entry.getChangesList()) {
-        if (scan == null
-            || ScanPosition.isBefore(change.getBucket(), change.getKey(), scan.position())) {
+        if (scan == null || scan.progress().covers(change.getBucket(), change.getKey())) {
           pending.apply(change);
         }
       }

@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.mirror;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -8,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
@@ -23,8 +24,11 @@ public final class SourceReader {
   /** A listener's default lag limit. Every answer names its index, so age costs no accuracy. */
   private static final int STALENESS_MS = 2000;
 
-  /** Several thousand records, so that a round trip costs little beside a page. */
-  private static final int PAGE_BYTES = 1 << 20;
+  /** Several thousand changes, so that a round trip costs little beside a page. */
+  private static final int CHANGE_PAGE_BYTES = 1 << 20;
+
+  /** Several are in flight at once. Larger ones are humongous objects to a node's collector. */
+  private static final int SCAN_PAGE_BYTES = 256 << 10;
 
   /** How long the source holds a request for changes while there are none. */
   private static final int LONG_POLL_MS = 1000;
@@ -51,15 +55,21 @@ public final class SourceReader {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
-            .setMaxBytes(PAGE_BYTES)
+            .setMaxBytes(CHANGE_PAGE_BYTES)
             .setWaitMs(LONG_POLL_MS);
     return call(stale(afterIndex).setReadChanges(read), ChangePage.parser());
   }
 
   /** The page is exact at whatever index its reply names. */
-  Call<ScanPage> scan(ByteString from, long minIndex) {
-    Scan.Builder scan = Scan.newBuilder().setFrom(from).setMaxBytes(PAGE_BYTES);
-    return call(stale(minIndex).setScan(scan), ScanPage.parser());
+  Call<ScanPage> scan(Scan range, long minIndex) {
+    return call(
+        stale(minIndex).setScan(range.toBuilder().setMaxBytes(SCAN_PAGE_BYTES)), ScanPage.parser());
+  }
+
+  /** Asks where to divide the namespace. The pin that comes with the answer is left to expire. */
+  Call<Pin> splits(int ranges) {
+    OpenPin.Builder open = OpenPin.newBuilder().setRanges(ranges).setLeaseMs(1);
+    return call(stale(0).setOpenPin(open), Pin.parser());
   }
 
   /** Blocks for an index that covers every write acknowledged before this call. */

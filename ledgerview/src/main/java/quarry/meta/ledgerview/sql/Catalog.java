@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import com.google.protobuf.ByteString;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Generation.Freshness;
-import quarry.meta.ledgerview.mirror.Generation.ScanProgress;
+import quarry.meta.ledgerview.mirror.ScanProgress;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Column;
@@ -119,7 +118,7 @@ final class Catalog {
         """,
         view,
         definition,
-        new byte[0],
+        ScanProgress.START.encodeUnread(),
         view);
   }
 
@@ -184,7 +183,7 @@ final class Catalog {
   }
 
   private static byte @Nullable [] position(Generation generation) {
-    return generation.scan() == null ? null : generation.scan().position().toByteArray();
+    return generation.scan() == null ? null : generation.scan().encodeUnread();
   }
 
   private record Stored(String view, String state, Generation generation) {
@@ -195,7 +194,7 @@ final class Catalog {
           position == null
               ? null
               : new ScanProgress(
-                  ByteString.copyFrom(position),
+                  ScanProgress.decodeUnread(position),
                   row.getLong("scanned_objects"),
                   row.getLong("expected_objects"));
       Freshness freshness =

@@ -68,9 +68,6 @@ final class Scans {
         out.bytesField(ScanPage.NEXT_FIELD_NUMBER, cursor.keyBuffer(), 1, cursor.keyLength() - 1);
       }
     }
-    if (request.getFrom().isEmpty()) {
-      out.varintField(ScanPage.ESTIMATED_OBJECTS_FIELD_NUMBER, view.position().totals().objects());
-    }
     return out.finish();
   }
 
