@@ -2,12 +2,15 @@ package quarry.meta.faults.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Step;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -62,9 +65,11 @@ final class EntrySearch {
           .allMatch(w -> chosen.contains(w) || states.stream().anyMatch(s -> Rules.isIdle(w, s)));
     }
     Rules.Objects state = states.getLast();
+    // Trying one of several equal deletes is enough, and keeps the search from growing factorially.
+    Set<List<Step>> tried = new HashSet<>();
     for (Event.Write write : candidates) {
       Map<String, Optional<Item>> effects = matchingEffects(write, state, position);
-      if (effects.isEmpty() || chosen.contains(write)) {
+      if (effects.isEmpty() || chosen.contains(write) || !tried.add(write.steps())) {
         continue;
       }
       chosen.add(write);

@@ -71,6 +71,24 @@ final class DiskFaults {
         });
   }
 
+  /** The cure is a restart, so that the damage is found before other disks are spoiled. */
+  static Injury flipWhileRunning(Episode episode) throws IOException {
+    List<String> ids = episode.takeDisks(episode.someNodes());
+    List<String> details = new ArrayList<>();
+    for (String id : ids) {
+      episode.rig.process(id).pause();
+      details.add(flipped(episode, id));
+      episode.rig.process(id).resume();
+    }
+    return Injury.survivable(
+        details,
+        () -> {
+          List<String> alive = ids.stream().filter(id -> episode.rig.process(id).isAlive()).toList();
+          ProcessFaults.killAtOnce(episode.rig, alive);
+          ProcessFaults.restart(episode.rig, alive);
+        });
+  }
+
   /** Keeps a disk full, taking whatever the node frees. */
   static Injury full(Episode episode) {
     Disks disks = episode.rig.disks;

@@ -1,5 +1,8 @@
 package quarry.meta.faults.inject;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,12 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 
-/** One local cluster's data folders and start marks. Except to fill it, a node must be down. */
+/** One local cluster's data folders and start marks. A node must be down or paused while its files change. */
 final class Disks implements AutoCloseable {
   private static final String VOLUME_SIZE = "size=256m";
   private static final String BALLAST = "ballast";
@@ -58,27 +62,30 @@ final class Disks implements AutoCloseable {
     run("cp", "-a", copy(id) + "/.", data(id).toString());
   }
 
-  /** Flips a bit of one file, before any zeros that pad its end, and says where. */
+  /** Flips a bit of one file, and says where. */
   String flipBit(String id, RandomGenerator random) throws IOException {
-    List<Path> files;
-    try (Stream<Path> all = Files.walk(data(id))) {
-      files = all.filter(file -> isData(data(id).relativize(file), file)).sorted().toList();
-    }
-    if (files.isEmpty()) {
-      return "no file";
-    }
-    Path file = files.get(random.nextInt(files.size()));
-    byte[] bytes = Files.readAllBytes(file);
-    int used = bytes.length;
-    while (used > 1 && bytes[used - 1] == 0) {
-      used--;
-    }
-    int offset = random.nextInt(used);
+    Path file = anyFile(id, random);
+    int offset = anyOffset(file, random);
     try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
       open.seek(offset);
-      open.write(bytes[offset] ^ (1 << random.nextInt(Byte.SIZE)));
+      int old = open.read();
+      open.seek(offset);
+      open.write(old ^ (1 << random.nextInt(Byte.SIZE)));
     }
     return dir.relativize(file) + "@" + offset;
+  }
+
+  /** Deletes one file or cuts it short, and says which. */
+  String cutFile(String id, RandomGenerator random) throws IOException {
+    Path file = anyFile(id, random);
+    if (random.nextBoolean()) {
+      Files.delete(file);
+      return "lost " + dir.relativize(file);
+    }
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.setLength(anyOffset(file, random));
+      return "cut " + dir.relativize(file) + "@" + open.length();
+    }
   }
 
   /** Takes all the free space on a mounted disk, again if it has been done before. */
@@ -118,6 +125,36 @@ final class Disks implements AutoCloseable {
       run("umount", data(id).toString());
       restoreCopy(id);
     }
+  }
+
+  /** The log has most of the files, so a part is drawn first, and then one of its files. */
+  private Path anyFile(String id, RandomGenerator random) throws IOException {
+    Path root = data(id);
+    List<List<Path>> parts;
+    try (Stream<Path> all = Files.walk(root)) {
+      parts =
+          List.copyOf(
+              all.filter(file -> isData(root.relativize(file), file))
+                  .sorted()
+                  .collect(groupingBy(Path::getParent, TreeMap::new, toList()))
+                  .values());
+    }
+    if (parts.isEmpty()) {
+      // The node has only just started on an empty disk.
+      return Files.write(root.resolve("stray"), new byte[1]);
+    }
+    List<Path> files = parts.get(random.nextInt(parts.size()));
+    return files.get(random.nextInt(files.size()));
+  }
+
+  /** Before any zeros that pad the file's end. */
+  private static int anyOffset(Path file, RandomGenerator random) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int used = bytes.length;
+    while (used > 1 && bytes[used - 1] == 0) {
+      used--;
+    }
+    return random.nextInt(used);
   }
 
   private static boolean isData(Path name, Path file) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.workload.Workload;
 import quarry.meta.protocol.wire.NodeStatus;
 
 /**
@@ -15,12 +16,14 @@ import quarry.meta.protocol.wire.NodeStatus;
  */
 final class Episode {
   final Rig rig;
+  final Workload workload;
   final Recorder recorder;
   final RandomGenerator random;
   private final Set<String> taken = new HashSet<>();
   private int badDisksLeft;
 
-  Episode(Rig rig, Recorder recorder, RandomGenerator random) {
+  Episode(Rig rig, Workload workload, Recorder recorder, RandomGenerator random) {
+    this.workload = workload;
     this.rig = rig;
     this.recorder = recorder;
     this.random = random;
@@ -88,7 +91,8 @@ final class Episode {
     return copy;
   }
 
+  /** A process that has ended by itself is left dead, so that no restart hides it. */
   private List<String> free(List<String> ids) {
-    return ids.stream().filter(id -> !taken.contains(id)).toList();
+    return ids.stream().filter(id -> !taken.contains(id) && rig.process(id).isAlive()).toList();
   }
 }

@@ -34,10 +34,14 @@ public enum FaultKind {
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BITS,
+  FLIPPED_BITS_LIVE,
+  CUT_FILE,
   FULL_DISK,
   AMNESIA,
   TRANSFER,
-  REPLACE_VOTER;
+  REPLACE_VOTER,
+  SECOND_LEDGERVIEW,
+  CROWD;
 
   private static final List<String> MIRROR = List.of(LocalCluster.LEDGERVIEW);
 
@@ -70,6 +74,10 @@ public enum FaultKind {
       case EMPTY_DISK -> DiskFaults.spoil(on, DiskFaults::empty);
       case OLD_DISK -> DiskFaults.spoil(on, DiskFaults::old);
       case FLIPPED_BITS -> DiskFaults.spoil(on, DiskFaults::flipped);
+      case FLIPPED_BITS_LIVE -> DiskFaults.flipWhileRunning(on);
+      case CUT_FILE -> DiskFaults.spoil(on, (_, id) -> on.rig.disks.cutFile(id, on.random));
+      case SECOND_LEDGERVIEW -> ProcessFaults.duplicate(on.rig.process(LocalCluster.LEDGERVIEW));
+      case CROWD -> Injury.survivable(List.of(Network.CLIENTS), on.workload.startCrowd()::stop);
       case FULL_DISK -> DiskFaults.full(on);
       case AMNESIA -> DiskFaults.amnesia(on);
       case TRANSFER -> MembershipFaults.transfer(on);

@@ -65,7 +65,7 @@ public final class Nemesis {
   public boolean run(Duration duration, int minFaults) throws IOException, InterruptedException {
     long end = System.nanoTime() + duration.toNanos();
     while (System.nanoTime() - end < 0 || count < minFaults) {
-      Episode episode = new Episode(rig, recorder, random.split());
+      Episode episode = new Episode(rig, workload, recorder, random.split());
       if (random.nextBoolean()) {
         alone(episode);
       } else {

@@ -50,6 +50,23 @@ final class ProcessFaults {
     return killed;
   }
 
+  /** Runs a second copy of a process beside the first. */
+  static Injury duplicate(Child original) throws IOException {
+    Process twin =
+        new ProcessBuilder(original.command())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(original.log().toFile()))
+            .start();
+    Thread reaper = new Thread(twin::destroyForcibly);
+    Runtime.getRuntime().addShutdownHook(reaper);
+    return Injury.survivable(
+        List.of(original.id()),
+        () -> {
+          twin.destroyForcibly().waitFor();
+          Runtime.getRuntime().removeShutdownHook(reaper);
+        });
+  }
+
   /** Leaves no time between the deaths for the others to act on. */
   static void killAtOnce(Rig rig, List<String> ids) {
     ids.forEach(id -> rig.process(id).handle().destroyForcibly());

@@ -9,7 +9,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Actors that start and stop together, each on a virtual thread. For one thread at a time. */
-final class Crew {
+public final class Crew {
   private final List<Future<?>> running = new ArrayList<>();
   private volatile boolean stopped;
 
@@ -31,7 +31,7 @@ final class Crew {
   }
 
   /** Lets calls in flight end, so that each is recorded. An actor that had thrown fails the run. */
-  void stop() throws InterruptedException {
+  public void stop() throws InterruptedException {
     stopped = true;
     for (Future<?> task : running) {
       try {

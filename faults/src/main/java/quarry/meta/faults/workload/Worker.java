@@ -9,9 +9,6 @@ import quarry.meta.faults.history.Step;
 
 /** A session that reads, and perhaps writes, hopping between nodes. */
 final class Worker implements Actor {
-  /** How many of a worker's writes the witness may be behind. Far less than any log retains. */
-  private static final int MAX_UNWITNESSED = 8;
-
   private static final List<Long> BOUNDS_MS = List.of(0L, 20L, 200L, 1000L, 3_600_000L);
 
   private final Caller caller;
@@ -25,8 +22,10 @@ final class Worker implements Actor {
    * What a worker does.
    *
    * @param nodes those that it reads from in turn; if none, the library chooses
+   * @param maxUnwitnessed how many of its writes the witness may be behind. All workers' together
+   *     must be less than any log retains.
    */
-  record Habits(int writePercent, List<Target.Node> nodes) {}
+  record Habits(int writePercent, List<Target.Node> nodes, int maxUnwitnessed) {}
 
   Worker(Caller caller, Habits habits, Keyspace keyspace, Witness witness, RandomGenerator random) {
     this.caller = caller;
@@ -61,7 +60,7 @@ final class Worker implements Actor {
   }
 
   private void write(Keyspace.Folder folder, List<Step> steps) throws InterruptedException {
-    if (unwitnessed.size() == MAX_UNWITNESSED) {
+    if (unwitnessed.size() == habits.maxUnwitnessed) {
       if (!witness.await(unwitnessed.getFirst())) {
         return;
       }

@@ -34,6 +34,8 @@ public final class Workload implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration WITNESS_PERIOD = Duration.ofMillis(30);
   private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
+  private static final int MAX_UNWITNESSED = 8;
+  private static final int CROWD = 600;
   private static final int FULL_PAGE = 1000;
 
   private final Target target;
@@ -92,6 +94,18 @@ public final class Workload implements AutoCloseable {
     if (views != null) {
       traffic.start(views, VIEW_PERIOD);
     }
+  }
+
+  /** Adds hundreds of workers that never rest, until the crew is stopped. */
+  public Crew startCrowd() {
+    Crew crowd = new Crew();
+    Worker.Habits habits = new Worker.Habits(30, List.of(), 1);
+    for (int each = 0; each < CROWD; each++) {
+      Caller caller = caller(session(client, Keyspace.any(TIMEOUTS.subList(0, 3), random)));
+      crowd.start(
+          new Worker(caller, habits, keyspace, witness, random.split()), Duration.ofMillis(1));
+    }
+    return crowd;
   }
 
   /** Stops the traffic, and reads what every node and view ends with. */
@@ -188,7 +202,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private Worker worker(Api api, int writePercent, List<Target.Node> nodes) {
-    Worker.Habits habits = new Worker.Habits(writePercent, nodes);
+    Worker.Habits habits = new Worker.Habits(writePercent, nodes, MAX_UNWITNESSED);
     return new Worker(caller(api), habits, keyspace, witness, random.split());
   }
 
