@@ -80,13 +80,7 @@ final class DiskFaults {
       details.add(flipped(episode, id));
       episode.rig.process(id).resume();
     }
-    return Injury.survivable(
-        details,
-        () -> {
-          List<String> alive = ids.stream().filter(id -> episode.rig.process(id).isAlive()).toList();
-          ProcessFaults.killAtOnce(episode.rig, alive);
-          ProcessFaults.restart(episode.rig, alive);
-        });
+    return Injury.survivable(details, () -> ProcessFaults.bounce(episode.rig, ids));
   }
 
   /** Keeps a disk full, taking whatever the node frees. */

@@ -20,6 +20,7 @@ public enum FaultKind {
   PAUSE_SOME,
   PAUSE_LISTENERS,
   PAUSE_LEDGERVIEW,
+  LEFT_BEHIND,
   REBOOT_SOME,
   POWER_CUT,
   POWER_CUT_BAD_DISKS,
@@ -60,6 +61,7 @@ public enum FaultKind {
       case PAUSE_SOME -> ProcessFaults.pause(on, on.someNodes());
       case PAUSE_LISTENERS -> ProcessFaults.pause(on, on.rig.listeners);
       case PAUSE_LEDGERVIEW -> ProcessFaults.pause(on, MIRROR);
+      case LEFT_BEHIND -> ProcessFaults.leaveBehind(on);
       case REBOOT_SOME -> ProcessFaults.reboot(on, on.someNodes());
       case POWER_CUT -> outage(ProcessFaults.reboot(on, all));
       case POWER_CUT_BAD_DISKS -> DiskFaults.powerCutWithBadDisks(on);

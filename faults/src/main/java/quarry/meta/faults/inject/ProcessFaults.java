@@ -1,12 +1,20 @@
 package quarry.meta.faults.inject;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quarry.meta.faults.workload.Crew;
 import quarry.meta.launcher.Child;
+import quarry.meta.launcher.LocalCluster;
 
 /** Faults by signal. */
 final class ProcessFaults {
+  private static final Duration COMPACTION_WAIT = Duration.ofSeconds(12);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int LONGEST_CATCH_UP_MS = 3_000;
+
   private ProcessFaults() {}
 
   static Injury kill(Episode episode, List<String> wanted) throws IOException {
@@ -48,6 +56,42 @@ final class ProcessFaults {
       Disks.forgetMark(episode.rig.clusterId, id);
     }
     return killed;
+  }
+
+  /**
+   * Keeps Ledgerview and some nodes away until the others' logs have moved past them. When they
+   * are back, and likely in the middle of a snapshot, it kills them once more.
+   */
+  static Injury leaveBehind(Episode episode) throws IOException, InterruptedException {
+    Rig rig = episode.rig;
+    List<String> wanted = new ArrayList<>(episode.someNodes());
+    wanted.add(LocalCluster.LEDGERVIEW);
+    Injury away = episode.random.nextBoolean() ? kill(episode, wanted) : pause(episode, wanted);
+    List<String> others = rig.nodes().stream().filter(id -> !wanted.contains(id)).toList();
+    long index = episode.recorder.highestIndex();
+    long end = System.nanoTime() + COMPACTION_WAIT.toNanos();
+    Crew crowd = episode.workload.startCrowd();
+    while (System.nanoTime() - end < 0
+        && others.stream()
+            .flatMap(id -> rig.status(id).stream())
+            .anyMatch(status -> status.getFirstLogIndex() <= index)) {
+      Thread.sleep(POLL);
+    }
+    crowd.stop();
+    return Injury.survivable(
+        away.targets(),
+        () -> {
+          away.cure().apply();
+          Thread.sleep(episode.random.nextInt(LONGEST_CATCH_UP_MS));
+          bounce(rig, away.targets());
+        });
+  }
+
+  /** Kills and restarts those that have not ended by themselves. */
+  static void bounce(Rig rig, List<String> ids) throws IOException {
+    List<String> alive = ids.stream().filter(id -> rig.process(id).isAlive()).toList();
+    killAtOnce(rig, alive);
+    restart(rig, alive);
   }
 
   /** Runs a second copy of a process beside the first. */
