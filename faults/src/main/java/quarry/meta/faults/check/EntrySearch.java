@@ -1,6 +1,7 @@
 package quarry.meta.faults.check;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,9 +30,6 @@ final class EntrySearch {
 
   private boolean changesExplained;
 
-  /**
-   * @param unknown in order of preference
-   */
   EntrySearch(
       Rules.Objects before,
       List<Change> changes,
@@ -41,6 +39,7 @@ final class EntrySearch {
     this.answered = answered;
     answered.stream().filter(w -> w.call().outcome() == ErrorCode.OK).forEach(candidates::add);
     candidates.addAll(unknown);
+    candidates.sort(Comparator.comparingInt(EntrySearch::worthKeeping));
     states.add(before);
   }
 
@@ -56,6 +55,25 @@ final class EntrySearch {
   /** After failure, whether the fault lies with an answer rather than with a change. */
   boolean changesExplained() {
     return changesExplained;
+  }
+
+  /**
+   * Deletes and renames do not say whose they are, so an unknown one that is spent here may be
+   * missed by a later entry. Those that could explain the least elsewhere are tried first. A poor
+   * choice can raise a false alarm, but never hide a violation.
+   */
+  private static int worthKeeping(Event.Write write) {
+    if (write.steps().stream().anyMatch(step -> step.item() != null)) {
+      return 0;
+    }
+    Step step = write.steps().getFirst();
+    if (step.ifMatch() != null) {
+      return 1;
+    }
+    if (write.call().answered()) {
+      return 2;
+    }
+    return step.ifAbsent() ? 3 : 4;
   }
 
   private boolean explainFrom(int position) {

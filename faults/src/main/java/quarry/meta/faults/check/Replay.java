@@ -3,7 +3,6 @@ package quarry.meta.faults.check;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,10 +51,6 @@ final class Replay {
         unknown.computeIfAbsent(Folder.of(write), _ -> new ArrayList<>()).add(write);
       }
     }
-    // Spend a conditional write first: a plain one can explain whatever it could later.
-    Comparator<Event.Write> conditionalFirst =
-        Comparator.comparing(write -> !write.steps().getFirst().conditional());
-    unknown.values().forEach(writes -> writes.sort(conditionalFirst));
     answered.headMap(facts.log.end(), true).forEach(this::replayEntry);
   }
 

@@ -32,8 +32,4 @@ public record Step(
   public Step onlyIfMatch(String etag) {
     return new Step(key, item, to, false, etag);
   }
-
-  public boolean conditional() {
-    return ifAbsent || ifMatch != null;
-  }
 }

@@ -17,7 +17,10 @@ import java.util.stream.Stream;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 
-/** One local cluster's data folders and start marks. A node must be down or paused while its files change. */
+/**
+ * One local cluster's data folders and start marks. A node must be down or paused while its files
+ * change.
+ */
 final class Disks implements AutoCloseable {
   private static final String VOLUME_SIZE = "size=256m";
   private static final String BALLAST = "ballast";

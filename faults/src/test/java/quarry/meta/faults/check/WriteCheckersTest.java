@@ -120,6 +120,19 @@ class WriteCheckersTest {
   }
 
   @Test
+  void anUnknownDeleteIsNotSpentOnWhatSomeBatchDid() throws IOException {
+    Item other = item("f/b", "other", 5);
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.delete("f/a"));
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.delete("f/a"), Step.put(other));
+    story.put(1, FIRST);
+    story.logged(2, "f/a", null);
+    story.logged(2, "f/b", other);
+    story.put(3, SECOND);
+    story.logged(4, "f/a", null);
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
   void retryThatTakesEffectAgainIsCaught() throws IOException {
     story.logged(1, "f/a", FIRST);
     story.put(2, FIRST.at("f/a", 2));
