@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
@@ -93,13 +92,9 @@ public final class ReplicaStorage implements AutoCloseable {
     try {
       this.folder = keep(new DataFolder(disk, options));
       folder.claim();
-      StartMark mark = options.voter() ? keep(openMark(options)) : null;
-      this.voterStore = mark == null ? null : openVoter(disk, mark, host);
+      this.voterStore = options.voter() ? openVoter(disk, keep(openMark(options)), host) : null;
       this.state = openState(disk, options, host);
-      this.log = openLog(disk, options, host, mark == null ? counter -> {} : mark::logIsDurable);
-      if (voterStore != null) {
-        voterStore.judge(log.recoveredCounter());
-      }
+      this.log = openLog(disk, options, host);
       this.snapshots =
           keep(new FileSnapshots(disk, state.folder(), state, host.core(), host.onFailure()));
     } catch (IOException | RuntimeException e) {
@@ -158,9 +153,9 @@ public final class ReplicaStorage implements AutoCloseable {
         path -> LiveStore.create(disk, path, options, empty -> {}));
   }
 
-  private FileLog openLog(Disk disk, StorageOptions options, Host host, LongConsumer onDurable)
-      throws IOException {
-    FileLog.Host logHost = new FileLog.Host(disk, host.core(), onDurable, host.onFailure());
+  private FileLog openLog(Disk disk, StorageOptions options, Host host) throws IOException {
+    FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
+    FileLog.Host logHost = new FileLog.Host(disk, host.core(), counters, host.onFailure());
     return openPart(
         DataFolder.LOG,
         () -> new FileLog(folder.path(DataFolder.LOG), state.openedAt(), options.log(), logHost),

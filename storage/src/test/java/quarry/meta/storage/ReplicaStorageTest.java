@@ -108,6 +108,30 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void aLogOlderThanItsMarkIsLostWhereverItsOpeningIsInterrupted() throws IOException {
+    Calls.copyTree(data().resolve("log"), temp.resolve("old-log"));
+    try (ReplicaStorage storage = open()) {
+      Logs.fill(storage.log(), 1);
+    }
+    Calls.copyTree(temp.resolve("old-log"), data().resolve("log"));
+    for (int syncs = 0; syncs < 12; syncs++) {
+      openUntil(syncs);
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+  }
+
+  /** Opens and closes, but fails a sync on the way. Returns false if there were too few. */
+  private boolean openUntil(int goodSyncs) {
+    FailingDisk disk = new FailingDisk(goodSyncs).only(Thread.currentThread().getName());
+    try {
+      open(disk).close();
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("Input/output error");
+    }
+    return disk.hasFailed();
+  }
+
+  @Test
   void anEmptiedFolderIsLostAndCannotBeFormattedAgain() throws IOException {
     assertThatThrownBy(() -> ReplicaStorage.format(options("c", "v1"), empty -> {}))
         .hasMessageContaining("already holds a replica");
@@ -127,16 +151,11 @@ class ReplicaStorageTest {
     for (int syncs = 0; ; syncs++) {
       Disk.deleteTree(temp.resolve("marks"));
       Calls.copyTree(temp.resolve("copy"), data());
-      FailingDisk disk = new FailingDisk(syncs).only(Thread.currentThread().getName());
-      try {
-        open(disk).close();
-      } catch (IOException e) {
-        assertThat(e).hasMessageContaining("Input/output error");
-      }
+      boolean interrupted = openUntil(syncs);
       assertThat(verdict()).as("interrupted at sync %d", syncs).isEqualTo(VoterStore.Disk.LOST);
       assertThat(data().resolve("damaged").resolve(file))
           .hasSameBinaryContentAs(temp.resolve("copy").resolve(file));
-      if (!disk.hasFailed()) {
+      if (!interrupted) {
         return;
       }
     }

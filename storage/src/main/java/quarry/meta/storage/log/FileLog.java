@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
@@ -35,22 +34,30 @@ public final class FileLog implements Log, AutoCloseable {
   private final LogWriter writer;
   private final Worker reader;
   private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READS);
-  private final long recoveredCounter;
 
   // Guarded by this.
   private final LogIndex index;
   private final LogTail tail;
   private long rewrites;
 
+  /** Follows the log's write counter, which rises with every byte written. */
+  public interface Counters {
+    Counters IGNORED = new Counters() {};
+
+    /** Told what was found at start, before the log writes anything that would raise it. */
+    default void recovered(long counter) throws IOException {}
+
+    /** Told after each sync, before its completions run. */
+    default void durable(long counter) {}
+  }
+
   /**
    * What a log needs from its host.
    *
    * @param core runs completions
-   * @param onDurable told the log's write counter after each sync, before its completions run
    * @param onFailure told of a failed write, sync or read, on any thread
    */
-  public record Host(
-      Disk disk, Executor core, LongConsumer onDurable, Consumer<Throwable> onFailure) {}
+  public record Host(Disk disk, Executor core, Counters counters, Consumer<Throwable> onFailure) {}
 
   /** Creates an empty log. */
   public static void create(Disk disk, Path folder) throws IOException {
@@ -76,24 +83,20 @@ public final class FileLog implements Log, AutoCloseable {
     this.tail = new LogTail(options.tailBytes());
     this.index = LogRecovery.recover(host.disk(), folder, stateIndex);
     Segment newest = index.newest();
-    this.recoveredCounter = SegmentFile.counter(newest.sequence(), newest.end());
+    host.counters().recovered(SegmentFile.counter(newest.sequence(), newest.end()));
     this.supply =
         new SegmentSupply(host.disk(), folder, options, newest.sequence() + 1, host.onFailure());
     SegmentStart start = begin(index, index.last(), false);
     try {
       this.writer =
-          new LogWriter(host.disk(), supply, start, core, host.onDurable(), host.onFailure());
+          new LogWriter(
+              host.disk(), supply, start, core, host.counters()::durable, host.onFailure());
     } catch (IOException e) {
       supply.close();
       throw e;
     }
     this.reader = new Worker("log-reader", host.onFailure());
     writer.deleteBefore(index.oldestSequence());
-  }
-
-  /** The write counter found on disk at start, to be compared with the start mark. */
-  public long recoveredCounter() {
-    return recoveredCounter;
   }
 
   @Override

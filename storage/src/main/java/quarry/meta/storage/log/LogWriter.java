@@ -115,10 +115,8 @@ final class LogWriter implements AutoCloseable {
   void deleteBefore(long sequence) {
     enqueue(
         () -> {
-          // The start record may be what makes the old segments unnecessary.
-          if (!appender.everSynced()) {
-            appender.sync();
-          }
+          // A deletion must not reach the disk before the changes that made it safe.
+          appender.sync();
           supply.deleteBefore(sequence);
         },
         true);

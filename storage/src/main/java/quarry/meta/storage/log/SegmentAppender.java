@@ -34,11 +34,6 @@ final class SegmentAppender implements AutoCloseable {
     return written;
   }
 
-  /** Whether the start record is durable. */
-  boolean everSynced() {
-    return durable > SegmentFormat.HEADER_BYTES;
-  }
-
   void add(MessageLite body) throws IOException {
     int bytes = SegmentFormat.recordBytes(body);
     if (bytes > buffer.remaining()) {

@@ -12,15 +12,16 @@ import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.Worker;
 import quarry.meta.storage.format.Mark;
 import quarry.meta.storage.format.VoterRecord;
+import quarry.meta.storage.log.FileLog;
 
 /**
  * A voter's state in one small file, replaced whole at each save, and the verdict on its disk.
  *
- * <p>At start, call {@link #recordLoss} before repairing any damage, then {@link #judge}. Once a
- * loss is recorded the disk stays {@code LOST}, through any restart, until the first save, whose
+ * <p>At start, call {@link #recordLoss} before repairing any damage, then {@link #recovered}. Once
+ * a loss is recorded the disk stays {@code LOST}, through any restart, until the first save, whose
  * state carries the fact from there.
  */
-public final class FileVoterStore implements VoterStore, AutoCloseable {
+public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoCloseable {
   private static final StoredFile<VoterRecord> FORMAT =
       new StoredFile<>("QVOT", VoterRecord.parser());
 
@@ -68,7 +69,7 @@ public final class FileVoterStore implements VoterStore, AutoCloseable {
     this.worker = new Worker("voter-state", onFailure);
   }
 
-  /** Durably notes that the disk has lost something. Only before {@link #judge}. */
+  /** Durably notes that the disk has lost something. Only before {@link #recovered}. */
   public void recordLoss() throws IOException {
     // Pass the mark's counter, so that every older copy of this disk stays behind the next mark.
     Mark found = mark.found();
@@ -76,8 +77,9 @@ public final class FileVoterStore implements VoterStore, AutoCloseable {
     write(initial, counter + 1, true);
   }
 
-  /** Compares the disk with its mark, given the log's write counter as found at start. */
-  public void judge(long logCounter) throws IOException {
+  /** Judges the disk by its mark. */
+  @Override
+  public void recovered(long logCounter) throws IOException {
     Mark found = mark.found();
     mark.logIsDurable(logCounter);
     if (stored.getLost() || (found != null && isBehind(found, logCounter))) {
@@ -89,6 +91,11 @@ public final class FileVoterStore implements VoterStore, AutoCloseable {
       mark.stateIsDurable(initial.getStartId(), stored.getCounter());
       verdict = Disk.CURRENT;
     }
+  }
+
+  @Override
+  public void durable(long logCounter) {
+    mark.logIsDurable(logCounter);
   }
 
   private boolean isBehind(Mark found, long logCounter) {

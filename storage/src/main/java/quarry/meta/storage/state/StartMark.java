@@ -64,7 +64,7 @@ public final class StartMark implements AutoCloseable {
    * Records that the log is durable up to a counter. Until {@link #stateIsDurable} has been called
    * the file is left alone, since it would vouch for a disk that has not been judged.
    */
-  public synchronized void logIsDurable(long counter) {
+  synchronized void logIsDurable(long counter) {
     current.setLogCounter(counter);
     if (current.getStateCounter() > 0) {
       write();

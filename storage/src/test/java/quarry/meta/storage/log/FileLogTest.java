@@ -74,7 +74,7 @@ class FileLogTest {
     var core = new LinkedBlockingQueue<Runnable>();
     Disk disk = CrashDisk.withoutSyncs();
     FileLog.create(disk, folder);
-    var host = new FileLog.Host(disk, core::add, counter -> {}, failure::complete);
+    var host = new FileLog.Host(disk, core::add, FileLog.Counters.IGNORED, failure::complete);
     try (FileLog log = new FileLog(folder, 0, Logs.TINY, host)) {
       log.append(Logs.after(log.last(), 10, random));
       CompletableFuture<List<Entry>> fetched = new CompletableFuture<>();

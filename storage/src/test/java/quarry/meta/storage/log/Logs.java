@@ -27,7 +27,7 @@ public final class Logs {
 
   static FileLog open(Path folder, LogOptions options, Disk disk, Consumer<Throwable> onFailure)
       throws IOException {
-    var host = new FileLog.Host(disk, Runnable::run, counter -> {}, onFailure);
+    var host = new FileLog.Host(disk, Runnable::run, FileLog.Counters.IGNORED, onFailure);
     return new FileLog(folder, Long.MAX_VALUE, options, host);
   }
 
