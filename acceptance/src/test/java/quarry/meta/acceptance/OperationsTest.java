@@ -4,21 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.Child;
@@ -106,6 +115,70 @@ class OperationsTest {
     cluster.awaitReady();
     assertEveryNodeHolds("rotten", traffic.keys());
     assertThat(Files.readString(voter.log())).contains("Damaged data");
+  }
+
+  @Test
+  void aCursorAtEitherEndOfTheLogGetsItsDeleteOrAnErrorAndNeverAGap() throws Exception {
+    Child listener = cluster.process("listener-1");
+    client.createBucket("edges");
+    // Every entry deletes a key, so the log is sure to be cut at a delete.
+    NavigableMap<Long, String> deletedAt = new TreeMap<>();
+    client.put("edges", PutOp.of("0", 1, "e"));
+    while (deletedAt.size() < 3 || logBase(listener) <= deletedAt.firstKey()) {
+      String old = "" + deletedAt.size();
+      byte[] filler = new byte[4000];
+      new Random(deletedAt.size()).nextBytes(filler);
+      PutOp next =
+          PutOp.of("" + (deletedAt.size() + 1), filler.length, "e")
+              .body(ByteString.copyFrom(filler));
+      deletedAt.put(client.batch("edges", List.of(DeleteOp.of(old), next)).index(), old);
+      // Keeps the listener in step, so that it trims its log rather than replace it.
+      at(listener).readIndex();
+    }
+
+    assertEdgesOfTheLog(listener, deletedAt);
+    listener.stop().join();
+    listener.restart();
+    cluster.awaitReady();
+    assertEdgesOfTheLog(listener, deletedAt);
+  }
+
+  private void assertEdgesOfTheLog(Child node, NavigableMap<Long, String> deletedAt) {
+    long base;
+    List<String> found;
+    do {
+      base = logBase(node);
+      found = Stream.of(base - 1, base, base + 1).map(index -> firstDelete(node, index)).toList();
+    } while (base != logBase(node));
+
+    assertThat(found)
+        .containsExactly(
+            "CURSOR_COMPACTED",
+            deletedAt.higherEntry(base).getValue(),
+            deletedAt.higherEntry(base + 1).getValue());
+    assertThat(firstDelete(node, deletedAt.lastKey() + 1_000_000)).isEqualTo("CURSOR_AHEAD");
+  }
+
+  /** The key of the first delete after a cursor, or the error. */
+  private String firstDelete(Child node, long afterIndex) {
+    ChangeStream stream = at(node).changesAfter(new Cursor(client.clusterId(), afterIndex));
+    try {
+      return Stream.generate(() -> stream.next(Duration.ofSeconds(1)))
+          .limit(100)
+          .flatMap(List::stream)
+          .flatMap(entry -> entry.getChangesList().stream())
+          .filter(change -> change.getBucket().equals("edges") && change.hasBefore())
+          .map(change -> change.getKey().toStringUtf8())
+          .findFirst()
+          .orElseThrow();
+    } catch (QuarryException e) {
+      return e.code().name();
+    }
+  }
+
+  private long logBase(Child node) {
+    return client.admin().status(cluster.describe().node(node.id()).address()).getFirstLogIndex()
+        - 1;
   }
 
   private Session at(Child node) {
