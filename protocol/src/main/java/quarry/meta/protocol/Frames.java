@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -15,8 +16,20 @@ public final class Frames {
   /** Sent in {@code Hello} and {@code Welcome}. */
   public static final int PROTOCOL_VERSION = 1;
 
-  /** Field 1, as a varint. */
-  private static final int ID_TAG = 1 << 3;
+  /** The most that {@link #writeWithId} adds to a message's size. */
+  public static final int MAX_OVERHEAD_BYTES = Integer.BYTES + 11;
+
+  private static final int ID_FIELD = 1;
+  private static final int SCRATCH_BYTES = 256 << 10;
+
+  /** Protobuf encodes a small message fastest into an array. */
+  private static final FastThreadLocal<byte[]> SCRATCH =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[SCRATCH_BYTES];
+        }
+      };
 
   private Frames() {}
 
@@ -45,15 +58,16 @@ public final class Frames {
    * id is field 1 of both, and the last value of a field wins.
    */
   public static void writeWithId(ByteBuf out, MessageLite message, long id) {
-    int start = out.writerIndex();
-    write(out, message);
-    out.writeByte(ID_TAG);
-    long rest = id;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      out.writeByte((int) rest | 0x80);
+    int size = message.getSerializedSize() + CodedOutputStream.computeUInt64Size(ID_FIELD, id);
+    byte[] bytes = size <= SCRATCH_BYTES ? SCRATCH.get() : new byte[size];
+    try {
+      CodedOutputStream coded = CodedOutputStream.newInstance(bytes, 0, size);
+      message.writeTo(coded);
+      coded.writeUInt64(ID_FIELD, id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    out.writeByte((int) rest);
-    out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+    out.writeInt(size).writeBytes(bytes, 0, size);
   }
 
   /** Parses a frame's content. The result does not refer to the buffer. */

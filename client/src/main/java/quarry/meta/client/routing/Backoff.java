@@ -1,7 +1,12 @@
 package quarry.meta.client.routing;
 
+import java.util.concurrent.TimeUnit;
+
 /** A pause that doubles with each failure after it has passed, and ends with a success. */
 final class Backoff {
+  /** A node that has not been tried for this long starts again from the shortest pause. */
+  private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final long firstNanos;
   private final long maxNanos;
   private long pauseNanos;
@@ -15,7 +20,8 @@ final class Backoff {
   /** Failures during a pause come from requests sent before it, so they do not lengthen it. */
   void fail(long now) {
     if (!isPausing(now)) {
-      pauseNanos = Math.min(maxNanos, Math.max(firstNanos, pauseNanos * 2));
+      boolean isNewTrouble = pauseNanos == 0 || now - until > FORGET_NANOS;
+      pauseNanos = isNewTrouble ? firstNanos : Math.min(maxNanos, pauseNanos * 2);
       until = now + pauseNanos;
     }
   }
