@@ -14,8 +14,8 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 
 /**
- * Measures what a stat costs the client, against a node that does no work: four I/O threads, and two
- * that call. Not a test; journal/client.md says how to run it.
+ * Measures what a stat costs the client, against a node that does no work: four I/O threads, and
+ * two that call. Not a test; journal/client.md says how to run it.
  */
 final class StatCostBenchmark {
   private static final int CALLERS = 2;
@@ -30,7 +30,14 @@ final class StatCostBenchmark {
   private StatCostBenchmark() {}
 
   public static void main(String[] args) throws InterruptedException {
-    Reply found = Replies.ok(1, ObjectRecord.newBuilder().setSize(1L << 30).setEtag("e".repeat(32)).setModifiedMs(1L << 40).build());
+    Reply found =
+        Replies.ok(
+            1,
+            ObjectRecord.newBuilder()
+                .setSize(1L << 30)
+                .setEtag("e".repeat(32))
+                .setModifiedMs(1L << 40)
+                .build());
     try (StubNode node = new StubNode(4);
         QuarryClient client = QuarryClient.builder(List.of(node.address())).ioThreads(4).build()) {
       node.script = request -> found;
@@ -52,7 +59,9 @@ final class StatCostBenchmark {
       calls += answered.sum();
       nanos += sum(threads::getThreadCpuTime);
       bytes += sum(threads::getThreadAllocatedBytes);
-      System.out.printf("%d stats/s, %d ns and %d bytes each%n", calls / SECONDS_PER_LINE, nanos / calls, bytes / calls);
+      System.out.printf(
+          "%d stats/s, %d ns and %d bytes each%n",
+          calls / SECONDS_PER_LINE, nanos / calls, bytes / calls);
     }
   }
 
