@@ -14,8 +14,10 @@ final class Pages {
 
   private static final int STRIDE = PAGE_BYTES + Long.BYTES;
 
-  /** About 2 MiB, so that zeroing one does not hold up the apply thread. */
-  private static final int PAGES_PER_CHUNK = 1024;
+  /** One huge page, where the system gives them. Zeroing it does not hold up the apply thread. */
+  private static final int CHUNK_BYTES = 2 << 20;
+
+  private static final int PAGES_PER_CHUNK = CHUNK_BYTES / STRIDE;
 
   /** The memory budget is used up. The tree is then half changed, and must be dropped. */
   static final class FullException extends Exception {
@@ -31,7 +33,7 @@ final class Pages {
 
   Pages(long maxBytes) {
     int maxChunks = Integer.MAX_VALUE / PAGES_PER_CHUNK;
-    chunks = new MemorySegment[Math.clamp(maxBytes / STRIDE / PAGES_PER_CHUNK, 1, maxChunks)];
+    chunks = new MemorySegment[Math.clamp(maxBytes / CHUNK_BYTES, 1, maxChunks)];
   }
 
   int allocate() throws FullException {
@@ -44,7 +46,7 @@ final class Pages {
       throw new FullException();
     }
     if (allocated % PAGES_PER_CHUNK == 0) {
-      chunks[allocated / PAGES_PER_CHUNK] = arena.allocate((long) STRIDE * PAGES_PER_CHUNK, 64);
+      chunks[allocated / PAGES_PER_CHUNK] = arena.allocate(CHUNK_BYTES, CHUNK_BYTES);
     }
     return allocated++;
   }

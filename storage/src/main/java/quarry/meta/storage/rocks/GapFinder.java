@@ -1,7 +1,6 @@
 package quarry.meta.storage.rocks;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -50,7 +49,7 @@ final class GapFinder {
     return gaps;
   }
 
-  /** Call after the rows have been written. */
+  /** Takes the rows that have just been written, in key order. */
   void written(List<Row> rows) {
     List<byte[]> deleted = new ArrayList<>();
     for (Row row : rows) {
@@ -60,7 +59,7 @@ final class GapFinder {
         gaps = gaps.withRow(row.key());
       }
     }
-    deleted.sort(Arrays::compareUnsigned);
+    
     for (int i = 0; i < deleted.size(); ) {
       boolean onTrial = ++deletes % DELETES_PER_TRIAL == 0;
       i = onTrial || gaps.anyEndsAt(deleted.get(i)) ? probe(deleted, i) : i + 1;

@@ -133,9 +133,11 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public void write(List<Row> rows) {
+ // In key order, each insert finds most of its path through the write buffer still in cache. The sort is stable, so the last row for a key still wins.
+ List<Row> sorted = new ArrayList<>(rows); sorted.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
     try {
       batch.clear();
-      for (Row row : rows) {
+      for (Row row : sorted) {
         if (row.value() == null) {
           batch.delete(row.key());
         } else {
@@ -143,7 +145,7 @@ public final class RocksStore implements OrderedStore {
         }
       }
       db.write(unlogged, batch);
-      gapFinder.written(rows);
+      gapFinder.written(sorted);
     } catch (RocksDBException e) {
       throw failure("write", e);
     }
