@@ -24,7 +24,8 @@ final class TuningOptions {
       paramLabel = "SIZE",
       converter = SizeConverter.class,
       description =
-          "RocksDB's cache and write buffers, outside the heap. Default: the heap's size.")
+          "Memory outside the heap. A listener holds all records there if they fit, at about 95"
+              + " bytes a key. Default: 5/8 of what the heap leaves, up to 16 GiB.")
   private long memory;
 
   @Option(

@@ -13,6 +13,9 @@ import quarry.meta.storage.rocks.RocksStore;
 
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
+  /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
+  private static final long VOTER_STORE_BYTES = 32 << 20;
+
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
   private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), machineBytes() / 2);
@@ -34,7 +37,7 @@ final class Sizing {
         config.id(),
         isVoter(),
         LogOptions.forRetention(tuning.logRetentionBytes(), tailBytes, isVoter()),
-        tuning.memoryBytes(),
+        isVoter() ? Math.min(tuning.memoryBytes(), VOTER_STORE_BYTES) : tuning.memoryBytes(),
         StorageOptions.defaultMarkFolder());
   }
 

@@ -59,7 +59,7 @@ final class GapFinder {
         gaps = gaps.withRow(row.key());
       }
     }
-    
+
     for (int i = 0; i < deleted.size(); ) {
       boolean onTrial = ++deletes % DELETES_PER_TRIAL == 0;
       i = onTrial || gaps.anyEndsAt(deleted.get(i)) ? probe(deleted, i) : i + 1;

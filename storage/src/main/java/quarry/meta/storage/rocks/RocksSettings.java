@@ -1,52 +1,82 @@
 package quarry.meta.storage.rocks;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
-/**
- * How RocksDB is configured. The fixed settings are in two properties files beside this class, with
- * their reasons, because the Java binding has no setters for several of them.
- */
+/** How RocksDB is configured. The measurements behind this are in journal/rocksdb-settings.md. */
 final class RocksSettings {
   private static final long MIB = 1 << 20;
 
-  /** A file is compacted early if nine in ten of this many neighbouring keys are deletes. */
-  private static final int DELETE_WINDOW_KEYS = 10_000;
+  /** Flushed write buffers are merged once there are this many bytes, or files, of them. */
+  private static final long LEVEL_ZERO_BYTES = 128 * MIB;
+
+  private static final int MAX_LEVEL_ZERO_FILES = 8;
+
+  /** This many deletes in a row are worth an early flush or compaction. */
+  private static final int DENSE_DELETES = 10_000;
+
+  /** Shared by every store in the process, and never closed. */
+  private static final BloomFilter FILTER = new BloomFilter(10);
 
   private RocksSettings() {}
 
   /** The budget is for two write buffers: one that fills while the other is flushed. */
-  static Options options(long memoryBytes) throws IOException {
-    long writeBufferBytes = Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / 2;
-    Properties tables = load("tables.properties");
-    tables.setProperty("write_buffer_size", Long.toString(writeBufferBytes));
-
-    Properties database = load("database.properties");
-    try (DBOptions dbOptions = requireNonNull(DBOptions.getDBOptionsFromProps(database));
-        ColumnFamilyOptions tableOptions =
-            requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables));
-        TablePropertiesCollectorFactory compactDeletes =
-            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                DELETE_WINDOW_KEYS, DELETE_WINDOW_KEYS * 9 / 10, 0)) {
-      Options options = new Options(dbOptions, tableOptions);
-      options.setTablePropertiesCollectorFactory(List.of(compactDeletes));
-      return options;
-    }
+  static Options options(long memoryBytes) {
+    long bufferBytes = Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / 2;
+    return promptAboutDeletes()
+        .setTableFormatConfig(tables())
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Saves a system call and a copy. A block's checksum is still verified on every read.
+        .setAllowMmapReads(true)
+        .setWriteBufferSize(bufferBytes)
+        .setLevel0FileNumCompactionTrigger(
+            (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setAllowConcurrentMemtableWrite(false)
+        // One flush and two compactions.
+        .setMaxBackgroundJobs(3)
+        // A reader that drops the last reference to a file or buffer must not have to free it.
+        .setAvoidUnnecessaryBlockingIO(true)
+        // Writes files back steadily, so that the Raft log's fsync never waits behind a whole one.
+        .setBytesPerSync(MIB)
+        .setMaxLogFileSize(4 * MIB)
+        .setKeepLogFileNum(2);
   }
 
-  private static Properties load(String name) throws IOException {
-    try (InputStream in = RocksSettings.class.getResourceAsStream(name)) {
-      Properties properties = new Properties();
-      properties.load(in);
-      return properties;
+  private static BlockBasedTableConfig tables() {
+    return new BlockBasedTableConfig()
+        // The namespace caches rows and pages itself, so this would see only reads that rarely
+        // repeat.
+        .setNoBlockCache(true)
+        // Indexes then stay in the mapped files, and the process's own memory does not grow with
+        // keys.
+        .setEnableIndexCompression(false)
+        // A search ends by reading a few cache lines in a row, instead of four more at random.
+        .setIndexBlockRestartInterval(16)
+        .setFilterPolicy(FILTER);
+  }
+
+  /** Deletes in random order leave no {@link Gaps}, so RocksDB has to get rid of them soon. */
+  private static Options promptAboutDeletes() {
+    // The Java binding has no setter for this one.
+    Properties tables = new Properties();
+    tables.setProperty("memtable_op_scan_flush_trigger", Integer.toString(DENSE_DELETES));
+    try (DBOptions database = new DBOptions();
+        ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables);
+        TablePropertiesCollectorFactory compactEarly =
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                DENSE_DELETES, DENSE_DELETES * 9 / 10, 0)) {
+      Options options = new Options(database, family);
+      options.setTablePropertiesCollectorFactory(List.of(compactEarly));
+      return options;
     }
   }
 }

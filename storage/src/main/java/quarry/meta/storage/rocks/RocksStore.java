@@ -36,8 +36,11 @@ public final class RocksStore implements OrderedStore {
   /** A memory budget for nodes with about 256 MiB in all. */
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
-  /** It makes no use of a larger budget. */
-  public static final long MAX_MEMORY_BYTES = 128 << 20;
+  /**
+   * It makes no use of a larger budget: inserts into bigger write buffers miss the processor's
+   * cache.
+   */
+  public static final long MAX_MEMORY_BYTES = 64 << 20;
 
   /** Idle cursors hold on to old files, so they are dropped about once a second under load. */
   private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
@@ -133,8 +136,10 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public void write(List<Row> rows) {
- // In key order, each insert finds most of its path through the write buffer still in cache. The sort is stable, so the last row for a key still wins.
- List<Row> sorted = new ArrayList<>(rows); sorted.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
+    // In key order, each insert finds most of its path through the write buffer still in cache. The
+    // sort is stable, so the last row for a key still wins.
+    List<Row> sorted = new ArrayList<>(rows);
+    sorted.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
     try {
       batch.clear();
       for (Row row : sorted) {
