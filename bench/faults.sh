@@ -28,7 +28,7 @@ pause_leader() { pause "$(pid "$(first leader)")"; }
 kill_leader() { kill -KILL "$(pid "$(first leader)")"; }
 faults=(nothing transfer_leader pause_listener kill_listener kill_follower pause_leader kill_leader)
 
-start=$(($(date +%s) + 4))
+start=$(($(date +%s) + 12))
 "$quarry" bench --dir "$dir" --reads "${2:-50000}" --writes "${3:-10000}" --warm-up $WARM_UP --start-at $start \
   --seconds $((${#faults[@]} * SECONDS_PER_FAULT)) --timeline "$dir/timeline.csv" >"$dir/bench.log" 2>&1 &
 bench=$!
