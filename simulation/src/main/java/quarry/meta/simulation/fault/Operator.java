@@ -1,5 +1,6 @@
 package quarry.meta.simulation.fault;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -65,24 +66,27 @@ public final class Operator {
   }
 
   /**
-   * Starts what is down, and does what the status advises: restarts an unverified voter whose
-   * configuration still names one that was removed.
+   * Starts what is down. Restarts, with a current configuration, an unverified voter that waits for one that was removed, and a listener that was cut off while every voter that it knows was replaced.
    */
   public void repair() {
     for (Machine machine : cluster.inService()) {
       Node node = machine.node();
-      if (node != null && machine.isVoter() && !node.isVerified() && hasOldConfiguration(node)) {
+      if (node != null && (machine.isVoter() ? awaitsRemovedVoter(node) : knowsNoMember(node))) {
         machine.kill();
       }
       machine.start();
     }
   }
 
-  private boolean hasOldConfiguration(Node node) {
-    return !cluster.voters().stream()
-        .map(Machine::peer)
-        .toList()
-        .containsAll(node.configuredVoters());
+  private boolean awaitsRemovedVoter(Node node) {
+    return !node.isVerified()
+        && !cluster.voters().stream().map(Machine::peer).toList().containsAll(node.configuredVoters());
+  }
+
+  private boolean knowsNoMember(Node node) {
+    return !node.replica().gate().isServing()
+        && Stream.concat(node.configuredVoters().stream(), node.replica().status().voters().stream())
+            .noneMatch(peer -> cluster.isMember(cluster.machine(peer.id())));
   }
 
   private void add(Machine machine) {
