@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.relay.RelayTree;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 
@@ -25,6 +26,9 @@ public final class ListenerReplica implements Replica {
   public ListenerReplica(ReplicaSettings settings, Host host) {
     this.host = host;
     this.applier = new Applier(settings, host);
+    // Its seeds may all have been replaced since it was configured.
+    Basis basis = applier.applied();
+    voters.learn(0, "", basis.getMembership(), basis.getPosition().getTerm());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
   }

@@ -1,9 +1,9 @@
 package quarry.meta.simulation.fault;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
@@ -66,7 +66,9 @@ public final class Operator {
   }
 
   /**
-   * Starts what is down. Restarts, with a current configuration, an unverified voter that waits for one that was removed, and a listener that was cut off while every voter that it knows was replaced.
+   * Starts what is down. Restarts, with a current configuration, an unverified voter that waits for
+   * one that was removed, and a listener that was cut off while every voter that it knows was
+   * replaced.
    */
   public void repair() {
     for (Machine machine : cluster.inService()) {
@@ -80,12 +82,16 @@ public final class Operator {
 
   private boolean awaitsRemovedVoter(Node node) {
     return !node.isVerified()
-        && !cluster.voters().stream().map(Machine::peer).toList().containsAll(node.configuredVoters());
+        && !cluster.voters().stream()
+            .map(Machine::peer)
+            .toList()
+            .containsAll(node.configuredVoters());
   }
 
   private boolean knowsNoMember(Node node) {
     return !node.replica().gate().isServing()
-        && Stream.concat(node.configuredVoters().stream(), node.replica().status().voters().stream())
+        && Stream.concat(
+                node.configuredVoters().stream(), node.replica().status().voters().stream())
             .noneMatch(peer -> cluster.isMember(cluster.machine(peer.id())));
   }
 
