@@ -62,7 +62,9 @@ final class Replay {
       InputStream in = new BufferedInputStream(socket.getInputStream());
       while (true) {
         long turn = next.getAndIncrement();
-        if (length.isZero() ? turn >= requests.size() : System.nanoTime() - start > length.toNanos()) {
+        if (length.isZero()
+            ? turn >= requests.size()
+            : System.nanoTime() - start > length.toNanos()) {
           return true;
         }
         byte[] request = requests.get((int) (turn % requests.size()));

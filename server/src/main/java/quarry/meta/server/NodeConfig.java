@@ -93,7 +93,7 @@ public record NodeConfig(
           orDefault(memoryBytes, Sizing.defaultMemoryBytes()),
           orDefault(
               snapshotBytesPerSecond, Math.min(machine.availableProcessors(), 8) * (24L << 20)),
-          (int) orDefault(maxChildren, machine.availableProcessors() == 1 ? 4 : 8),
+          (int) orDefault(maxChildren, machine.availableProcessors() == 1 ? 4 : 6),
           orDefault(auditIntervalMs, 3_600_000));
     }
 

@@ -14,6 +14,9 @@ final class Balancer {
   /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
   private static final int BURST = 64;
 
+  /** About the time between a listener's checks, so that the replies share a packet too. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /** A full subset swaps one member in one refresh out of this many, so new listeners get work. */
   private static final int SWAP_ONE_IN = 8;
 
@@ -30,6 +33,7 @@ final class Balancer {
   private long updatedAt;
   private @Nullable Link burstLink;
   private int burstLeft;
+  private long burstAt;
 
   Balancer(
       RoutingOptions options,
@@ -54,18 +58,18 @@ final class Balancer {
   /** Returns null if the read must wait. */
   @Nullable Link pick(long now) {
     Link link = burstLink;
-    if (link == null || burstLeft-- <= 0 || !link.isOpen() || link.remote.isRefusing(now)) {
+    if (link == null
+        || burstLeft-- <= 0
+        || now - burstAt > BURST_NANOS
+        || !link.isOpen()
+        || link.remote.isRefusing(now)) {
       Remote remote = choose(null, now);
       link = remote == null ? null : remote.nextLink();
       burstLink = link;
+      burstAt = now;
       burstLeft = BURST - 1;
     }
     return link;
-  }
-
-  /** The reads so far have been flushed, so the next may go elsewhere at no cost. */
-  void endBurst() {
-    burstLink = null;
   }
 
   /** Returns a node other than the slow one that is making progress, if there is one. */

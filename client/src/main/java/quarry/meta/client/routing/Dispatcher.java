@@ -67,11 +67,6 @@ public final class Dispatcher {
     }
   }
 
-  /** Tells that everything sent so far has been flushed. */
-  public void onFlushed() {
-    router.balancer.endBurst();
-  }
-
   /** Does what is due, and returns the nanoseconds until the next poll. */
   public long poll() {
     if (closed) {
@@ -95,7 +90,6 @@ public final class Dispatcher {
     } else if (busy) {
       router.discovery.refresh(now);
     }
-    router.balancer.endBurst();
     return busy || router.hasWaiting() ? BUSY_POLL_NANOS : IDLE_POLL_NANOS;
   }
 

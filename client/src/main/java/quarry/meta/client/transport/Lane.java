@@ -33,7 +33,7 @@ final class Lane {
       int capacity) {
     this.loop = loop;
     this.capacity = capacity;
-    NettyNetwork network = new NettyNetwork(loop, tls, this::onFlushed);
+    NettyNetwork network = new NettyNetwork(loop, tls);
     this.dispatcher =
         new Dispatcher(options, identity, network, System::nanoTime, new SplittableRandom());
   }
@@ -75,10 +75,6 @@ final class Lane {
 
   void close() {
     loop.execute(dispatcher::close);
-  }
-
-  private void onFlushed() {
-    dispatcher.onFlushed();
   }
 
   private void poll() {

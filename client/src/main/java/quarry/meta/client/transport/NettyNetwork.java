@@ -18,14 +18,12 @@ import quarry.meta.client.routing.Network;
 final class NettyNetwork implements Network {
   private final EventLoop loop;
   private final @Nullable Supplier<SslContext> tls;
-  private final Runnable onFlushed;
   private final List<NettyConnection> unflushed = new ArrayList<>();
   private final Runnable flushTask = this::flush;
 
-  NettyNetwork(EventLoop loop, @Nullable Supplier<SslContext> tls, Runnable onFlushed) {
+  NettyNetwork(EventLoop loop, @Nullable Supplier<SslContext> tls) {
     this.loop = loop;
     this.tls = tls;
-    this.onFlushed = onFlushed;
   }
 
   @Override
@@ -50,6 +48,5 @@ final class NettyNetwork implements Network {
       unflushed.get(i).flush();
     }
     unflushed.clear();
-    onFlushed.run();
   }
 }

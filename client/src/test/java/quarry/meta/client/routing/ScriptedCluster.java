@@ -153,7 +153,6 @@ final class ScriptedCluster implements Network {
   Result start(Request request, @Nullable String node, boolean retry) {
     Result result = new Result(request, node, retry);
     dispatcher.submit(result);
-    dispatcher.onFlushed();
     return result;
   }
 

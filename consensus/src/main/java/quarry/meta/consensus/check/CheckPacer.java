@@ -1,6 +1,5 @@
 package quarry.meta.consensus.check;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -13,7 +12,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class CheckPacer {
   /** Bounds the load on the voters when the round trip is very short. */
-  static final long MIN_GAP_NANOS = MICROSECONDS.toNanos(500);
+  static final long MIN_GAP_NANOS = MILLISECONDS.toNanos(1);
 
   /** Bounds what pacing adds to a read's wait at each level of the tree. */
   static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(4);
@@ -21,7 +20,8 @@ final class CheckPacer {
   /** A check unanswered for this long may be lost. Its successor answers for it. */
   static final long RETRY_NANOS = MILLISECONDS.toNanos(25);
 
-  private static final int CHECKS_PER_ROUND_TRIP = 3;
+  /** More would shorten the wait for a check to start, and lengthen the queue at the leader. */
+  private static final int CHECKS_PER_ROUND_TRIP = 2;
 
   /** With this many unanswered, more would not help, and only retries start. */
   private static final int MAX_UNANSWERED = 12;
