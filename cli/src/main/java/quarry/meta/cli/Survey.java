@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryException;
@@ -32,6 +33,10 @@ final class Survey {
     }
   }
 
+  /** A thousand TLS handshakes at once would time out, and healthy nodes would look dead. */
+  private static final int ASKED_AT_ONCE = 64;
+
+  private final Semaphore window = new Semaphore(ASKED_AT_ONCE);
   private final ClusterAdmin admin;
   private final Map<String, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
   private final Map<String, NodeStatus> answers = new TreeMap<>();
@@ -64,7 +69,7 @@ final class Survey {
   private void askAll(Collection<String> addresses, boolean tree) {
     addresses.stream()
         .filter(address -> !address.isEmpty())
-        .forEach(address -> asked.computeIfAbsent(address, _ -> admin.statusAsync(address, tree)));
+        .forEach(address -> asked.computeIfAbsent(address, _ -> ask(address, tree)));
     asked.forEach(
         (address, result) -> {
           try {
@@ -74,6 +79,11 @@ final class Survey {
                 address, String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
           }
         });
+  }
+
+  private CompletableFuture<NodeStatus> ask(String address, boolean tree) {
+    window.acquireUninterruptibly();
+    return admin.statusAsync(address, tree).whenComplete((_, _) -> window.release());
   }
 
   /** The answer to believe on membership: the newest leader's, or else the most advanced. */

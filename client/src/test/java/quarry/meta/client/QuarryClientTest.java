@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
@@ -84,6 +85,24 @@ class QuarryClientTest {
               assertThat(failure.code()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
               assertThat(failure.index()).isEqualTo(9);
             });
+  }
+
+  @Test
+  void changeStreamAsksAgainWhenCompactedAndNeverSkips() {
+    List<Long> cursors = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          cursors.add(request.getReadChanges().getAfterIndex());
+          return cursors.size() == 2
+              ? Replies.ok(30, ChangePage.newBuilder().setLastIndex(20).build())
+              : Replies.error(ErrorCode.CURSOR_COMPACTED, "gone");
+        };
+    ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));
+    assertThat(stream.next(Duration.ZERO)).isEmpty();
+    assertThat(stream.lag()).isEqualTo(10);
+    assertThatThrownBy(() -> stream.next(Duration.ZERO)).hasMessage("gone");
+    assertThat(stream.cursor().index()).isEqualTo(20);
+    assertThat(cursors).startsWith(7L, 7L, 20L).containsOnly(7L, 20L);
   }
 
   @Test
