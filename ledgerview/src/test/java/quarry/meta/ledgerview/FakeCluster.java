@@ -197,7 +197,7 @@ final class FakeCluster implements Source {
     if (after < (random.nextDouble() < freshInstalls ? applied : compactedIndex)) {
       return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
     }
-    long last = Math.min(applied, after + PAGE_ITEMS);
+    long last = Math.min(applied, after + 1 + random.nextInt(PAGE_ITEMS));
     ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last);
     log.subList((int) after + 1, (int) last + 1).stream()
         .filter(entry -> entry.getChangesCount() > 0)

@@ -1,19 +1,32 @@
 package quarry.meta.ledgerview.mirror;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
-/** The log after some index, with no gap and no repeat. Holds one page and has one in flight. */
+/**
+ * The log after some index, with no gap and no repeat. Holds one page at a time.
+ *
+ * <p>Where a page ends is known only once it has come, so to drain a backlog the feed guesses where
+ * later pages should begin, and asks for several at once. It skips what two pages share, and fills
+ * any gap between them with another request.
+ */
 final class ChangeFeed {
+  private static final int MAX_IN_FLIGHT = 8;
+
+  private record Fetch(long afterIndex, SourceReader.Call<ChangePage> call) {}
+
   private final SourceReader source;
   private final Queue<ChangeEntry> entries = new ArrayDeque<>();
-  private SourceReader.@Nullable Call<ChangePage> call;
+  private final Deque<Fetch> inFlight = new ArrayDeque<>();
   private long fetchedIndex;
   private long sourceIndex;
+
+  /** How many entries a full page is expected to hold at least; 0 while pages are not full. */
+  private long stride;
 
   ChangeFeed(SourceReader source, long afterIndex) {
     this.source = source;
@@ -21,33 +34,41 @@ final class ChangeFeed {
     this.sourceIndex = afterIndex;
   }
 
-  /** Asks for the next page, unless it has been asked for. */
+  /** Asks for the next page unless it has been asked for, and in a backlog for later ones too. */
   void fetch() {
-    if (call == null) {
-      call = source.changes(fetchedIndex);
+    if (!isFetching()) {
+      inFlight.addFirst(new Fetch(fetchedIndex, source.changes(fetchedIndex)));
+    }
+    long guess = Math.max(fetchedIndex, inFlight.getLast().afterIndex) + stride;
+    for (; stride > 0 && guess < sourceIndex && inFlight.size() < MAX_IN_FLIGHT; guess += stride) {
+      inFlight.addLast(new Fetch(guess, source.changes(guess)));
     }
   }
 
+  /** Whether a page that follows on without a gap has been asked for. */
   boolean isFetching() {
-    return call != null;
+    return !inFlight.isEmpty() && inFlight.getFirst().afterIndex <= fetchedIndex;
   }
 
   /**
-   * Takes the page in flight if it has come and the last is used up, and returns whether it did.
+   * Takes the next page if it has come and the last is used up, and returns whether it did.
    *
-   * @throws QuarryException if the fetch failed; it may be made again
+   * @throws quarry.meta.client.QuarryException if the fetch failed; it may be made again
    */
   boolean receive() {
-    SourceReader.Call<ChangePage> done = call;
-    if (done == null || !done.isDone() || !entries.isEmpty()) {
+    if (!isFetching() || !inFlight.getFirst().call.isDone() || !entries.isEmpty()) {
       return false;
     }
-    call = null;
-    SourceReader.Answer<ChangePage> answer = done.get();
-    checkOrder(answer.body());
-    entries.addAll(answer.body().getEntriesList());
-    fetchedIndex = answer.body().getLastIndex();
+    Fetch done = inFlight.removeFirst();
+    SourceReader.Answer<ChangePage> answer = done.call.get();
+    ChangePage page = answer.body();
+    checkOrder(done.afterIndex, page);
+    page.getEntriesList().stream().filter(e -> e.getIndex() > fetchedIndex).forEach(entries::add);
+    fetchedIndex = Math.max(fetchedIndex, page.getLastIndex());
     sourceIndex = Math.max(answer.index(), fetchedIndex);
+    // A little short, since an overlap costs less than a gap.
+    long span = page.getLastIndex() - done.afterIndex;
+    stride = page.getLastIndex() < answer.index() ? span - span / 8 : 0;
     return true;
   }
 
@@ -72,15 +93,15 @@ final class ChangeFeed {
     return sourceIndex;
   }
 
-  private void checkOrder(ChangePage page) {
-    long previous = fetchedIndex;
+  private static void checkOrder(long afterIndex, ChangePage page) {
+    long previous = afterIndex;
     boolean ordered = true;
     for (ChangeEntry entry : page.getEntriesList()) {
       ordered &= entry.getIndex() > previous;
       previous = entry.getIndex();
     }
     if (!ordered || page.getLastIndex() < previous) {
-      throw new IllegalStateException("the changes after " + fetchedIndex + " are out of order");
+      throw new IllegalStateException("the changes after " + afterIndex + " are out of order");
     }
   }
 }

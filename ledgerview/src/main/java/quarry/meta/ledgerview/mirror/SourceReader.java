@@ -24,11 +24,8 @@ public final class SourceReader {
   /** A listener's default lag limit. Every answer names its index, so age costs no accuracy. */
   private static final int STALENESS_MS = 2000;
 
-  /** Several thousand changes, so that a round trip costs little beside a page. */
-  private static final int CHANGE_PAGE_BYTES = 1 << 20;
-
   /** Several are in flight at once. Larger ones are humongous objects to a node's collector. */
-  private static final int SCAN_PAGE_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 256 << 10;
 
   /** How long the source holds a request for changes while there are none. */
   private static final int LONG_POLL_MS = 1000;
@@ -55,7 +52,7 @@ public final class SourceReader {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
-            .setMaxBytes(CHANGE_PAGE_BYTES)
+            .setMaxBytes(PAGE_BYTES)
             .setWaitMs(LONG_POLL_MS);
     return call(stale(afterIndex).setReadChanges(read), ChangePage.parser());
   }
@@ -63,7 +60,7 @@ public final class SourceReader {
   /** The page is exact at whatever index its reply names. */
   Call<ScanPage> scan(Scan range, long minIndex) {
     return call(
-        stale(minIndex).setScan(range.toBuilder().setMaxBytes(SCAN_PAGE_BYTES)), ScanPage.parser());
+        stale(minIndex).setScan(range.toBuilder().setMaxBytes(PAGE_BYTES)), ScanPage.parser());
   }
 
   /** Asks where to divide the namespace. The pin that comes with the answer is left to expire. */
