@@ -1,9 +1,6 @@
 package quarry.meta.consensus;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadChecks;
-import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -13,10 +10,10 @@ import quarry.meta.consensus.wire.PeerMessage;
  * A replica that never votes or leads. It is fed through the relay tree, and its log holds only
  * committed entries. No voter ever waits for it.
  */
-public final class ListenerReplica implements Replica {
+public final class ListenerReplica extends AbstractReplica {
   private final Host host;
   private final Applier applier;
-  private final KnownVoters voters = new KnownVoters();
+
   private final ReplicaParts parts;
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
@@ -30,7 +27,8 @@ public final class ListenerReplica implements Replica {
     Basis basis = applier.applied();
     voters.learn(0, "", basis.getMembership(), basis.getPosition().getTerm());
     this.parts =
-        new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
+        new ReplicaParts(
+            settings, host, applier, new KnownVoters(), new ListenerProgress(), () -> null);
   }
 
   @Override
@@ -41,11 +39,6 @@ public final class ListenerReplica implements Replica {
   @Override
   public void onDisconnected(Peer peer) {
     parts.tree().onDisconnected(peer);
-  }
-
-  @Override
-  public void requestCheck() {
-    parts.checks().request();
   }
 
   @Override
@@ -62,23 +55,8 @@ public final class ListenerReplica implements Replica {
   }
 
   @Override
-  public ReadGate gate() {
-    return parts.checks().gate();
-  }
-
-  @Override
-  public ReplicaStatus status() {
-    return parts.status();
-  }
-
-  @Override
-  public @Nullable Peer leader() {
-    return voters.leader();
-  }
-
-  @Override
-  public List<NodeInfo> directory() {
-    return parts.tree().directory();
+  ReplicaParts parts() {
+    return parts;
   }
 
   private final class ListenerProgress implements Progress {

@@ -52,6 +52,10 @@ final class ReplicaParts {
     this.tree = new RelayTree(settings, host, progress, voters, new TreeOwner());
   }
 
+  KnownVoters voters() {
+    return voters;
+  }
+
   ReadChecks checks() {
     return checks;
   }

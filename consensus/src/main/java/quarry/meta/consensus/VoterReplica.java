@@ -1,14 +1,12 @@
 package quarry.meta.consensus;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.check.ReadChecks;
-import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.check.Witness;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
@@ -27,7 +25,7 @@ import quarry.meta.consensus.wire.Position;
  * <p>While it needs a checkpoint its part in Raft is suspended: it spools committed entries from
  * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
  */
-public final class VoterReplica implements Replica {
+public final class VoterReplica extends AbstractReplica {
   private static final Logger LOG = LoggerFactory.getLogger(VoterReplica.class);
 
   private static final Verdict CATCHING_UP =
@@ -122,11 +120,6 @@ public final class VoterReplica implements Replica {
   }
 
   @Override
-  public void requestCheck() {
-    parts.checks().request();
-  }
-
-  @Override
   public long poll() {
     long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);
     if (raft == null && !syncingToJoin && !applier.needsSnapshot()) {
@@ -143,23 +136,8 @@ public final class VoterReplica implements Replica {
   }
 
   @Override
-  public ReadGate gate() {
-    return parts.checks().gate();
-  }
-
-  @Override
-  public ReplicaStatus status() {
-    return parts.status();
-  }
-
-  @Override
-  public @Nullable Peer leader() {
-    return voters.leader();
-  }
-
-  @Override
-  public List<NodeInfo> directory() {
-    return parts.tree().directory();
+  ReplicaParts parts() {
+    return parts;
   }
 
   private long pollRaft(Raft active) {

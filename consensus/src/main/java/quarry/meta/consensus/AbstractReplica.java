@@ -1,0 +1,36 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.wire.NodeInfo;
+
+/** What a voter and a listener both hand straight to their parts. */
+abstract class AbstractReplica implements Replica {
+  abstract ReplicaParts parts();
+
+  @Override
+  public void requestCheck() {
+    parts().checks().request();
+  }
+
+  @Override
+  public ReadGate gate() {
+    return parts().checks().gate();
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return parts().status();
+  }
+
+  @Override
+  public @Nullable Peer leader() {
+    return parts().voters().leader();
+  }
+
+  @Override
+  public List<NodeInfo> directory() {
+    return parts().tree().directory();
+  }
+}
