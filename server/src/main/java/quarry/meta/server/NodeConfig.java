@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.protocol.Addresses;
 
 /**
  * A node's settings. The file lives outside the data folder, so that it survives a lost disk.
@@ -113,6 +114,11 @@ public record NodeConfig(
     require(dataDir != null, "\"dataDir\" is missing");
     require(voters != null && !voters.isEmpty(), "\"voters\" must name at least one node");
     advertise = Objects.requireNonNullElse(advertise, listen);
+    Addresses.parse(advertise);
+    for (Peer voter : voters) {
+      require(voter != null && voter.address() != null, "each of \"voters\" needs an \"address\"");
+      Addresses.parse(voter.address());
+    }
     voters = List.copyOf(voters);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
   }
@@ -142,6 +148,11 @@ public record NodeConfig(
     Path next = file.resolveSibling(file.getFileName() + ".next");
     Files.writeString(next, settings.toPrettyString() + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
     Files.move(next, file, ATOMIC_MOVE);
+  }
+
+  public NodeConfig withTuning(Tuning other) {
+    return new NodeConfig(
+        version, id, role, clusterId, listen, advertise, dataDir, voters, credentials, other);
   }
 
   public Peer self() {

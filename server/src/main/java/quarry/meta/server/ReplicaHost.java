@@ -50,7 +50,12 @@ final class ReplicaHost {
     writes = lifetime.keep(new WritePath(state, core, this::fail));
     peers =
         new PeerNetwork(
-            config.clusterId(), config.self(), access, core, lifetime.loops("bulk", 1).next());
+            config.clusterId(),
+            config.self(),
+            !sizing.isVoter(),
+            access,
+            core,
+            lifetime.loops("bulk", 1).next());
     // The core thread stops first, since it calls all of the above.
     lifetime.keep(() -> Lifetime.stop(core.eventLoop()));
     Host host =

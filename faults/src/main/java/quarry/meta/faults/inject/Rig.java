@@ -60,7 +60,7 @@ public final class Rig implements AutoCloseable {
             .small()
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
-            .configure(Rig::tuned);
+            .configure(config -> config.withTuning(TUNING));
     try {
       for (String id : tmpfs ? ON_TMPFS : List.<String>of()) {
         disks.mount(id);
@@ -151,19 +151,5 @@ public final class Rig implements AutoCloseable {
         Disks.forgetMark(clusterId, id);
       }
     }
-  }
-
-  private static NodeConfig tuned(NodeConfig config) {
-    return new NodeConfig(
-        config.version(),
-        config.id(),
-        config.role(),
-        config.clusterId(),
-        config.listen(),
-        config.advertise(),
-        config.dataDir(),
-        config.voters(),
-        config.credentials(),
-        TUNING);
   }
 }

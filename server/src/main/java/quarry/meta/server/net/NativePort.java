@@ -42,6 +42,7 @@ public final class NativePort {
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
             .setClusterId(clusterId)
             .setNodeId(nodeId)
+            .setListener(peers.isOnListener())
             .build();
     this.requests = requests;
     this.peers = peers;
@@ -108,7 +109,10 @@ public final class NativePort {
       if (hello.hasPeer()) {
         PeerHello peer = hello.getPeer();
         peers.adopt(
-            channel, new Peer(peer.getNodeId(), peer.getAddress()), LANES.get(peer.getLane()));
+            channel,
+            new Peer(peer.getNodeId(), peer.getAddress()),
+            peer.getListener(),
+            LANES.get(peer.getLane()));
       } else {
         channel
             .pipeline()

@@ -35,18 +35,22 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final long createdNanos = System.nanoTime();
   private volatile Peer peer;
   private boolean greeted;
+  private boolean saysListener;
   private boolean refused;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
 
-  /**
-   * @param greeted whether the peer has already introduced itself, as one that dialled us has
-   */
-  PeerLink(PeerNetwork network, Peer peer, Lane lane, boolean greeted) {
+  PeerLink(PeerNetwork network, Peer peer, Lane lane) {
     this.network = network;
     this.peer = peer;
     this.lane = lane;
-    this.greeted = greeted;
+  }
+
+  /** The peer has introduced itself. On loopback, its own word is all that tells its role. */
+  void greeted(Peer named, boolean asListener) {
+    peer = named;
+    saysListener = asListener;
+    greeted = true;
   }
 
   Peer peer() {
@@ -125,7 +129,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     CodedInputStream in =
         UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame)).newCodedInput();
     in.enableAliasing(true);
-    network.received(peer, PeerMessage.parseFrom(in));
+    network.received(peer, saysListener, PeerMessage.parseFrom(in));
   }
 
   private void onWelcome(ChannelHandlerContext context, Welcome welcome) {
@@ -139,8 +143,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       context.close();
       return;
     }
-    peer = new Peer(welcome.getNodeId(), peer.address());
-    greeted = true;
+    greeted(new Peer(welcome.getNodeId(), peer.address()), welcome.getListener());
   }
 
   @Override

@@ -8,10 +8,15 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport;
+import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Frames;
@@ -52,10 +58,17 @@ public final class PeerNetwork implements Transport {
   /** Above any sender's window, so that only a peer that has stopped reading gets there. */
   private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(32 << 20, 64 << 20);
 
+  /**
+   * Looking a name up blocks, which the core thread must not. Each route has one look-up at most.
+   */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolve").daemon().factory());
+
   private record Route(String address, Lane lane) {}
 
   private final String clusterId;
   private final Peer self;
+  private final boolean listener;
   private final Access access;
   private final PolledLoop core;
   private final EventLoop bulkLoop;
@@ -67,9 +80,15 @@ public final class PeerNetwork implements Transport {
   private volatile long warnedNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   public PeerNetwork(
-      String clusterId, Peer self, Access access, PolledLoop core, EventLoop bulkLoop) {
+      String clusterId,
+      Peer self,
+      boolean listener,
+      Access access,
+      PolledLoop core,
+      EventLoop bulkLoop) {
     this.clusterId = clusterId;
     this.self = self;
+    this.listener = listener;
     this.core = core;
     this.bulkLoop = bulkLoop;
     this.access = access;
@@ -107,6 +126,10 @@ public final class PeerNetwork implements Transport {
     return sentBytes.sum();
   }
 
+  boolean isOnListener() {
+    return listener;
+  }
+
   /** Writes what has been sent since the last call, with one system call per link. */
   public void flush() {
     for (PeerLink link : unflushed) {
@@ -119,8 +142,9 @@ public final class PeerNetwork implements Transport {
    * Takes over a connection that a peer opened, and moves it to its lane's loop. Called on the
    * channel's loop.
    */
-  void adopt(Channel channel, Peer peer, Lane lane) {
-    PeerLink link = new PeerLink(this, peer, lane, true);
+  void adopt(Channel channel, Peer peer, boolean saysListener, Lane lane) {
+    PeerLink link = new PeerLink(this, peer, lane);
+    link.greeted(peer, saysListener);
     configure(channel);
     channel.pipeline().addLast(link);
     Runnable register =
@@ -129,7 +153,7 @@ public final class PeerNetwork implements Transport {
     channel.eventLoop().execute(() -> channel.deregister().addListener(done -> register.run()));
   }
 
-  void received(Peer from, PeerMessage message) {
+  void received(Peer from, boolean saysListener, PeerMessage message) {
     if (!message.getRevocations().isEmpty()) {
       access.offerRevocations(message.getRevocations());
       return;
@@ -137,7 +161,7 @@ public final class PeerNetwork implements Transport {
     onCore(
         () -> {
           if (replica != null) {
-            replica.onMessage(from, access.isVoter(from.id()), message);
+            replica.onMessage(from, access.isVoter(from.id()) && !saysListener, message);
           }
         });
   }
@@ -185,9 +209,28 @@ public final class PeerNetwork implements Transport {
   }
 
   private PeerLink dial(Peer to, Route route) {
-    PeerLink link = new PeerLink(this, to, route.lane(), false);
+    PeerLink link = new PeerLink(this, to, route.lane());
     links.put(route, link);
     tellRevocations(link);
+    RESOLVER.execute(() -> resolveAndConnect(link, route));
+    return link;
+  }
+
+  /** The address is another node's word, so a bad one must fail no more than this link. */
+  private void resolveAndConnect(PeerLink link, Route route) {
+    try {
+      InetSocketAddress named = Addresses.parse(route.address());
+      connect(
+          link,
+          route,
+          new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort()));
+    } catch (IllegalArgumentException | UnknownHostException e) {
+      refused(link.peer(), e.toString());
+      core.execute(() -> closed(link));
+    }
+  }
+
+  private void connect(PeerLink link, Route route, InetSocketAddress address) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(loopFor(route.lane()))
@@ -202,7 +245,7 @@ public final class PeerNetwork implements Transport {
                     channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
                   }
                 })
-            .connect(Addresses.parse(to.address()));
+            .connect(address);
     Channel channel = connecting.channel();
     connecting.addListener(
         result -> {
@@ -214,7 +257,6 @@ public final class PeerNetwork implements Transport {
             core.execute(() -> closed(link));
           }
         });
-    return link;
   }
 
   private void watch(PeerLink link, Channel channel) {
@@ -244,6 +286,7 @@ public final class PeerNetwork implements Transport {
                 .setClusterId(clusterId)
                 .setNodeId(self.id())
                 .setAddress(self.address())
+                .setListener(listener)
                 .setLane(NativePort.LANES.indexOf(lane)))
         .build();
   }
