@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Commands {
   private static final String MAIN_CLASS = "quarry.meta.cli.Main";
 
+  /** Gives native memory huge pages, as a JVM flag does the heap. The root script sets it too. */
+  private static final String HUGE_PAGES = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
+
   private Commands() {}
 
   /** The equivalent of {@code ./quarry-meta} with these arguments, in a small JVM. */
@@ -34,6 +37,9 @@ public final class Commands {
     List<String> command = new ArrayList<>();
     if (cores != null) {
       command.addAll(List.of("taskset", "-c", cores));
+    }
+    if (profile.equals("node")) {
+      command.addAll(List.of("env", HUGE_PAGES));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags("common"));
