@@ -47,7 +47,7 @@ public final class Checker {
           record == null ? TrackedKey.ABSENT : Records.stampOf(record, key.owner(), false),
           index);
     } else {
-      file(key.directory(), key.number, record, index);
+      file(key.directory(), key.number(), record, index);
     }
   }
 
@@ -136,8 +136,8 @@ public final class Checker {
   /** Checks that each of this run's task files that the page passes over could be absent. */
   private void unlistedTasks(
       Directory directory, List<ObjectRecord> listed, boolean cut, long index) {
-    for (TrackedKey key = history.first(directory); key != null; key = key.next) {
-      if (!key.isTask() || key.allows(TrackedKey.ABSENT, index, true)) {
+    for (TrackedKey key = history.firstTask(directory); key != null; key = key.next()) {
+      if (key.allows(TrackedKey.ABSENT, index, true)) {
         continue;
       }
       String name = key.name();
@@ -149,7 +149,7 @@ public final class Checker {
   }
 
   private TrackedKey findTask(Directory directory, String name, long index) {
-    for (TrackedKey key = history.first(directory); key != null; key = key.next) {
+    for (TrackedKey key = history.firstTask(directory); key != null; key = key.next()) {
       if (key.name().equals(name)) {
         return key;
       }

@@ -1,25 +1,32 @@
 package quarry.meta.bench.check;
 
 import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.bench.data.Dataset;
 import quarry.meta.bench.data.Directory;
 
 /**
- * What this process has written during one run, by directory. Its size follows the number of
- * writes, not of keys. One thread adds keys and takes stamps; any thread may look them up.
+ * What this process has written during one run, in about 40 bytes a write. One thread adds keys and
+ * takes stamps; any thread may look them up.
  */
 public final class WriteHistory {
   /** Longer than any read can take, so no read still needs a key that went this long ago. */
   private static final long FORGET_AFTER_NANOS = 30_000_000_000L;
 
-  /** The high half of this run's stamps. */
+  final Table keys = new Table(TrackedKey.KEY_COLUMNS);
+  final Table versions = new Table(TrackedKey.VERSION_COLUMNS);
+
+  /** The high half of this run's stamps, and of its task files' serial numbers. */
   private final long tag = new SecureRandom().nextInt(1, Integer.MAX_VALUE);
 
-  private final AtomicReferenceArray<@Nullable TrackedKey> byDirectory;
+  private final Dataset dataset;
+
+  // By directory, the first in a list of keys.
+  private final AtomicIntegerArray tasks;
+  private final AtomicIntegerArray overwritten;
+
   private final AtomicLong acknowledged = new AtomicLong();
   private int stamps;
   private long forgetUpTo;
@@ -27,7 +34,9 @@ public final class WriteHistory {
   private long nextForgetNanos = System.nanoTime();
 
   public WriteHistory(Dataset dataset) {
-    byDirectory = new AtomicReferenceArray<>(dataset.directories());
+    this.dataset = dataset;
+    tasks = new AtomicIntegerArray(dataset.directories());
+    overwritten = new AtomicIntegerArray(dataset.directories());
   }
 
   /** The highest index at which a write has been acknowledged. A later read must reflect it. */
@@ -47,49 +56,61 @@ public final class WriteHistory {
 
   /** Starts tracking a task file with a new name. */
   public TrackedKey newTask(Directory directory) {
-    return add(new TrackedKey(directory, directory.taskKey(newStamp()), TrackedKey.TASK));
+    TrackedKey task = add(tasks, directory, ~directory.firstKey());
+    forgetRemovedAfter(task);
+    return task;
   }
 
   /** Tracks a loaded key, if it is not tracked already. */
   public TrackedKey track(Directory directory, int key) {
     TrackedKey known = find(directory, key);
-    return known != null ? known : add(new TrackedKey(directory, directory.fileKey(key), key));
+    return known != null ? known : add(overwritten, directory, key);
   }
 
-  /** Visits every task file that has not been forgotten. */
-  public void forEachTask(Consumer<TrackedKey> visitor) {
-    for (int id = 0; id < byDirectory.length(); id++) {
-      for (TrackedKey key = byDirectory.get(id); key != null; key = key.next) {
-        if (key.isTask()) {
-          visitor.accept(key);
-        }
-      }
-    }
+  /** Ids run from 1 to this. */
+  public int lastId() {
+    return keys.last();
+  }
+
+  public TrackedKey key(int id) {
+    int place = keys.getInt(id, TrackedKey.PLACE);
+    return new TrackedKey(this, dataset.directoryOf(place < 0 ? ~place : place), id);
   }
 
   boolean isOurs(long stamp) {
     return stamp >>> 32 == tag;
   }
 
-  @Nullable TrackedKey first(Directory directory) {
-    return byDirectory.get(directory.id());
+  long taskSerial(int id) {
+    return tag << 32 | id;
+  }
+
+  /** Leaves out those that were removed long ago. */
+  @Nullable TrackedKey firstTask(Directory directory) {
+    return keyOrNull(directory, tasks.get(directory.id()));
   }
 
   @Nullable TrackedKey find(Directory directory, int number) {
-    TrackedKey key = first(directory);
-    while (key != null && key.number != number) {
-      key = key.next;
+    TrackedKey key = keyOrNull(directory, overwritten.get(directory.id()));
+    while (key != null && key.number() != number) {
+      key = key.next();
     }
     return key;
   }
 
-  private TrackedKey add(TrackedKey added) {
-    added.next = first(added.directory());
-    byDirectory.set(added.directory().id(), added);
-    forgetRemovedAfter(added);
-    return added;
+  @Nullable TrackedKey keyOrNull(Directory directory, int id) {
+    return id == Table.NONE ? null : new TrackedKey(this, directory, id);
   }
 
+  private TrackedKey add(AtomicIntegerArray lists, Directory directory, int place) {
+    int id = keys.add();
+    keys.set(id, TrackedKey.PLACE, place);
+    keys.set(id, TrackedKey.NEXT, lists.get(directory.id()));
+    lists.set(directory.id(), id);
+    return new TrackedKey(this, directory, id);
+  }
+
+  /** Keeps lists short in a small dataset, where each directory sees many task files. */
   private void forgetRemovedAfter(TrackedKey head) {
     long now = System.nanoTime();
     if (now - nextForgetNanos >= 0) {
@@ -98,9 +119,9 @@ public final class WriteHistory {
       nextForgetNanos = now + FORGET_AFTER_NANOS;
     }
     TrackedKey kept = head;
-    for (TrackedKey key = head.next; key != null; key = key.next) {
+    for (TrackedKey key = head.next(); key != null; key = key.next()) {
       if (key.goneBy(forgetUpTo)) {
-        kept.next = key.next;
+        keys.set(kept.id(), TrackedKey.NEXT, keys.get(key.id(), TrackedKey.NEXT));
       } else {
         kept = key;
       }

@@ -66,9 +66,9 @@ public final class Directory {
     return fileKey(key) + ".crc";
   }
 
-  /** The name of a task file. Stamps are never reused, so neither are names. */
-  public String taskKey(long stamp) {
-    return Text.hex(new StringBuilder(prefix).append(TASK), stamp, 16).append(".orc").toString();
+  /** The name of a task file. Serial numbers are never reused, so neither are names. */
+  public String taskKey(long serial) {
+    return Text.hex(new StringBuilder(prefix).append(TASK), serial, 16).append(".orc").toString();
   }
 
   public boolean holdsTaskKey(String key) {

@@ -65,11 +65,12 @@ final class Reads {
   }
 
   private void recentlyWritten(long due) {
-    TrackedKey key = traffic.recent.pick(picker.random);
-    if (key == null) {
+    int id = traffic.recent.pick(picker.random);
+    if (id == 0) {
       hit(due);
       return;
     }
+    TrackedKey key = traffic.history.key(id);
     read(
         Op.STAT,
         due,

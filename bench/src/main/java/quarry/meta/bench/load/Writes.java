@@ -1,11 +1,6 @@
 package quarry.meta.bench.load;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.bench.check.TrackedKey;
 import quarry.meta.bench.data.Directory;
@@ -25,18 +20,7 @@ import quarry.meta.protocol.wire.Request;
 final class Writes {
   private final Traffic traffic;
   private final KeyPicker picker;
-
-  /** Task files that exist and have no write in flight. */
-  private final List<TrackedKey> idle = new ArrayList<>();
-
-  /** On their way back to {@link #idle} from the client's threads; at most the writes in flight. */
-  private final Queue<TrackedKey> returned = new ConcurrentLinkedQueue<>();
-
-  private record Effect(TrackedKey key, TrackedKey.Version version) {
-    static Effect begin(TrackedKey key, long stamp) {
-      return new Effect(key, key.begin(stamp));
-    }
-  }
+  private final IdleTasks idle = new IdleTasks();
 
   Writes(Traffic traffic, KeyPicker picker) {
     this.traffic = traffic;
@@ -44,9 +28,6 @@ final class Writes {
   }
 
   void send(long due) {
-    for (TrackedKey key; (key = returned.poll()) != null; ) {
-      idle.add(key);
-    }
     int percentile = picker.random.nextInt(100);
     if (percentile < 5) {
       put(due, freeLoadedKey());
@@ -63,11 +44,10 @@ final class Writes {
 
   /** How this run changed the totals. Call once every write has ended. */
   Totals totals() throws IOException {
-    List<TrackedKey> tasks = new ArrayList<>();
-    traffic.history.forEachTask(tasks::add);
     Totals totals = new Totals();
-    for (TrackedKey task : tasks) {
-      long stamp = task.inDoubt() ? lookUp(task) : task.stamp();
+    for (int id = 1; id <= traffic.history.lastId(); id++) {
+      TrackedKey task = traffic.history.key(id);
+      long stamp = !task.isTask() ? TrackedKey.ABSENT : task.inDoubt() ? lookUp(task) : task.stamp();
       if (stamp != TrackedKey.ABSENT) {
         String storageClass = Records.storageClass(task.owner(), stamp);
         totals.add(task.directory().bucket(), storageClass, 1, Records.size(task.owner(), stamp));
@@ -88,63 +68,62 @@ final class Writes {
   private void put(long due, TrackedKey key) {
     long stamp = traffic.history.newStamp();
     ObjectRecord record = Records.create(key.name(), key.owner(), stamp);
-    write(due, Requests.put(bucket(key), record), Effect.begin(key, stamp));
+    key.begin(stamp);
+    write(due, Requests.put(bucket(key), record), key);
   }
 
   private void overwriteIfUnchanged(long due, TrackedKey task) {
     String etag = Records.etag(task.owner(), task.stamp());
     long stamp = traffic.history.newStamp();
     ObjectRecord record = Records.create(task.name(), task.owner(), stamp);
-    write(due, Requests.putIfMatch(bucket(task), record, etag), Effect.begin(task, stamp));
+    task.begin(stamp);
+    write(due, Requests.putIfMatch(bucket(task), record, etag), task);
   }
 
   private void delete(long due, TrackedKey task) {
-    write(due, Requests.delete(bucket(task), task.name()), Effect.begin(task, TrackedKey.ABSENT));
+    task.begin(TrackedKey.ABSENT);
+    write(due, Requests.delete(bucket(task), task.name()), task);
   }
 
   private void rename(long due, TrackedKey task) {
     TrackedKey target = traffic.history.newTask(task.directory());
-    write(
-        due,
-        Requests.rename(bucket(task), task.name(), target.name()),
-        Effect.begin(target, task.stamp()),
-        Effect.begin(task, TrackedKey.ABSENT));
+    target.begin(task.stamp());
+    task.begin(TrackedKey.ABSENT);
+    write(due, Requests.rename(bucket(task), task.name(), target.name()), target, task);
   }
 
-  private void write(long due, Request request, Effect... effects) {
-    traffic.sessions.writer().handle(request, reply -> onReply(due, reply, effects));
+  private void write(long due, Request request, TrackedKey... keys) {
+    traffic.sessions.writer().handle(request, reply -> onReply(due, reply, keys));
   }
 
-  private void onReply(long due, Reply reply, Effect[] effects) {
+  private void onReply(long due, Reply reply, TrackedKey[] keys) {
     switch (reply.getError()) {
       case OK -> {
-        for (Effect effect : effects) {
-          effect.version.tookEffectAt(reply.getIndex());
+        for (TrackedKey key : keys) {
+          key.tookEffectAt(reply.getIndex());
+          release(key);
         }
         traffic.history.acknowledge(reply.getIndex());
-        traffic.recent.add(effects[0].key);
-        release(effects);
+        traffic.recent.add(keys[0].id());
         traffic.recorder.answered(Op.WRITE, due, 0);
         return;
       }
       case UNAVAILABLE -> {
-        for (Effect effect : effects) {
-          effect.version.certainlyFailed();
+        for (TrackedKey key : keys) {
+          key.certainlyFailed();
+          release(key);
         }
-        release(effects);
       }
       case NO_SUCH_KEY, NO_SUCH_BUCKET, PRECONDITION_FAILED ->
-          traffic.recorder.wrong("a write to " + effects[0].key.name() + ": " + reply.getError());
+          traffic.recorder.wrong("a write to " + keys[0].name() + ": " + reply.getError());
       default -> {} // It may have happened, so its keys stay in doubt and are not written again.
     }
     traffic.recorder.failed(Op.WRITE, due, reply.getError() + " " + reply.getMessage());
   }
 
-  private void release(Effect[] effects) {
-    for (Effect effect : effects) {
-      if (effect.key.isTask() && effect.key.stamp() != TrackedKey.ABSENT) {
-        returned.add(effect.key);
-      }
+  private void release(TrackedKey key) {
+    if (key.isTask() && key.stamp() != TrackedKey.ABSENT) {
+      idle.add(key.id());
     }
   }
 
@@ -171,8 +150,7 @@ final class Writes {
   }
 
   private TrackedKey takeIdle() {
-    Collections.swap(idle, picker.random.nextInt(idle.size()), idle.size() - 1);
-    return idle.removeLast();
+    return traffic.history.key(idle.takeAny(picker.random));
   }
 
   private static String bucket(TrackedKey key) {
