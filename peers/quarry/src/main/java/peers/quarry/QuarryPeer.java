@@ -58,7 +58,8 @@ public final class QuarryPeer implements Peer {
     writer = writing.async();
     for (int replica = 0; replica < REPLICAS; replica++) {
       List<String> only = List.of(addresses.get(VOTERS + replica));
-      readers[replica] = QuarryClient.builder(addresses).readFrom(only).build().async();
+      QuarryClient.Builder reading = QuarryClient.builder(addresses).readFrom(only);
+      readers[replica] = reading.ioThreads(2).connectionsPerNode(4).build().async();
     }
   }
 
