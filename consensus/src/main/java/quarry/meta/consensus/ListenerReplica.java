@@ -25,10 +25,10 @@ public final class ListenerReplica extends AbstractReplica {
     this.applier = new Applier(settings, host);
     // Its seeds may all have been replaced since it was configured.
     Basis basis = applier.applied();
+    KnownVoters voters = new KnownVoters();
     voters.learn(0, "", basis.getMembership(), basis.getPosition().getTerm());
     this.parts =
-        new ReplicaParts(
-            settings, host, applier, new KnownVoters(), new ListenerProgress(), () -> null);
+        new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
   }
 
   @Override

@@ -47,7 +47,8 @@ final class Writes {
     Totals totals = new Totals();
     for (int id = 1; id <= traffic.history.lastId(); id++) {
       TrackedKey task = traffic.history.key(id);
-      long stamp = !task.isTask() ? TrackedKey.ABSENT : task.inDoubt() ? lookUp(task) : task.stamp();
+      long stamp =
+          !task.isTask() ? TrackedKey.ABSENT : task.inDoubt() ? lookUp(task) : task.stamp();
       if (stamp != TrackedKey.ABSENT) {
         String storageClass = Records.storageClass(task.owner(), stamp);
         totals.add(task.directory().bucket(), storageClass, 1, Records.size(task.owner(), stamp));
