@@ -13,7 +13,6 @@ import quarry.meta.consensus.wire.PeerMessage;
 public final class ListenerReplica extends AbstractReplica {
   private final Host host;
   private final Applier applier;
-
   private final ReplicaParts parts;
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */

@@ -1,0 +1,40 @@
+# Catch-up
+
+## One checkpoint, with no hold on anyone's log
+
+A 50-million-key checkpoint can take longer to copy than the log is kept. Systems that ignore this copy for ever, and
+those that hold the source's log fill its disk when a receiver stalls.
+
+The plan was to fetch a manifest, and then spool the log from its index. That still needs some node to hold that index
+when the spool starts, and in a crowd the parent is empty too. So we turned it round: a node first restarts its log at a
+committed entry and joins the tree like any other, and then takes *any* checkpoint at or past that entry. The spool is
+the ordinary log, "needs a checkpoint" is just "the log starts after the state ends", and a crash at any step leaves
+nothing else to remember.
+
+A voter does the same, with Raft suspended. We considered letting it acknowledge while it spools, since its log is
+sound. But two such voters of three could then commit a write whose history only the leader has. Suspension had its own
+trap: if the leader dies, the only voter with the data may not know that it is committed, and cannot be elected alone.
+So a voter's request for a checkpoint also tells the source of that commit.
+
+## A crowd
+
+Figures are from the model in [read-checks.md](read-checks.md): a 400 MiB checkpoint, 48 MiB/s from each source, and two
+receivers to a source (`ScaleStudy crowd N 8 4 1000 150 400000 1`).
+
+| Empty listeners | A node serves once it has installed (90a3cfe) | It passes on what it has so far (58db762) |
+|---|---|---|
+| 1 | 9.9 s | 9.9 s |
+| 20 | 37.9 s | 19.3 s |
+| 995 | 106.9 s | 20.7 s |
+
+Filling in rounds costs a whole transfer each time the sources triple. Passing on costs one transfer at half rate, for
+any number. It needed three things: the storage reads staged files, a busy source names its receivers so that an asker
+walks down to a free one, and a parent gives its children a restart point some seconds old, so that one checkpoint suits
+all of them. A stalled download is not offered, which breaks any loop of receivers.
+
+## A test that failed
+
+`aReceiverThatCrashesGoesBackToItsSource` failed at first, for two reasons. A listener synced its log only every 4 MiB,
+so a crash could cut the spool short of what the others still held, and the half-copied checkpoint no longer joined it.
+And a restarted receiver asked its parent before the directory had told it where its old transfer was. The spool is now
+synced after each batch, and the receiver waits for the directory.

@@ -1,0 +1,90 @@
+# The shape of the relay tree
+
+Figures are from the model described in [read-checks.md](read-checks.md), at 400,000 reads/s, unless they say
+otherwise. Each is one run, on seed 1.
+
+## The leader feeding everyone
+
+This is what etcd and Ratis do (`-Dexperiment=leader-feeds-all,leader-gathers,committed-only` in commit 6d27b1d).
+
+| Listeners | 10 | 20 | 30 | 35 | 40 |
+|---|---|---|---|---|---|
+| Leader MB/s | 46 | 78 | 109 | 124 | link full |
+| Read p99 ms | 10.0 | 11.1 | 12.9 | 19.4 | 269 |
+| Write p99 ms | 8.0 | 9.1 | 9.0 | 11.6 | 130 |
+
+With the tree, the leader sends 17.0 MB/s at 20 listeners, and 18.8 at 95, 295 and 995. Read p99 is 6.8, 10.6, 14.9 and
+19.6 ms: about 4 ms for each level.
+
+## Width against depth
+
+995 listeners:
+
+| Children of a follower | Of a listener | Depth | Read p99 ms | Leader MB/s | Leader busy |
+|---|---|---|---|---|---|
+| 8 | 2 | 6 | 24.8 | 18.6 | 85% |
+| 8 | 4 | 4 | 19.6 | 18.8 | 87% |
+| 8 | 8 | 3 | 15.4 | 18.7 | 86% |
+| 8 | 16 | 3 | 15.7 | 18.3 | 82% |
+| 16 | 4 | 3 | 18.5 | 19.5 | 98% |
+| 6 | 4 | 4 | 19.7 | 17.6 | 72% |
+| 6 | 8 | 3 | 15.2 | 17.6 | 71% |
+| 4 | 8 | 3 | 15.3 | 16.2 | 53% |
+| 2 | 8 | 4 | 19.9 | 14.7 | 33% |
+
+We had guessed that the top should be as wide as the voters can bear. It is the reverse: width at the top costs the
+leader and buys nothing that width lower down does not buy for free. Beyond eight children there is no gain. The top
+only has to be wide enough for all twenty listeners of the usual cluster, since a second level would cost them 4 ms.
+
+## Compressing the stream
+
+25 MB of a real listener's log from the benchmark's mix, in blocks of 4 KiB, with `lz4 -b1` and `zstd -b1` on a busy
+machine:
+
+| | Ratio | Compress MB/s | Decompress MB/s |
+|---|---|---|---|
+| LZ4 | 1.53 | 609 | 1,913 |
+| zstd | 1.85 | 136 | 292 |
+
+Then 295 listeners in the model, at 170 bytes a write and at 112:
+
+| Link | Read p99 ms, plain | Compressed | Write p99 ms, plain | Compressed |
+|---|---|---|---|---|
+| 1,000 Mbit/s | 14.9 | 14.8 | 8.8 | 8.9 |
+| 200 Mbit/s | 805 | 16.9 | 460 | 9.6 |
+| 150 Mbit/s | 1,000 | 491 | 515 | 437 |
+
+Compression does nothing for latency until a link is nearly full, and then it is everything. LZ4 costs too little to
+leave out, so the leader compresses each entry once (d1b0289). zstd would put six times the work before every apply,
+on every node, for a fifth fewer bytes.
+
+The table also shows a limit that remains. A follower whose link cannot carry its children's streams delays its own
+acknowledgements, and so writes. Children do move away, but rebalancing sends others to take their places. The model's
+links are plain queues, which is worse than Linux's fair queueing. The remedy is a lower `maxChildren`.
+
+## Repair
+
+995 listeners, eight and four children. Times are until every live listener has answered a new read. No read was
+refused.
+
+| Fault | All answer after | Read p99 in the next 2 s | Depth |
+|---|---|---|---|
+| A tenth of the listeners lose power, at every depth | 270 ms | 23.3 ms | 6 |
+| Then the leader is killed | 50 ms | 27.3 ms | 7 |
+| Then the next leader loses power | 330 ms | 26.3 ms | 6 |
+
+One message, the child's ping, subscribes, acknowledges and times the link. Its answer travels behind the entries, so
+a dead parent, a paused one, a slow link and a one-way cut all look the same.
+
+**Cycles.** A node refuses an asker that is on its own path from the voters. Two moves at once can still close a loop,
+which the first node to see itself in its path breaks. Ruling that out takes a sequence number from the voters and a
+wait for the next one in every repair; we judged that not worth it, since a loop can neither commit an entry nor answer
+a check.
+
+## What the simulator found
+
+The first version left a parent only for being silent or behind, and asked the leader or took a checkpoint only with no
+parent at all. Within 3,000 seeds, listeners sat for ever under a removed voter, which answered every ping (seeds 535,
+780, 840, 1001, 1188, 2093), and an orphan never found the only vacancy, four hops down (1000, 1696, 1991, 2808). Commit
+eb6da63 made unanswered checks a reason to move, let a node that stays unfed do what an orphan may, and had refusals
+name the nearest vacancy.
