@@ -71,8 +71,9 @@ public final class Namespace implements AutoCloseable {
   }
 
   /**
-   * Spends about half a millisecond on copying rows into memory, and returns false if there was
-   * nothing to do. The apply thread calls it between applies. It affects only speed.
+   * Copies some more rows into memory, and returns false if there was nothing to do. One background
+   * thread calls it, again at once after true and a few times a second otherwise. It affects only
+   * speed.
    */
   public boolean warmUp() {
     return state.buildResident();

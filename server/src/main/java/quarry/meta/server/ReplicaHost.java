@@ -19,6 +19,7 @@ import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.WritePath;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.WarmUp;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.rocks.RocksStore;
 
@@ -46,6 +47,9 @@ final class ReplicaHost {
             new ReplicaStorage(
                 sizing.storage(), new ReplicaStorage.Host(core, this::install, this::fail)));
     state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
+    if (!sizing.isVoter()) {
+      lifetime.keep(new WarmUp(state, this::fail));
+    }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes = lifetime.keep(new WritePath(state, core, this::fail));
     peers =

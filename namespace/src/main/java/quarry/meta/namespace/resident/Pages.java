@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 
-/** Numbered pages of native memory. One thread allocates and writes; any thread reads. */
+/** Numbered pages of native memory. One thread at a time allocates and writes; any thread reads. */
 final class Pages {
   /**
    * Holds the longest entry. With its stamp a page is 33 cache lines, which spreads them over sets.
@@ -14,10 +14,12 @@ final class Pages {
 
   private static final int STRIDE = PAGE_BYTES + Long.BYTES;
 
-  /** One huge page, where the system gives them. Zeroing it does not hold up the apply thread. */
+  /** One huge page, where the system gives them. */
   private static final int CHUNK_BYTES = 2 << 20;
 
   private static final int PAGES_PER_CHUNK = CHUNK_BYTES / STRIDE;
+
+  private static final int SPARE_CHUNKS = 2;
 
   /** The memory budget is used up. The tree is then half changed, and must be dropped. */
   static final class FullException extends Exception {
@@ -27,6 +29,12 @@ final class Pages {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment[] chunks;
   private int allocated;
+
+  /** How many chunks exist. Raised under this object's monitor. */
+  private volatile int reserved;
+
+  /** How many chunks are in use. */
+  private volatile int used;
 
   /** Free pages form a list through their first bytes. Negative if there are none. */
   private int firstFree = -1;
@@ -46,9 +54,21 @@ final class Pages {
       throw new FullException();
     }
     if (allocated % PAGES_PER_CHUNK == 0) {
-      chunks[allocated / PAGES_PER_CHUNK] = arena.allocate(CHUNK_BYTES, CHUNK_BYTES);
+      used = allocated / PAGES_PER_CHUNK + 1;
+      while (reserved < used) {
+        reserve();
+      }
     }
     return allocated++;
+  }
+
+  /** Gets one more chunk ahead of need, since fresh memory can take milliseconds. Any thread. */
+  synchronized void reserve() {
+    int next = reserved;
+    if (arena.scope().isAlive() && next < Math.min(chunks.length, used + SPARE_CHUNKS)) {
+      chunks[next] = arena.allocate(CHUNK_BYTES, CHUNK_BYTES);
+      reserved = next + 1;
+    }
   }
 
   void free(int page, long generation) {
@@ -80,7 +100,7 @@ final class Pages {
   }
 
   /** Frees the memory. Safe while others read. */
-  void close() {
+  synchronized void close() {
     arena.close();
   }
 

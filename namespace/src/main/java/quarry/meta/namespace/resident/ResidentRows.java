@@ -1,5 +1,7 @@
 package quarry.meta.namespace.resident;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,14 +17,43 @@ import quarry.meta.namespace.store.StoreView;
 /**
  * Decides when there is a tree, builds it from the store a little at a time, and keeps it current.
  * It is all or nothing: memory that cannot hold every row does more good as the system's file
- * cache. Called on the apply thread.
+ * cache. The caller holds the apply lock, except in {@link Step#read}.
  */
 public final class ResidentRows {
-  /** About half a millisecond of reading the store. */
+  /** Adding them holds up the apply thread for about a tenth of a millisecond. */
   private static final int ROWS_PER_STEP = 1000;
 
   /** No namespace fits in less, so there is no point in trying. */
   private static final int MIN_BYTES_PER_OBJECT = 48;
+
+  /** The slow part of one step: getting memory from the system, and rows from the store. */
+  public static final class Step {
+    private final Pages pages;
+    private final byte @Nullable [] from;
+    private final List<Effect> rows = new ArrayList<>();
+
+    /** What was applied after the step began, which the rows that it reads do not reflect. */
+    private final List<Effect> missed = new ArrayList<>();
+
+    private Step(Pages pages, byte @Nullable [] from) {
+      this.pages = pages;
+      this.from = from;
+    }
+
+    /** Takes the rows that were newest when the step began. Needs no lock. */
+    public void read(StoreView stored) {
+      pages.reserve();
+      if (from == null) {
+        return;
+      }
+      try (Cursor cursor = stored.cursor(from, Keys.end(Keys.OBJECT))) {
+        while (rows.size() < ROWS_PER_STEP && cursor.next()) {
+          byte[] value = Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength());
+          rows.add(new Effect(new RowKey(cursor.copyKey()), null, value));
+        }
+      }
+    }
+  }
 
   private final long maxBytes;
   private final long minObjects;
@@ -32,6 +63,9 @@ public final class ResidentRows {
 
   /** The tree has the rows below this key; null once it has them all. */
   private byte @Nullable [] builtBelow;
+
+  /** The step whose rows are awaited, if any. */
+  private @Nullable Step reading;
 
   /**
    * @param minObjects a smaller namespace gets no tree, because the caches hold all of it
@@ -47,20 +81,38 @@ public final class ResidentRows {
     return tree == null || builtBelow != null ? null : tree.view();
   }
 
-  /** Takes a step towards a complete tree, given the newest rows. Returns false if none is due. */
-  public boolean build(StoreView stored, long objects) {
+  /**
+   * Returns a step to {@linkplain Step#read read} and {@link #finish}; null if there is no tree.
+   */
+  public @Nullable Step begin(long objects) {
+    if (pages == null && objects >= minObjects && objects < maxObjects) {
+      pages = new Pages(maxBytes);
+      builtBelow = Keys.first(Keys.BUCKET);
+    }
+    if (pages == null) {
+      return null;
+    }
+    Step step = new Step(pages, builtBelow);
+    reading = builtBelow == null ? null : step;
+    return step;
+  }
+
+  /** Adds a step's rows, and returns false if it had none to add or came too late. */
+  public boolean finish(Step step, long objects) {
+    if (!step.equals(reading)) {
+      return false;
+    }
+    reading = null;
+    List<Effect> rows = step.rows;
+    byte[] end = rows.size() < ROWS_PER_STEP ? null : Keys.after(rows.getLast().key().bytes());
+    byte[] from = requireNonNull(step.from);
+    step.missed.stream()
+        .filter(effect -> !Keys.isBelow(effect.key().bytes(), from))
+        .forEach(rows::add);
     try {
-      if (tree == null && objects >= minObjects && objects < maxObjects) {
-        pages = new Pages(maxBytes);
-        tree = new Tree(pages);
-        builtBelow = Keys.first(Keys.BUCKET);
-      }
-      if (tree == null || builtBelow == null) {
-        return false;
-      }
-      List<Row> rows = readNext(stored, builtBelow);
-      tree.update(rows);
-      builtBelow = rows.size() < ROWS_PER_STEP ? null : Keys.after(rows.getLast().key());
+      tree = tree == null ? new Tree(step.pages) : tree;
+      tree.update(finalRows(rows, end));
+      builtBelow = end;
     } catch (Pages.FullException _) {
       overflow(objects);
     }
@@ -68,9 +120,12 @@ public final class ResidentRows {
   }
 
   public void apply(List<Effect> effects, long objects) {
+    if (reading != null) {
+      reading.missed.addAll(effects);
+    }
     try {
       if (tree != null && !effects.isEmpty()) {
-        tree.update(finalRows(effects));
+        tree.update(finalRows(effects, builtBelow));
       }
     } catch (Pages.FullException _) {
       overflow(objects);
@@ -84,6 +139,7 @@ public final class ResidentRows {
     }
     pages = null;
     tree = null;
+    reading = null;
   }
 
   /**
@@ -97,26 +153,15 @@ public final class ResidentRows {
     close();
   }
 
-  private List<Row> readNext(StoreView stored, byte[] from) {
-    List<Row> rows = new ArrayList<>(ROWS_PER_STEP);
-    try (Cursor cursor = stored.cursor(from, Keys.end(Keys.OBJECT))) {
-      while (rows.size() < ROWS_PER_STEP && cursor.next()) {
-        rows.add(
-            new Row(cursor.copyKey(), Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength())));
-      }
-    }
-    return rows;
-  }
-
-  /** Returns the last change to each key that the tree covers, in key order. */
-  private List<Row> finalRows(List<Effect> effects) {
+  /** Returns the last change to each key below {@code end}, in key order. */
+  private static List<Row> finalRows(List<Effect> effects, byte @Nullable [] end) {
     List<Effect> sorted = new ArrayList<>(effects);
     sorted.sort(Comparator.comparing(Effect::key));
     List<Row> rows = new ArrayList<>(sorted.size());
     for (int i = 0; i < sorted.size(); i++) {
       RowKey key = sorted.get(i).key();
       boolean isLast = i + 1 == sorted.size() || !key.equals(sorted.get(i + 1).key());
-      if (isLast && (builtBelow == null || Keys.isBelow(key.bytes(), builtBelow))) {
+      if (isLast && (end == null || Keys.isBelow(key.bytes(), end))) {
         rows.add(new Row(key.bytes(), sorted.get(i).after()));
       }
     }

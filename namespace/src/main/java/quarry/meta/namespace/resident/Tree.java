@@ -5,7 +5,7 @@ import java.util.List;
 import quarry.meta.namespace.store.Row;
 
 /**
- * Changes the tree, on the apply thread. A page that overflows is split and an empty one is freed;
+ * Changes the tree, under the apply lock. A page that overflows is split and an empty one is freed;
  * sparse ones are not merged.
  */
 final class Tree {

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,10 @@ public final class AppliedState {
   private final ResidentRows resident;
   private final Views views;
 
-  /** Guards itself, because a new leader copies the table from its own thread. */
   private final SessionJournal journal;
+
+  /** Held to change or publish state. Readers never take it; a new leader and the warm-up do. */
+  private final Object applyLock = new Object();
 
   /** The sessions and totals from which a new leader starts to decide. */
   public record Handover(Totals totals, SessionTable sessions) {}
@@ -89,7 +93,7 @@ public final class AppliedState {
     payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
     List<Row> batch = new ArrayList<>(effects.size() + 2);
     effects.forEach(effect -> batch.add(new Row(effect.key().bytes(), effect.after())));
-    synchronized (journal) {
+    synchronized (applyLock) {
       Totals totals = recordSessions(payloads);
       journal.save(batch);
       Position position = new Position(lastIndex, basis, totals, journal.rows());
@@ -102,27 +106,42 @@ public final class AppliedState {
     }
   }
 
-  /** See {@link ResidentRows#build}. On the apply thread. */
+  /** Takes a step towards complete {@link ResidentRows}, and returns false if none was due. */
   public boolean buildResident() {
-    View view = views.peek();
-    if (view == null || !resident.build(view.stored(), view.position().totals().objects())) {
-      return false;
+    ResidentRows.Step step;
+    View acquired;
+    synchronized (applyLock) {
+      step = views.isClosed() ? null : resident.begin(views.position().totals().objects());
+      if (step == null) {
+        return false;
+      }
+      acquired = requireNonNull(views.acquire());
     }
-    if (resident.view() != null) {
-      publish(view.position());
+    try (View view = acquired) {
+      step.read(view.stored());
     }
-    return true;
+    synchronized (applyLock) {
+      if (views.isClosed() || !resident.finish(step, views.position().totals().objects())) {
+        return false;
+      }
+      if (resident.view() != null) {
+        publish(views.position());
+      }
+      return true;
+    }
   }
 
   public Handover handover() {
-    synchronized (journal) {
+    synchronized (applyLock) {
       return new Handover(views.position().totals(), journal.table().copy());
     }
   }
 
   /** Waits for readers, then closes the store and frees the caches. */
   public void close() {
-    views.close();
+    synchronized (applyLock) {
+      views.close();
+    }
     store.close();
     rowCache.clear();
     pageCache.clear();

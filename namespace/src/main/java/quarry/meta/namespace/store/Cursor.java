@@ -10,7 +10,10 @@ public interface Cursor extends AutoCloseable {
   /** Moves to the next row. Once a move has returned false, the cursor can only be closed. */
   boolean next();
 
-  /** Moves to the first row at or after {@code target}, which lies beyond the current row. */
+  /**
+   * Moves to the first row at or after {@code target}, which lies in or past the range, and beyond
+   * any current row.
+   */
   boolean seek(byte[] target);
 
   byte[] keyBuffer();

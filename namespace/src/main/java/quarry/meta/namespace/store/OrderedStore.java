@@ -12,7 +12,7 @@ public interface OrderedStore extends AutoCloseable {
   /** Applies the rows in order, all or none. Called by one thread at a time. */
   void write(List<Row> rows);
 
-  /** Returns the rows as they are now. Called by the writing thread. */
+  /** Returns the rows as they are now. Never overlaps a write. */
   StoreView view();
 
   /** Returns the value that would survive a crash. Any thread. */

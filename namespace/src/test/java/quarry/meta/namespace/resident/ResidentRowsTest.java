@@ -42,8 +42,10 @@ class ResidentRowsTest {
       boolean shrinking = round % 30 > 18;
       List<Row> rows = new ArrayList<>(deleteRun(model, random, padding, shrinking ? 5000 : 30));
       rows.addAll(puts(random, padding, shrinking ? 0 : 1 << random.nextInt(9)));
+      ResidentRows.Step step = requireNonNull(resident.begin(0));
+      step.read(model.view());
       apply(model, resident, rows);
-      resident.build(model.view(), 0);
+      resident.finish(step, 0);
       ResidentView view = resident.view();
       if (view != null) {
         moments.add(new Moment(view, model.view()));
@@ -91,8 +93,12 @@ class ResidentRowsTest {
   }
 
   private void buildFully(ResidentRows resident, long objects) {
-    for (int steps = 0; resident.build(store.view(), objects); steps++) {
-      assertThat(steps).isLessThan(100);
+    for (int steps = 0; steps < 100; steps++) {
+      ResidentRows.Step step = resident.begin(objects);
+      if (step != null) {
+        step.read(store.view());
+        resident.finish(step, objects);
+      }
     }
   }
 

@@ -21,9 +21,6 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   /** The log is trimmed behind the flushed index, so this only delays trimming. */
   private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Leaves about half of this thread's time to readers while rows are copied into memory. */
-  private static final long WARM_UP_REST_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-
   private record Step(List<Entry> entries, Basis after, Runnable done) {}
 
   private final LiveState state;
@@ -65,9 +62,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     long polledNanos = System.nanoTime();
     try {
       while (!closed) {
-        Step first =
-            steps.poll(
-                state.warmUp() ? WARM_UP_REST_NANOS : FLUSH_POLL_NANOS, TimeUnit.NANOSECONDS);
+        Step first = steps.poll(FLUSH_POLL_NANOS, TimeUnit.NANOSECONDS);
         if (first != null) {
           applyFrom(first);
         }

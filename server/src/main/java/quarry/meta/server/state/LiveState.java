@@ -54,11 +54,6 @@ public final class LiveState implements AutoCloseable {
     }
   }
 
-  /** See {@link Namespace#warmUp}. The lock keeps it apart from the closing of that namespace. */
-  synchronized boolean warmUp() {
-    return namespace().warmUp();
-  }
-
   public Namespace namespace() {
     return current.namespace;
   }

@@ -105,7 +105,7 @@ final class GapFinder {
       iterator.status();
       return limit;
     } catch (RocksDBException e) {
-      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+      if (RocksStore.hasCode(e, Status.Code.Incomplete)) {
         return from;
       }
       throw RocksStore.failure("scan", e);

@@ -30,11 +30,9 @@ final class RocksSettings {
   /** The budget is for two write buffers: one that fills while the other is flushed. */
   static Options options(long memoryBytes) {
     long bufferBytes = Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / 2;
-    return promptAboutDeletes()
+    return withoutSetters()
         .setTableFormatConfig(tables())
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        // Saves a system call and a copy. A block's checksum is still verified on every read.
-        .setAllowMmapReads(true)
         .setWriteBufferSize(bufferBytes)
         .setLevel0FileNumCompactionTrigger(
             (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
@@ -56,18 +54,18 @@ final class RocksSettings {
         // The namespace caches rows and pages itself, so this would see only reads that rarely
         // repeat.
         .setNoBlockCache(true)
-        // Indexes then stay in the mapped files, and the process's own memory does not grow with
-        // keys.
-        .setEnableIndexCompression(false)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
         .setIndexBlockRestartInterval(16)
         .setFilterPolicy(FILTER);
   }
 
-  /** Deletes in random order leave no {@link Gaps}, so RocksDB has to get rid of them soon. */
-  private static Options promptAboutDeletes() {
-    // The Java binding has no setter for this one.
+  /** Starts from the settings that the Java binding has no plain setter for. */
+  private static Options withoutSetters() {
     Properties tables = new Properties();
+    // Batches are sorted, so each insert can start from where the one before it ended.
+    tables.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
+    // Deletes in random order leave no gaps to jump over, so RocksDB has to be rid of them soon.
+
     tables.setProperty("memtable_op_scan_flush_trigger", Integer.toString(DENSE_DELETES));
     try (DBOptions database = new DBOptions();
         ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables);

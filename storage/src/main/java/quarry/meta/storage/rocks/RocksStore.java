@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -42,8 +43,8 @@ public final class RocksStore implements OrderedStore {
    */
   public static final long MAX_MEMORY_BYTES = 64 << 20;
 
-  /** Idle cursors hold on to old files, so they are dropped about once a second under load. */
-  private static final int VIEWS_PER_CURSOR_SWEEP = 1024;
+  /** Idle cursors hold on to old files, so they are dropped every few seconds under load. */
+  private static final int BATCHES_PER_CURSOR_SWEEP = 16;
 
   static {
     RocksDB.loadLibrary();
@@ -64,7 +65,11 @@ public final class RocksStore implements OrderedStore {
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
   private final WriteBatch batch = new WriteBatch();
-  private long views;
+  private final WriteBehind recent;
+  private long batches;
+
+  /** The last flush that was asked for. */
+  private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
 
   /** Guarded by this, which keeps a close from overlapping a checkpoint. */
   private boolean closed;
@@ -74,6 +79,7 @@ public final class RocksStore implements OrderedStore {
     this.db = db;
     this.cursors = new CursorPool(db);
     this.gapFinder = new GapFinder(db);
+    this.recent = new WriteBehind(new RocksView(db, cursors, Gaps.NONE), this::writeBatch);
   }
 
   /**
@@ -118,7 +124,10 @@ public final class RocksStore implements OrderedStore {
     try (FlushOptions waiting = new FlushOptions()) {
       db.flush(waiting);
     } catch (RocksDBException e) {
-      throw failure("flush", e);
+      // RocksDB says TryAgain when it is already flushing as fast as it can.
+      if (!hasCode(e, Status.Code.TryAgain)) {
+        throw failure("flush", e);
+      }
     }
   }
 
@@ -128,7 +137,10 @@ public final class RocksStore implements OrderedStore {
       throw new IOException("the store is closed");
     }
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      WriteBehind.await(recent.sendAll());
       checkpoint.createCheckpoint(newFolder.toString());
+    } catch (StoreException e) {
+      throw asIoException(e);
     } catch (RocksDBException e) {
       throw asIoException(failure("write a checkpoint", e));
     }
@@ -136,32 +148,15 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public void write(List<Row> rows) {
-    // In key order, each insert finds most of its path through the write buffer still in cache. The
-    // sort is stable, so the last row for a key still wins.
-    List<Row> sorted = new ArrayList<>(rows);
-    sorted.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
-    try {
-      batch.clear();
-      for (Row row : sorted) {
-        if (row.value() == null) {
-          batch.delete(row.key());
-        } else {
-          batch.put(row.key(), row.value());
-        }
-      }
-      db.write(unlogged, batch);
-      gapFinder.written(sorted);
-    } catch (RocksDBException e) {
-      throw failure("write", e);
+    recent.write(rows);
+    if (flushing.isCompletedExceptionally()) {
+      WriteBehind.await(flushing);
     }
   }
 
   @Override
   public StoreView view() {
-    if (++views % VIEWS_PER_CURSOR_SWEEP == 0) {
-      cursors.clear();
-    }
-    return new RocksView(db, cursors, gapFinder.gaps());
+    return recent.view();
   }
 
   @Override
@@ -175,11 +170,7 @@ public final class RocksStore implements OrderedStore {
 
   @Override
   public void requestFlush() {
-    try {
-      db.flush(inBackground);
-    } catch (RocksDBException e) {
-      throw failure("flush", e);
-    }
+    flushing = recent.afterAll(this::startFlush);
   }
 
   /** Cuts at the ends of files, so a store of a few files gives few ranges. */
@@ -203,15 +194,49 @@ public final class RocksStore implements OrderedStore {
   public synchronized void close() {
     if (!closed) {
       closed = true;
+      recent.close();
       cursors.clear();
       List.of(db, batch, unlogged, flushedOnly, inBackground).forEach(RocksObject::close);
       options.close();
     }
   }
 
+  /** On the {@link WriteBehind} thread. */
+  private StoreView writeBatch(List<Row> sorted) {
+    try {
+      batch.clear();
+      for (Row row : sorted) {
+        if (row.value() == null) {
+          batch.delete(row.key());
+        } else {
+          batch.put(row.key(), row.value());
+        }
+      }
+      db.write(unlogged, batch);
+    } catch (RocksDBException e) {
+      throw failure("write", e);
+    }
+    gapFinder.written(sorted);
+    if (++batches % BATCHES_PER_CURSOR_SWEEP == 0) {
+      cursors.clear();
+    }
+    return new RocksView(db, cursors, gapFinder.gaps());
+  }
+
+  private void startFlush() {
+    try {
+      db.flush(inBackground);
+    } catch (RocksDBException e) {
+      throw failure("flush", e);
+    }
+  }
+
+  static boolean hasCode(RocksDBException e, Status.Code code) {
+    return e.getStatus() != null && e.getStatus().getCode() == code;
+  }
+
   static StoreException failure(String action, RocksDBException cause) {
-    Status status = cause.getStatus();
-    boolean damaged = status != null && status.getCode() == Status.Code.Corruption;
+    boolean damaged = hasCode(cause, Status.Code.Corruption);
     return new StoreException(
         "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
   }

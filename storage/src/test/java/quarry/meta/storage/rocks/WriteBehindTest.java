@@ -1,0 +1,88 @@
+package quarry.meta.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+
+class WriteBehindTest {
+  private static final byte[] KEY = {1};
+
+  private final MemoryStore below = new MemoryStore();
+
+  @Test
+  void aViewKeepsItsRowsWhileBatchesWaitAndAfterTheyAreWritten() {
+    CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
+    List<StoreView> views = new ArrayList<>();
+    try (WriteBehind buffer =
+        new WriteBehind(below.view(), rows -> mayWrite.thenApply(_ -> writeBelow(rows)).join())) {
+      for (int i = 0; i < 6; i++) {
+        buffer.write(List.of(new Row(KEY, valueAt(i))));
+        views.add(buffer.view());
+        if (i == 1 || i == 3) {
+          buffer.sendAll();
+        }
+      }
+      try {
+        assertEachSeesItsOwnWrite(views);
+        assertThat(below.view().get(KEY)).isNull();
+      } finally {
+        mayWrite.complete(true);
+      }
+      WriteBehind.await(buffer.sendAll());
+      buffer.write(List.of(new Row(KEY, valueAt(6))));
+      views.add(buffer.view());
+      assertEachSeesItsOwnWrite(views);
+    }
+    assertThat(below.view().get(KEY)).isEqualTo(valueAt(6));
+  }
+
+  @Test
+  void nothingIsWrittenAfterAFailedBatchAndTheNextWriteReportsIt() {
+    StoreException full = new StoreException("the disk is full", false, new IOException());
+    AtomicBoolean failed = new AtomicBoolean();
+    Function<List<Row>, StoreView> failOnce =
+        rows -> {
+          if (!failed.getAndSet(true)) {
+            throw full;
+          }
+          return writeBelow(rows);
+        };
+    try (WriteBehind buffer = new WriteBehind(below.view(), failOnce)) {
+      buffer.write(List.of(new Row(KEY, valueAt(0))));
+      assertThatThrownBy(() -> WriteBehind.await(buffer.sendAll())).isSameAs(full);
+      assertThatThrownBy(() -> buffer.write(List.of(new Row(KEY, valueAt(1))))).isSameAs(full);
+    }
+    assertThat(below.view().get(KEY)).isNull();
+  }
+
+  private StoreView writeBelow(List<Row> rows) {
+    below.write(rows);
+    return below.view();
+  }
+
+  private static void assertEachSeesItsOwnWrite(List<StoreView> views) {
+    for (int i = 0; i < views.size(); i++) {
+      assertThat(views.get(i).get(KEY)).isEqualTo(valueAt(i));
+      try (Cursor cursor = views.get(i).cursor(KEY, new byte[] {2})) {
+        assertThat(cursor.next() ? cursor.valueBuffer() : null).isEqualTo(valueAt(i));
+      }
+    }
+  }
+
+  private static byte @Nullable [] valueAt(int write) {
+    return write % 3 == 2 ? null : new byte[] {(byte) write};
+  }
+}
