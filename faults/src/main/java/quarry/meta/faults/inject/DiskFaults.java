@@ -13,6 +13,9 @@ import java.util.concurrent.TimeUnit;
 /** Faults of disks. A node comes back on its spoiled disk at once, while other faults may last. */
 final class DiskFaults {
   private static final int MAX_FLIPS = 3;
+  private static final int CRASHES = 4;
+  private static final int SHORTEST_LIFE_MS = 300;
+  private static final int LONGEST_LIFE_MS = 3_000;
   private static final Duration REFILL = Duration.ofMillis(20);
 
   /** Spoils a disk, and says how. */
@@ -23,7 +26,10 @@ final class DiskFaults {
   private DiskFaults() {}
 
   static Injury spoil(Episode episode, Damage damage) throws IOException {
-    List<String> ids = episode.takeDisks(episode.someNodes());
+    return spoil(episode, episode.takeDisks(episode.someNodes()), damage);
+  }
+
+  private static Injury spoil(Episode episode, List<String> ids, Damage damage) throws IOException {
     ProcessFaults.killAtOnce(episode.rig, ids);
     List<String> details = damage(episode, ids, damage);
     ProcessFaults.restart(episode.rig, ids);
@@ -53,6 +59,17 @@ final class DiskFaults {
     cut.cure().apply();
     details.addAll(away);
     return Injury.outage(details, () -> ProcessFaults.restart(rig, away));
+  }
+
+  /** Nodes with old or empty disks die again and again while they start and catch up. */
+  static Injury crashLoop(Episode episode) throws IOException, InterruptedException {
+    List<String> ids = episode.takeDisks(episode.someNodes());
+    Injury spoiled = spoil(episode, ids, DiskFaults::oldOrEmpty);
+    for (int crash = 0; crash < CRASHES && !ids.isEmpty(); crash++) {
+      Thread.sleep(episode.random.nextInt(SHORTEST_LIFE_MS, LONGEST_LIFE_MS));
+      ProcessFaults.bounce(episode.rig, ids);
+    }
+    return spoiled;
   }
 
   /** Restarts every machine, with old or empty disks in a minority. */

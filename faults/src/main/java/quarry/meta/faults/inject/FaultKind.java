@@ -38,6 +38,7 @@ public enum FaultKind {
   FLIPPED_BITS_LIVE,
   CUT_FILE,
   FULL_DISK,
+  CRASH_LOOP,
   AMNESIA,
   TRANSFER,
   REPLACE_VOTER,
@@ -81,6 +82,7 @@ public enum FaultKind {
       case SECOND_LEDGERVIEW -> ProcessFaults.duplicate(on.rig.process(LocalCluster.LEDGERVIEW));
       case CROWD -> Injury.survivable(List.of(Network.CLIENTS), on.workload.startCrowd()::stop);
       case FULL_DISK -> DiskFaults.full(on);
+      case CRASH_LOOP -> DiskFaults.crashLoop(on);
       case AMNESIA -> DiskFaults.amnesia(on);
       case TRANSFER -> MembershipFaults.transfer(on);
       case REPLACE_VOTER -> MembershipFaults.replace(on);
