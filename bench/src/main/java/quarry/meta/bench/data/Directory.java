@@ -63,7 +63,7 @@ public final class Directory {
 
   /** A name beside a loaded key that no run ever writes. */
   public String missingKey(int key) {
-    return fileKey(key) + ".crc";
+    return fileKey(key).replace(".parquet", ".pending");
   }
 
   /** The name of a task file. Serial numbers are never reused, so neither are names. */
