@@ -21,7 +21,6 @@ final class ModelNetwork {
   private static final class Port {
     long freeAt;
     long bulkFreeAt;
-    long extraDelayNanos;
   }
 
   private final World world;
@@ -46,11 +45,6 @@ final class ModelNetwork {
     return Model.LEAST_ONE_WAY_NANOS + (long) (random.nextExponential() * Model.MEAN_JITTER_NANOS);
   }
 
-  /** Delays everything that a machine sends. */
-  void slowDown(ModelNode node, long nanos) {
-    portOf(node).extraDelayNanos = nanos;
-  }
-
   /** Sends a message that will be ready at the given time. */
   void send(ModelNode from, Peer peer, Lane lane, PeerMessage message, long readyAt) {
     ModelNode to = Objects.requireNonNull(nodes.get(peer.address()));
@@ -58,7 +52,7 @@ final class ModelNetwork {
       world.after(2 * oneWayNanos(), () -> from.disconnected(peer));
       return;
     }
-    Port port = portOf(from);
+    Port port = Objects.requireNonNull(ports.get(from));
     long wireNanos = ModelNode.wireBytes(message) * Byte.SIZE * 1_000L / linkMbit;
     long sentAt;
     if (lane == Lane.BULK) {
@@ -70,10 +64,7 @@ final class ModelNetwork {
       sentAt = port.freeAt;
     }
     long arrival =
-        lastArrivals.merge(
-            new Connection(from, to, lane),
-            sentAt + oneWayNanos() + port.extraDelayNanos,
-            Math::max);
+        lastArrivals.merge(new Connection(from, to, lane), sentAt + oneWayNanos(), Math::max);
     world.after(arrival - world.now(), () -> to.receive(from, message));
   }
 
@@ -84,9 +75,5 @@ final class ModelNetwork {
         world.after(oneWayNanos(), () -> connection.from().disconnected(dead.peer()));
       }
     }
-  }
-
-  private Port portOf(ModelNode node) {
-    return Objects.requireNonNull(ports.get(node));
   }
 }

@@ -47,7 +47,7 @@ public final class ScaleStudy {
   }
 
   /** Ends a tenth of the listeners, evenly over all depths, without closing their connections. */
-  static void killTenth(ModelCluster cluster) {
+  private static void killTenth(ModelCluster cluster) {
     List<ModelNode> byDepth = new ArrayList<>(cluster.listeners());
     byDepth.sort(Comparator.comparingInt(node -> node.replica().status().self().getDepth()));
     for (int i = 0; i < byDepth.size(); i += 10) {

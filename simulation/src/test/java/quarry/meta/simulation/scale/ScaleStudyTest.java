@@ -1,0 +1,40 @@
+package quarry.meta.simulation.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import quarry.meta.simulation.world.World;
+
+/** How cost grows with the cluster. All times are simulated. */
+class ScaleStudyTest {
+  @Test
+  void theLeadersTrafficDoesNotGrowOnceTheTopOfTheTreeIsFull() {
+    Measurement few = steady(32);
+    Measurement many = steady(96);
+
+    assertThat(many.refusedReads()).isZero();
+    assertThat(many.depth()).isGreaterThan(1);
+    assertThat(many.leaderBytesPerSecond()).isLessThan(few.leaderBytesPerSecond() * 11 / 10);
+  }
+
+  @Test
+  void aCrowdFillsInLessThanThreeTimesTheTimeOfOneListener() {
+    long alone = ScaleStudy.fillCrowd(new ModelCluster(Model.of(1, 1), 1));
+    long crowd = ScaleStudy.fillCrowd(new ModelCluster(Model.of(20, 1), 1));
+
+    assertThat(crowd).isLessThan(3 * alone);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "study", matches = ".+")
+  void study() {
+    ScaleStudy.main(System.getProperty("study").split(" ", -1));
+  }
+
+  private static Measurement steady(int listeners) {
+    ModelCluster cluster = new ModelCluster(Model.of(listeners, 400_000), 1);
+    ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
+    return cluster.measure(500 * World.MILLIS);
+  }
+}
