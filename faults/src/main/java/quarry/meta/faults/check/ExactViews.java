@@ -1,7 +1,5 @@
 package quarry.meta.faults.check;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +15,7 @@ import quarry.meta.protocol.wire.ErrorCode;
  * stream gets the same changes, with no gap and no repeat.
  */
 final class ExactViews extends Checker {
-  private final Map<String, Long> viewIndexes = new HashMap<>();
+  private final Map<String, ViewModel> models = new HashMap<>();
 
   ExactViews(Facts facts) {
     super("P4 exact views", facts);
@@ -50,16 +48,11 @@ final class ExactViews extends Checker {
 
   private void check(Event.View view) {
     long index = view.call().index();
-    long previous = viewIndexes.getOrDefault(view.view(), 0L);
-    require(index >= previous, "the view had been at index %d: %s", previous, view);
-    viewIndexes.put(view.view(), index);
-    if (index <= facts.log.end()) {
-      Map<String, Usage> rows =
-          facts
-              .log
-              .objects(view.bucket(), view.prefix(), "", index)
-              .collect(
-                  toMap(item -> row(view, item), item -> new Usage(1, item.size()), Usage::plus));
+    ViewModel model = models.computeIfAbsent(view.view(), name -> new ViewModel(name, facts.log));
+    require(index >= model.index(), "the view had been at index %d: %s", model.index(), view);
+    if (index >= model.index() && index <= facts.log.end()) {
+      model.advanceTo(index);
+      Map<String, Usage> rows = model.rows(view.bucket(), view.prefix());
       require(rows.equals(view.rows()), "the log gives %s: %s", rows, view);
     }
   }
@@ -79,16 +72,5 @@ final class ExactViews extends Checker {
             .flatMap(List::stream)
             .toList();
     require(logged.equals(page.changes()), "another reader got %s: %s", logged, page);
-  }
-
-  private static String row(Event.View view, Item item) {
-    if (!view.view().equals("size_histogram")) {
-      return item.storageClass();
-    }
-    long least = Math.min(item.size(), 1);
-    for (long step = 1024; step <= item.size(); step *= 4) {
-      least = step;
-    }
-    return Long.toString(least);
   }
 }
