@@ -38,3 +38,12 @@ all of them. A stalled download is not offered, which breaks any loop of receive
 so a crash could cut the spool short of what the others still held, and the half-copied checkpoint no longer joined it.
 And a restarted receiver asked its parent before the directory had told it where its old transfer was. The spool is now
 synced after each batch, and the receiver waits for the directory.
+
+## On real processes
+
+One run each, on a busy machine, with no wrong or failed answer. At 2 million keys and 20,000 writes/s, an emptied
+listener served again after 8.0 s and an emptied voter after 5.5 s, each with one checkpoint of about 150 MB. With
+sources limited to 16 MiB/s, eight emptied listeners took 35 to 39 s for about 250 MB each. One transfer at half that
+rate takes 30 s; two followers sent two copies each, and two listeners passed on the other four. A receiver killed at
+62 MB went on from there. When its source was then killed two seconds into the resumed copy, it did not wait for it, and
+started again from another.

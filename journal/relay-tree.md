@@ -88,3 +88,15 @@ parent at all. Within 3,000 seeds, listeners sat for ever under a removed voter,
 780, 840, 1001, 1188, 2093), and an orphan never found the only vacancy, four hops down (1000, 1696, 1991, 2808). Commit
 eb6da63 made unanswered checks a reason to move, let a node that stays unfed do what an orphan may, and had refusals
 name the nearest vacancy.
+
+## On real processes
+
+A first run with 120 listeners on one machine put all of them at depth 1, up to 43 under one follower. On loopback
+there are no credentials, so every peer passed for a voter, and a voter needs no place. The simulator could not have
+shown it. Peers now state their role when they connect (9da36f8), and `RelayTest` covers it. With 100 listeners the tree
+was then two levels deep, and stayed within three with a load average of 270 on 32 cores: 165,170 answers, none wrong
+or failed. Its latencies, hundreds of milliseconds, measured only the overload.
+
+A listener with a 256 MiB heap and default settings took 316 MiB of private memory. With `-Xmx96m` and `--memory 16MiB`
+it peaked at 262 MiB under 20,000 writes/s. With `-Xmx64m` and no huge pages it peaked at 233 MiB, through a catch-up, a
+bulk load to 2 million keys and 20,000 writes/s. It was not run under an enforced limit.
