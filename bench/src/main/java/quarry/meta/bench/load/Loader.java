@@ -88,7 +88,7 @@ public final class Loader {
     batch.forEach(record -> totals.add(bucket, record.getStorageClass(), 1, record.getSize()));
     batch.clear();
     if (System.nanoTime() - nextProgressNanos >= 0) {
-      nextProgressNanos += PROGRESS_NANOS;
+      nextProgressNanos = System.nanoTime() + PROGRESS_NANOS;
       progress.accept("  %,d keys (%d%%)".formatted(keysSoFar, 100L * keysSoFar / dataset.keys()));
     }
   }
