@@ -64,9 +64,13 @@ final class Directory {
     voterReports.put(voter.id(), new Report(subtree.getNodesList(), node.now()));
   }
 
+  /** Passes it on at a bounded rate, or a list would race around a loop that is yet to be found. */
   void onParentDirectory(NodeList directory) {
     fromParent = directory;
-    children.peers().forEach(this::sendTo);
+    if (node.now() >= nextBroadcastNanos) {
+      nextBroadcastNanos = node.now() + MIN_INTERVAL_NANOS / 2;
+      children.peers().forEach(this::sendTo);
+    }
   }
 
   void forgetParent() {
