@@ -130,25 +130,19 @@ public final class Node {
       LOG.info("{} is listening on {}", config.id(), config.listen());
       CompletableFuture.anyOf(stopAsked, host.failure()).join();
       if (host.failure().isDone()) {
-        report(host.failure().join(), host.storage);
+        report(host);
       } else if (host.voter != null) {
         Handover.await(host.core, host.voter);
       }
     }
   }
 
-  private static void report(Throwable failure, ReplicaStorage storage) {
+  private static void report(ReplicaHost host) {
+    Throwable failure = host.failure().join();
     if (failure instanceof Error fatal) {
       throw fatal;
     }
     LOG.error("Stopped acknowledging and reading, and will reopen the data folder", failure);
-    if (failure instanceof StoreException store && store.damaged()) {
-      try {
-        storage.condemnStore(String.valueOf(store.getMessage()));
-      } catch (IOException e) {
-        // Reopening would serve from the damaged store until it was found out again.
-        throw new IllegalStateException("the store is damaged; empty the data folder", e);
-      }
-    }
+    host.condemnIfDamaged(failure);
   }
 }

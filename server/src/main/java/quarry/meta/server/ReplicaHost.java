@@ -13,6 +13,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
@@ -46,7 +47,12 @@ final class ReplicaHost {
         lifetime.keep(
             new ReplicaStorage(
                 sizing.storage(), new ReplicaStorage.Host(core, this::install, this::fail)));
-    state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
+    try {
+      state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
+    } catch (StoreException e) {
+      condemnIfDamaged(e);
+      throw e;
+    }
     if (!sizing.isVoter()) {
       lifetime.keep(new WarmUp(state, this::fail));
     }
@@ -110,6 +116,21 @@ final class ReplicaHost {
       state.stopReads();
     }
     failure.complete(cause);
+  }
+
+  /** Has the next opening set the store aside, if a failure shows that its bytes are wrong. */
+  void condemnIfDamaged(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof StoreException store && store.damaged()) {
+        try {
+          storage.condemnStore(String.valueOf(store.getMessage()));
+          return;
+        } catch (IOException e) {
+          // Reopening would serve from the damaged store until it was found out again.
+          throw new IllegalStateException("the store is damaged; empty the data folder", e);
+        }
+      }
+    }
   }
 
   private void install(RocksStore store) {
