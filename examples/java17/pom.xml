@@ -10,7 +10,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
-    <exec.mainClass>Example</exec.mainClass>
+    <exec.mainClass>SecureExample</exec.mainClass>
   </properties>
 
   <repositories>

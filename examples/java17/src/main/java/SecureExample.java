@@ -8,8 +8,8 @@ import quarry.meta.client.QuarryClient;
 /**
  * Writes an object and reads it back. Takes a node's address and, for TLS, a credentials folder.
  */
-public final class Example {
-  private Example() {}
+public final class SecureExample {
+  private SecureExample() {}
 
   public static void main(String[] args) throws IOException {
     QuarryClient.Builder builder = QuarryClient.builder(List.of(args[0]));
