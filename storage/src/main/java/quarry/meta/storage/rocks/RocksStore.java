@@ -122,12 +122,10 @@ public final class RocksStore implements OrderedStore {
   /** Makes every write so far durable, and waits for that. */
   public void flush() {
     try (FlushOptions waiting = new FlushOptions()) {
+      WriteBehind.await(recent.sendAll());
       db.flush(waiting);
     } catch (RocksDBException e) {
-      // RocksDB says TryAgain when it is already flushing as fast as it can.
-      if (!hasCode(e, Status.Code.TryAgain)) {
-        throw failure("flush", e);
-      }
+      throw failure("flush", e);
     }
   }
 

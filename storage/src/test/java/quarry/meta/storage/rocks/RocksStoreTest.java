@@ -60,6 +60,16 @@ class RocksStoreTest {
   }
 
   @Test
+  void aFlushMakesEveryEarlierWriteDurableBeforeItReturns() throws IOException {
+    byte[] key = Keys.numbered((byte) 1, 1);
+    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+      store.write(List.of(new Row(key, key)));
+      store.flush();
+      assertThat(store.getFlushed(key)).isEqualTo(key);
+    }
+  }
+
+  @Test
   void deletesInNearlyListingOrderMergeIntoOneGap() throws RocksDBException {
     List<byte[]> keys =
         IntStream.range(0, 20_001).mapToObj(i -> Keys.numbered((byte) 1, i)).toList();
