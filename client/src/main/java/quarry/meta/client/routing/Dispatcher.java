@@ -2,6 +2,7 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -19,9 +20,6 @@ public final class Dispatcher {
 
   private static final long IDLE_POLL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** How often every call's deadline is looked at. */
-  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(10);
-
   /** A leader that has answered no write for this long may have been replaced. */
   private static final long LEADER_STALL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -32,7 +30,6 @@ public final class Dispatcher {
   private final Hedging hedging;
   private final Router router;
   private long now;
-  private long sweptAt;
   private long submittedAt;
   private String writesGoTo = "";
   private boolean closed;
@@ -46,10 +43,9 @@ public final class Dispatcher {
     this.nanoClock = nanoClock;
     this.identity = identity;
     this.now = nanoClock.getAsLong();
-    this.sweptAt = now;
     this.submittedAt = now;
     this.remotes = new Remotes(network, new LinkEvents());
-    this.hedging = new Hedging(options.hedging());
+    this.hedging = new Hedging(options.hedging(), now);
     this.router = new Router(options, remotes, inFlight, hedging, random, now);
   }
 
@@ -74,14 +70,19 @@ public final class Dispatcher {
     }
     readClock();
     boolean busy = now - submittedAt < IDLE_POLL_NANOS;
-    for (Remote remote : remotes.all()) {
+    List<Remote> nodes = remotes.all();
+    for (Remote remote : nodes) {
       remote.poll(now);
       busy |= remote.load() > 0;
     }
-    if (now - sweptAt >= SWEEP_NANOS) {
-      sweep();
+    if (router.deadlines.beginSearch(now)) {
+      endLateCalls();
     }
-    hedge();
+    if (hedging.beginSearch(nodes, now)) {
+      hedge();
+    }
+    router.session.dropSettled();
+    remotes.forgetIdle(router.balancer::uses, now);
     advance();
     Remote leader = router.leader();
     if (router.needsDiscovery()
@@ -106,19 +107,16 @@ public final class Dispatcher {
     router.setTime(now);
   }
 
-  private void sweep() {
-    sweptAt = now;
+  private void endLateCalls() {
     for (Attempt attempt : inFlight.sentBy(now, each -> isLate(each.call))) {
       timeOut(attempt.call, attempt.link.remote.address + " has not answered");
       settle(attempt);
     }
     router.removeWaiting(this::isLate).forEach(call -> timeOut(call, router.problem(call)));
-    router.session.dropSettled();
-    remotes.forgetIdle(router.balancer::uses, now);
   }
 
   private boolean isLate(Call call) {
-    return now - call.deadline >= 0;
+    return router.deadlines.isLate(call, now);
   }
 
   private void hedge() {

@@ -2,6 +2,8 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+
 /**
  * Decides when a read is slow enough to be sent to a second node as well. "Slow" follows the
  * latencies seen, and a budget keeps hedges from adding much to a cluster that is slow everywhere.
@@ -23,11 +25,16 @@ final class Hedging {
 
   private static final int MAX_CREDIT = 200 * READS_PER_HEDGE;
 
+  /** Some twenty times what it costs to look at an attempt. */
+  private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
+
   private final boolean enabled;
   private long meanNanos = MIN_DELAY_NANOS;
   private int credit = MAX_CREDIT;
+  private long searchedAt;
 
-  Hedging(boolean enabled) {
+  Hedging(boolean enabled, long now) {
+    this.searchedAt = now;
     this.enabled = enabled;
   }
 
@@ -45,10 +52,29 @@ final class Hedging {
     return node.stallNanos(now) > delayNanos();
   }
 
+  /**
+   * Whether to look through the attempts now. Under a backlog, that must not add to the overload.
+   */
+  boolean beginSearch(List<Remote> nodes, long now) {
+    long attempts = 0;
+    boolean trouble = false;
+    for (Remote node : nodes) {
+      attempts += node.load();
+      trouble |= node.isSilent() || isStalled(node, now);
+    }
+    if (!enabled
+        || !(trouble || credit >= READS_PER_HEDGE)
+        || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
+      return false;
+    }
+    searchedAt = now;
+    return true;
+  }
+
   /** Whether an attempt older than {@link #delayNanos} should get a second one. */
   boolean wants(Attempt attempt, long now) {
     Call call = attempt.call;
-    if (!enabled || call.done || !call.isRead() || call.node != null || call.liveAttempts > 1) {
+    if (call.done || !call.isRead() || call.node != null || call.liveAttempts > 1) {
       return false;
     }
     Remote node = attempt.link.remote;

@@ -147,7 +147,7 @@ final class Remote {
 
   /** How long nothing has been asked of it. */
   long idleNanos(long now) {
-    return links.stream().anyMatch(Link::owesReplies) ? 0 : now - usedAt;
+    return load > 0 || links.stream().anyMatch(Link::owesReplies) ? 0 : now - usedAt;
   }
 
   /** The last thing that went wrong, for a caller's error message. */

@@ -13,6 +13,7 @@ final class Router {
   final Discovery discovery;
   final WriteSession session;
   final Balancer balancer;
+  final Deadlines deadlines;
 
   private final Remotes remotes;
   private final InFlight inFlight;
@@ -36,6 +37,7 @@ final class Router {
     this.remotes = remotes;
     this.inFlight = inFlight;
     this.now = now;
+    this.deadlines = new Deadlines(now);
     this.discovery = new Discovery(options.seeds(), random, this::start);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
@@ -47,6 +49,7 @@ final class Router {
 
   void start(Call call) {
     call.deadline = now + call.timeoutNanos;
+    deadlines.add(call);
     route(call);
   }
 
