@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.wire.Basis;
@@ -16,7 +17,7 @@ public final class ListenerReplica extends AbstractReplica {
   private final ReplicaParts parts;
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
-  private boolean asksVoters;
+  private CheckRoute route = CheckRoute.PARENT;
 
   /** Starts from whatever the log and the state machine hold, which may be nothing. */
   public ListenerReplica(ReplicaSettings settings, Host host) {
@@ -45,9 +46,9 @@ public final class ListenerReplica extends AbstractReplica {
     RelayTree tree = parts.tree();
     ReadChecks checks = parts.checks();
     if (tree.parent() != null) {
-      asksVoters = tree.isParentVoter();
+      route = tree.checkRoute();
     }
-    checks.route(tree.parent(), asksVoters);
+    checks.route(tree.parent(), route);
     checks.send(host.clock().nanos());
     tree.learnCommitted(checks.newestAnswer());
     return parts.poll();

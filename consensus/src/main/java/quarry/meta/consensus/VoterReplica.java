@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.check.Witness;
 import quarry.meta.consensus.raft.Raft;
@@ -127,7 +128,7 @@ public final class VoterReplica extends AbstractReplica {
       host.log().sync(this::joinRaft);
     }
     ReadChecks checks = parts.checks();
-    checks.route(null, true);
+    checks.route(null, CheckRoute.VOTERS);
     checks.send(host.clock().nanos());
     if (raft != null) {
       learnCommitted(raft, checks.newestAnswer());

@@ -31,6 +31,9 @@ public final class ReadChecks {
   /** Keeps an idle node's staleness at a small part of the default lag limit, even at depth. */
   private static final long MAX_IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** Several busy round trips, so that load alone does not send every listener to the voters. */
+  private static final long LATE_PARENT_NANOS = MILLISECONDS.toNanos(40);
+
   /** Bounds each of the two queues. A check that is dropped is covered by the next. */
   private static final int MAX_QUEUED = 256;
 
@@ -48,7 +51,7 @@ public final class ReadChecks {
   private final Deque<CheckStart> unanswered = new ArrayDeque<>();
   private final Deque<Answered> unconfirmed = new ArrayDeque<>();
   private @Nullable Peer parent;
-  private boolean asksVoters;
+  private CheckRoute route = CheckRoute.PARENT;
   private Position newestAnswer = Position.getDefaultInstance();
   private long lastAnsweredNanos;
   private boolean diverged;
@@ -85,13 +88,13 @@ public final class ReadChecks {
     pacer.request();
   }
 
-  /** Says whom to ask from now on: the voters themselves, or else the parent. */
-  public void route(@Nullable Peer newParent, boolean askVoters) {
-    if (askVoters != asksVoters || (!askVoters && !Objects.equals(newParent, parent))) {
+  /** Says whom to ask from now on. */
+  public void route(@Nullable Peer newParent, CheckRoute newRoute) {
+    if (newRoute != route || (route != CheckRoute.VOTERS && !Objects.equals(newParent, parent))) {
       pacer.retryAtOnce();
     }
     parent = newParent;
-    asksVoters = askVoters;
+    route = newRoute;
   }
 
   public void onMessage(Peer from, boolean fromVoter, CheckMessage message) {
@@ -150,6 +153,9 @@ public final class ReadChecks {
     // Without a recent answer, hurry the parent; a top listener may be unable to reach the voters.
     boolean worried = unansweredNanos(now) >= worryNanos;
     boolean idle = !pacer.isAwaited() && !worried;
+    boolean asksVoters =
+        route == CheckRoute.VOTERS
+            || (route == CheckRoute.PARENT_THEN_VOTERS && !idle && isParentLate(now));
     CheckStart check = gate.startCheck();
     pacer.started(check);
     if (unanswered.size() == MAX_QUEUED) {
@@ -162,12 +168,17 @@ public final class ReadChecks {
       CheckMessage probe = message.setProbe(gatherer.probe()).build();
       gatherer.votersToAsk().forEach(voter -> sendDirect(voter, probe));
     }
-    if (parent != null && (!asksVoters || worried)) {
+    if (parent != null && (route != CheckRoute.VOTERS || worried)) {
       sendInStream(parent, message.setRequest(CheckRequest.newBuilder().setIdle(idle)).build());
     }
     if (!gate.isServing()) {
       host.events().readsAdvanced(); // So that parked reads are refused.
     }
+  }
+
+  private boolean isParentLate(long now) {
+    return parent == null
+        || (!unanswered.isEmpty() && now - unanswered.getFirst().nanos() >= LATE_PARENT_NANOS);
   }
 
   private void onChildRequest(Peer child, CheckMessage message) {

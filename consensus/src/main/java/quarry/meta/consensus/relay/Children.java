@@ -24,6 +24,12 @@ import quarry.meta.consensus.wire.RelayMessage;
  * loose by a failure does not end up hanging from a leaf.
  */
 final class Children {
+  /**
+   * A voter's children save a round trip by asking all the voters themselves. Beyond this many to a
+   * voter, their packets delay the leader by more than that, and every write too.
+   */
+  private static final int MAX_DIRECT_ASKERS = 3;
+
   /** Many pings long, since dropping a child that has only paused gains nothing. */
   private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
 
@@ -218,6 +224,7 @@ final class Children {
             .setSentBytes(child.feed.sentBytes())
             .addAllPath(path)
             .setCommitIndex(node.progress().commitIndex())
+            .setMergesChecks(children.size() > MAX_DIRECT_ASKERS)
             .setMove(child.displaced || handingOver)
             .setVoters(node.voters().view());
     node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));

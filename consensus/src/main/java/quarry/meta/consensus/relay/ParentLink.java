@@ -67,6 +67,10 @@ final class ParentLink {
     return newest.getCommitIndex();
   }
 
+  boolean mergesChecks() {
+    return newest.getMergesChecks();
+  }
+
   boolean isAskedToMove() {
     return newest.getMove();
   }

@@ -8,6 +8,7 @@ import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RelayMessage;
@@ -55,9 +56,12 @@ public final class RelayTree {
     return link == null ? null : link.peer();
   }
 
-  public boolean isParentVoter() {
+  public CheckRoute checkRoute() {
     ParentLink link = uplink.parent();
-    return link != null && link.isVoter();
+    if (link == null || !link.isVoter()) {
+      return CheckRoute.PARENT;
+    }
+    return link.mergesChecks() ? CheckRoute.PARENT_THEN_VOTERS : CheckRoute.VOTERS;
   }
 
   public List<Peer> children() {
