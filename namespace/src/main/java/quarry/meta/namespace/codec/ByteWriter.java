@@ -28,7 +28,9 @@ public final class ByteWriter {
     return size;
   }
 
-  public ByteWriter u8(int value) {
+  public ByteWriter clear() { size = 0; return this; }
+
+ public ByteWriter u8(int value) {
     room(1)[size++] = (byte) value;
     return this;
   }

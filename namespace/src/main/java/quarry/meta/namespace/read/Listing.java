@@ -1,6 +1,7 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import quarry.meta.namespace.cache.PageCache;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -15,8 +16,8 @@ import quarry.meta.protocol.wire.ObjectRecord;
 
 /** Builds one page of objects and common prefixes, by the rules of S3's ListObjectsV2. */
 final class Listing {
-  private static final int TYPICAL_ENTRY_BYTES = 176;
-  private static final int TYPICAL_ENTRIES = 24;
+  /** A page's size is unknown until it is done, so it is built here and then copied once. */
+ private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(() -> new ByteWriter(0));
 
   private final ListObjects request;
   private final Tokens tokens;
@@ -48,13 +49,13 @@ final class Listing {
   ByteString page(StoreView rows, ByteString startAfter) {
     byte[] from = startAfter.isEmpty() ? prefix : Keys.max(prefix, positionAfter(startAfter));
     byte[] to = Keys.afterPrefix(prefix, prefix.length);
-    ByteWriter out = new ByteWriter(TYPICAL_ENTRY_BYTES * Math.min(maxKeys + 1, TYPICAL_ENTRIES));
+    ByteWriter out = SCRATCH.get().clear();
     if (maxKeys > 0 && Keys.isBelow(from, to)) {
       try (Cursor cursor = rows.cursor(from, to)) {
         fill(cursor, out);
       }
     }
-    return out.finish();
+    return UnsafeByteOperations.unsafeWrap(out.toArray());
   }
 
   private void fill(Cursor cursor, ByteWriter out) {

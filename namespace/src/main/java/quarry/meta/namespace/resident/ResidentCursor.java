@@ -10,7 +10,7 @@ final class ResidentCursor implements Cursor {
   private final ResidentView view;
   private final StoreView stored;
   private final byte[] to;
-  private final PageReader leaf = new PageReader();
+  private final PageReader leaf = PageReader.borrow();
   private byte[] value = new byte[128];
   private int leavesLeft;
 
@@ -88,7 +88,7 @@ final class ResidentCursor implements Cursor {
   }
 
   @Override
-  public void close() {
+  public void close() { leaf.giveBack();
     if (successor != null) {
       successor.close();
     }

@@ -74,7 +74,7 @@ class ResidentRowsTest {
 
   @Test
   void deletedRowsMakeRoomAndTooManyRowsEndTheTreeUntilTheyAreGone() {
-    ResidentRows resident = new ResidentRows(3 << 20, 0);
+    ResidentRows resident = new ResidentRows(4 << 20, 0);
     buildFully(resident, 0);
     for (int from = 0; from < 50_000; from += 1000) {
       apply(store, resident, numbered(from, from + 1000, new byte[500]));
