@@ -28,9 +28,12 @@ public final class ByteWriter {
     return size;
   }
 
-  public ByteWriter clear() { size = 0; return this; }
+  public ByteWriter clear() {
+    size = 0;
+    return this;
+  }
 
- public ByteWriter u8(int value) {
+  public ByteWriter u8(int value) {
     room(1)[size++] = (byte) value;
     return this;
   }

@@ -17,7 +17,8 @@ import quarry.meta.protocol.wire.ObjectRecord;
 /** Builds one page of objects and common prefixes, by the rules of S3's ListObjectsV2. */
 final class Listing {
   /** A page's size is unknown until it is done, so it is built here and then copied once. */
- private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(() -> new ByteWriter(0));
+  private static final ThreadLocal<ByteWriter> SCRATCH =
+      ThreadLocal.withInitial(() -> new ByteWriter(0));
 
   private final ListObjects request;
   private final Tokens tokens;

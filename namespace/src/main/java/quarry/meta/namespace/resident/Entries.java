@@ -25,15 +25,6 @@ final class Entries {
 
   static final int MAX_VALUE_BYTES = Pages.PAGE_BYTES - 2 * HEADER_BYTES - MAX_KEY_BYTES;
 
-  /**
-   * In a branch an entry counts as at least this large, which allows 55 children. Branches are
-   * searched entry by entry, so short ones are faster, and they take few pages anyway.
-   */
-  private static final int MIN_BRANCH_WEIGHT = 38;
-
-  /** What a branch with typical keys then takes. */
-  static final int LIKELY_BRANCH_BYTES = 13 * 64 - Long.BYTES;
-
   private static final int KEY_BITS = 11;
   private static final int KEY_MASK = (1 << KEY_BITS) - 1;
 
@@ -59,10 +50,7 @@ final class Entries {
     return HEADER_BYTES + suffixLength(header) + valueLength(header);
   }
 
-  /** Returns how much of a page an entry of this size counts as. */
- static int weight(int size, boolean isBranch) { return isBranch ? Math.max(size, MIN_BRANCH_WEIGHT) : size; }
-
- static int storedLength(byte[] value) {
+  static int storedLength(byte[] value) {
     return value.length > MAX_VALUE_BYTES ? 0 : value.length;
   }
 

@@ -7,12 +7,13 @@ import quarry.meta.namespace.store.Row;
 final class PageReader {
   private static final ThreadLocal<PageReader> LOCAL = ThreadLocal.withInitial(PageReader::new);
 
- final byte[] page = new byte[Pages.PAGE_BYTES];
+  final byte[] page = new byte[Pages.PAGE_BYTES];
 
   /** The current entry's key, unless the reader is at the end. */
   final byte[] key = new byte[Entries.MAX_KEY_BYTES];
 
-  private boolean borrowed; private boolean isBranch; private int position;
+  private boolean borrowed;
+  private int position;
   private int header;
 
   /** Whether the last {@link #seek} stopped at its very target. */
@@ -29,10 +30,13 @@ final class PageReader {
     return reader;
   }
 
-  void giveBack() { borrowed = false; }
+  void giveBack() {
+    borrowed = false;
+  }
 
   /** Copies a page; see {@link Pages#read}. Then call {@link #first} or {@link #seek}. */
-  boolean load(Pages pages, int number, boolean isBranch, long generation) { this.isBranch = isBranch; return pages.read(number, generation, page, isBranch ? Entries.LIKELY_BRANCH_BYTES : Pages.PAGE_BYTES);
+  boolean load(Pages pages, int number, long generation) {
+    return pages.read(number, generation, page);
   }
 
   void first() {
@@ -47,13 +51,16 @@ final class PageReader {
     return header == Entries.END;
   }
 
-  /** Returns the {@linkplain Entries#weight weight} of all entries. */
- int weight() { int weight = 0;
-    for (int at = 0; headerAt(at) != Entries.END; at += Entries.size(headerAt(at))) { weight += Entries.weight(Entries.size(headerAt(at)), isBranch); }
-    return weight;
+  /** Returns the size of all entries. */
+  int usedBytes() {
+    int at = 0;
+    while (headerAt(at) != Entries.END) {
+      at += Entries.size(headerAt(at));
+    }
+    return at;
   }
 
-  /** Seeks to a change, and returns about how much weight it would add. */
+  /** Seeks to a change, and returns about how many bytes it would add. */
   int growthFrom(Row change) {
     boolean present = seek(change.key());
     if (change.value() == null) {
@@ -62,7 +69,7 @@ final class PageReader {
     int valueLength = Entries.storedLength(change.value());
     return present
         ? valueLength - valueLength()
-        : Entries.weight(Entries.HEADER_BYTES + change.key().length - matched + valueLength, isBranch);
+        : Entries.HEADER_BYTES + change.key().length - matched + valueLength;
   }
 
   /** Moves to the first entry at or after {@code target}, and returns whether it equals it. */

@@ -17,7 +17,7 @@ final class PageWriter {
   private boolean isBranch;
   private int fillBytes;
   private int number;
-  private int size; private int weight;
+  private int size;
   private int count;
   private int lastKeyLength;
 
@@ -26,7 +26,7 @@ final class PageWriter {
   }
 
   /**
-   * @param fillBytes a page ends before the entry that would take it past this weight
+   * @param fillBytes a page ends before the entry that would take it past this size
    * @param forParent receives a pointer to each page after the first
    */
   void start(int number, boolean isBranch, long generation, int fillBytes, List<Row> forParent) {
@@ -42,10 +42,10 @@ final class PageWriter {
       throws Pages.FullException {
     int shared = Arrays.mismatch(lastKey, 0, lastKeyLength, key, 0, keyLength);
     int least = isBranch ? 2 : 1;
-    int entryBytes = Entries.HEADER_BYTES + keyLength - shared + valueLength;
- if (count >= least && weight + Entries.weight(entryBytes, isBranch) > fillBytes) {
+    if (count >= least
+        && size + Entries.HEADER_BYTES + keyLength - shared + valueLength > fillBytes) {
       finish();
-      number = pages.allocate(isBranch);
+      number = pages.allocate();
       // Between leaves, the shortest key that parts them will do.
       forParent.add(Entries.pointer(Arrays.copyOf(key, isBranch ? keyLength : shared + 1), number));
       clear();
@@ -76,11 +76,11 @@ final class PageWriter {
     System.arraycopy(key, shared, lastKey, shared, suffixLength);
     size += suffixLength + valueLength;
     lastKeyLength = keyLength;
-    weight += Entries.weight(Entries.HEADER_BYTES + suffixLength + valueLength, isBranch); count++;
+    count++;
   }
 
   private void clear() {
-    size = 0; weight = 0;
+    size = 0;
     count = 0;
     lastKeyLength = 0;
   }

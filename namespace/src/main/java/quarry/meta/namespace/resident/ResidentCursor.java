@@ -88,7 +88,8 @@ final class ResidentCursor implements Cursor {
   }
 
   @Override
-  public void close() { leaf.giveBack();
+  public void close() {
+    leaf.giveBack();
     if (successor != null) {
       successor.close();
     }

@@ -8,7 +8,6 @@ import quarry.meta.namespace.store.StoreView;
 
 /** The tree at one generation. Any thread may read it, and nothing has to be released. */
 public final class ResidentView {
-  
 
   private final Pages pages;
   private final long generation;
@@ -54,19 +53,25 @@ public final class ResidentView {
   boolean descend(byte[] key, PageReader reader, Consumer<PageReader> onBranch) {
     int page = root;
     for (int level = height; level > 0; level--) {
-      if (!reader.load(pages, page, true, generation)) {
+      if (!reader.load(pages, page, generation)) {
         return false;
       }
       page = reader.childFor(key);
       onBranch.accept(reader);
     }
-    return reader.load(pages, page, false, generation);
+    return reader.load(pages, page, generation);
   }
 
   private byte @Nullable [] get(byte[] key, StoreView stored) {
-    PageReader reader = PageReader.borrow(); try { return get(key, stored, reader); } finally { reader.giveBack(); } }
+    PageReader reader = PageReader.borrow();
+    try {
+      return get(key, stored, reader);
+    } finally {
+      reader.giveBack();
+    }
+  }
 
- private byte @Nullable [] get(byte[] key, StoreView stored, PageReader reader) {
+  private byte @Nullable [] get(byte[] key, StoreView stored, PageReader reader) {
     if (!descend(key, reader, _ -> {})) {
       return stored.get(key);
     }

@@ -98,7 +98,7 @@ final class Tree {
       copyEntry(old);
     }
     if (writer.isEmpty()) {
-      pages.free(number, isBranch, generation);
+      pages.free(number, generation);
       return false;
     }
     writer.finish();
@@ -111,7 +111,7 @@ final class Tree {
     for (int i = 0; i < changes.size() && growth <= PageWriter.FULL; i++) {
       growth += old.growthFrom(changes.get(i));
     }
-    if (growth <= 0 || old.weight() + growth <= PageWriter.FULL) {
+    if (growth <= 0 || old.usedBytes() + growth <= PageWriter.FULL) {
       return PageWriter.FULL;
     }
     return growth > PageWriter.FULL / 2 || old.atEnd() ? BULK_FILL : HALF_FILL;
@@ -123,7 +123,7 @@ final class Tree {
   }
 
   private void newRoot(int level) throws Pages.FullException {
-    root = pages.allocate(level > 0);
+    root = pages.allocate();
     height = level;
     writer.start(root, level > 0, generation, PageWriter.FULL, List.of());
     writer.finish();
@@ -134,7 +134,7 @@ final class Tree {
 
   private PageReader load(int number, int level) {
     PageReader reader = readers.get(level);
-    if (!reader.load(pages, number, level > 0, generation)) {
+    if (!reader.load(pages, number, generation)) {
       throw new IllegalStateException("the resident rows are closed");
     }
     return reader;
