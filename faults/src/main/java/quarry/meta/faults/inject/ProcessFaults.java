@@ -87,6 +87,17 @@ final class ProcessFaults {
         });
   }
 
+  /** Brings back all but a minority of the voters that a fault has killed. */
+  static Injury restartMajority(Episode episode, Injury killed, String... arguments)
+      throws IOException {
+    List<String> voters = episode.shuffled(killed.targets());
+    List<String> away = voters.subList(0, Math.min(episode.minority(), voters.size()));
+    for (String id : voters.subList(away.size(), voters.size())) {
+      episode.rig.process(id).restart(arguments);
+    }
+    return Injury.survivable(away, () -> restart(episode.rig, away));
+  }
+
   /** Kills and restarts those that have not ended by themselves. */
   static void bounce(Rig rig, List<String> ids) throws IOException {
     List<String> alive = ids.stream().filter(id -> rig.process(id).isAlive()).toList();
