@@ -68,8 +68,11 @@ public enum FaultKind {
       case REBOOT_SOME -> ProcessFaults.reboot(on, on.someNodes());
       case POWER_CUT -> outage(ProcessFaults.reboot(on, all));
       case POWER_CUT_BAD_DISKS -> DiskFaults.powerCutWithBadDisks(on);
-      case MAJORITY_RETURNS -> ProcessFaults.restartMajority(on, ProcessFaults.kill(on, on.rig.voters));
-      case TRUST_DISK -> ProcessFaults.restartMajority(on, ProcessFaults.reboot(on, on.rig.voters), "--trust-disk");
+      case MAJORITY_RETURNS ->
+          ProcessFaults.restartMajority(on, ProcessFaults.kill(on, on.rig.voters));
+      case TRUST_DISK ->
+          ProcessFaults.restartMajority(
+              on, ProcessFaults.reboot(on, on.rig.voters), "--trust-disk");
       case ISOLATE_LEADER -> LinkFaults.split(on, List.of(on.leader()));
       case ISOLATE_SOME -> LinkFaults.split(on, on.someNodes());
       case LEADER_WITH_LISTENERS -> LinkFaults.leaderWithListeners(on);
