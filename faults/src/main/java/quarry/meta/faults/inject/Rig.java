@@ -18,6 +18,7 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.NodeConfig;
 
 /**
  * A local cluster behind proxies, with limits so small that compaction and catch-up are routine.
@@ -25,16 +26,10 @@ import quarry.meta.protocol.wire.NodeStatus;
 public final class Rig implements AutoCloseable {
   private static final long LAG_LIMIT_MS = 2_000;
 
-  /** A few seconds of traffic. */
-  private static final long RETENTION_BYTES = 512 << 10;
+  /** A few seconds of log, snapshots that take a second or two, and a tree with several levels. */
+  private static final NodeConfig.Tuning TUNING =
+      new NodeConfig.Tuning(512 << 10, LAG_LIMIT_MS, 16 << 20, 2 << 20, 1, 3_000);
 
-  /** Small write buffers flush often, and only what is flushed leaves the log. */
-  private static final long MEMORY_BYTES = 16 << 20;
-
-  /** A snapshot then takes long enough to be interrupted. */
-  private static final long SNAPSHOT_BYTES_PER_SECOND = 2 << 20;
-
-  private static final long AUDIT_INTERVAL_MS = 3_000;
   private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
@@ -50,28 +45,24 @@ public final class Rig implements AutoCloseable {
   final Map<String, String> advertised = new HashMap<>();
 
   /**
-   * The cluster to start.
+   * Starts a new cluster.
    *
-   * @param maxChildren how many listeners a node feeds
    * @param tmpfs whether some nodes get disks of their own, which can be filled
    */
-  public record Shape(
-      int voters, int listeners, int maxChildren, @Nullable Integer basePort, boolean tmpfs) {}
-
-  /** Starts a new cluster. */
-  public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
+  public Rig(Path dir, int voterCount, int listenerCount, @Nullable Integer basePort, boolean tmpfs)
+      throws IOException, InterruptedException {
     disks = new Disks(dir);
     ClusterSpec spec =
         new ClusterSpec(dir)
-            .voters(shape.voters)
-            .listeners(shape.listeners)
-            .basePort(shape.basePort)
+            .voters(voterCount)
+            .listeners(listenerCount)
+            .basePort(basePort)
             .small()
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
             .configure(config -> config.withTuning(TUNING));
     try {
-      for (String id : shape.tmpfs ? ON_TMPFS : List.<String>of()) {
+      for (String id : tmpfs ? ON_TMPFS : List.<String>of()) {
         disks.mount(id);
       }
       cluster = LocalCluster.start(spec);
