@@ -3,6 +3,7 @@ package quarry.meta.simulation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.fault.Nemesis;
 import quarry.meta.simulation.load.Mirrors;
@@ -35,10 +36,18 @@ public final class Simulation {
   }
 
   private static void run(World world) {
-    Dice dice = world.dice();
-    Setup setup = Setup.random(dice);
+    Setup setup = Setup.random(world.dice());
     world.trace(setup.toString());
     Cluster cluster = new Cluster(world, setup);
+    try {
+      run(world, cluster);
+    } finally {
+      cluster.machines().forEach(Machine::freeMemory);
+    }
+  }
+
+  private static void run(World world, Cluster cluster) {
+    Dice dice = world.dice();
     Nemesis nemesis = new Nemesis(cluster);
     SimClient client = dice.chance(0.4) ? new SimClient(cluster) : null;
     Workload workload = new Workload(cluster, new Requests(dice), client);

@@ -97,6 +97,13 @@ public final class Machine {
     }
   }
 
+  /** Gives back the native memory that a running node holds, when the simulation is over. */
+  public void freeMemory() {
+    if (node != null) {
+      node.namespace().close();
+    }
+  }
+
   private boolean stop(Probe probe) {
     if (node == null) {
       return false;

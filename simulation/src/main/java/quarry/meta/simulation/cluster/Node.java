@@ -63,13 +63,12 @@ public final class Node {
             this::onAppended,
             entry -> cluster.checkers().onDurable(machine.id(), entry));
     RandomGenerator random = world.dice().fork();
+    long cacheBytes = world.dice().scale(1, 1 << 16);
+    // Only some nodes keep a resident copy, because native memory is slow to get and to free.
+    long residentBytes = cacheBytes % 8 == 0 ? 2 << 20 : 0;
     NamespaceOptions options =
         new NamespaceOptions(
-            Cluster.ID,
-            world.dice().scale(1, 1 << 16),
-            0,
-            machine.clock()::nanos,
-            random::nextLong);
+            Cluster.ID, cacheBytes, residentBytes, machine.clock()::nanos, random::nextLong);
     state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
     snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
     configuredVoters = cluster.voters().stream().map(Machine::peer).toList();
@@ -200,6 +199,7 @@ public final class Node {
     log.crash();
     voterStore.crash();
     snapshots.crash();
+    namespace().close();
     onDeath.forEach(Runnable::run);
   }
 

@@ -65,6 +65,7 @@ public final class SimState implements StateMachine {
               "P6 one history",
               () -> drive.owner() + " skips or repeats after " + namespace.appliedIndex());
           namespace.apply(payloads, after.getPosition().getIndex(), after.toByteArray());
+          namespace.warmUp();
           if (drive.world().dice().chance(0.1)) {
             requestFlush();
           }
