@@ -43,6 +43,11 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--listeners", description = "At least 1. Default: 5.")
   private int listeners = 5;
 
+  @Option(
+      names = "--max-children",
+      description = "Listeners per node. Default: 1, for a deep tree.")
+  private int maxChildren = 1;
+
   @Option(names = "--base-port", description = "Default: any free ports.")
   private @Nullable Integer basePort;
 
@@ -65,7 +70,8 @@ final class RunCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Path history = Files.createDirectories(dir).resolve("history.jsonl.gz");
     out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
-    try (Rig rig = new Rig(dir.toAbsolutePath(), voters, listeners, basePort, tmpfs);
+    Rig.Shape shape = new Rig.Shape(voters, listeners, maxChildren, basePort, tmpfs);
+    try (Rig rig = new Rig(dir.toAbsolutePath(), shape);
         Recorder recorder = new Recorder(history);
         Workload workload = new Workload(rig.target(), recorder, traffic.seed)) {
       workload.start(traffic.rate);

@@ -18,6 +18,10 @@ final class Progress extends Checker {
 
   private final Set<Event.Fault> wrote = new HashSet<>();
   private final Set<Event.Fault> read = new HashSet<>();
+
+  /** For each way in, such as {@code json}, whether any of its calls was answered. */
+  private final Map<String, Boolean> interfaces = new TreeMap<>();
+
   private boolean recovered;
 
   Progress(Facts facts) {
@@ -29,6 +33,10 @@ final class Progress extends Checker {
 
   @Override
   void see(Event event) {
+    if (event instanceof Event.Operation operation) {
+      Call call = operation.call();
+      interfaces.merge(call.way(), call.answered(), Boolean::logicalOr);
+    }
     switch (event) {
       case Event.Recovery recovery -> {
         require(recovery.problem().isEmpty(), "%s", recovery);
@@ -46,6 +54,7 @@ final class Progress extends Checker {
       require(wrote.contains(fault), "writes stopped during %s", fault);
       require(read.contains(fault), "default reads stopped during %s", fault);
     }
+    interfaces.forEach((way, used) -> require(used, "no %s call was ever answered", way));
     require(recovered, "the history ends without a check that the cluster serves");
   }
 

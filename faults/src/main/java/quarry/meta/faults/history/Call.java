@@ -11,6 +11,12 @@ import quarry.meta.protocol.wire.ErrorCode;
  */
 public record Call(
     String client, String node, long startUs, long endUs, ErrorCode outcome, long index) {
+  /** The interface that was used, with which a client's name begins. */
+  public String way() {
+    int dash = client.indexOf('-');
+    return dash < 0 ? client : client.substring(0, dash);
+  }
+
   /** Whether the outcome depends on the data, as opposed to a refusal or silence. */
   public boolean answered() {
     return switch (outcome) {

@@ -26,10 +26,16 @@ import quarry.meta.server.NodeConfig;
 public final class Rig implements AutoCloseable {
   private static final long LAG_LIMIT_MS = 2_000;
 
-  /** A few seconds of log, snapshots that take a second or two, and a tree with several levels. */
-  private static final NodeConfig.Tuning TUNING =
-      new NodeConfig.Tuning(512 << 10, LAG_LIMIT_MS, 16 << 20, 2 << 20, 1, 3_000);
+  /** A few seconds of traffic. */
+  private static final long RETENTION_BYTES = 512 << 10;
 
+  /** Small write buffers flush often, and only what is flushed leaves the log. */
+  private static final long MEMORY_BYTES = 16 << 20;
+
+  /** A snapshot then takes long enough to be interrupted. */
+  private static final long SNAPSHOT_BYTES_PER_SECOND = 2 << 20;
+
+  private static final long AUDIT_INTERVAL_MS = 3_000;
   private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
@@ -45,24 +51,36 @@ public final class Rig implements AutoCloseable {
   final Map<String, String> advertised = new HashMap<>();
 
   /**
-   * Starts a new cluster.
+   * The cluster to start.
    *
+   * @param maxChildren how many listeners a node feeds
    * @param tmpfs whether some nodes get disks of their own, which can be filled
    */
-  public Rig(Path dir, int voterCount, int listenerCount, @Nullable Integer basePort, boolean tmpfs)
-      throws IOException, InterruptedException {
+  public record Shape(
+      int voters, int listeners, int maxChildren, @Nullable Integer basePort, boolean tmpfs) {}
+
+  /** Starts a new cluster. */
+  public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
     disks = new Disks(dir);
+    NodeConfig.Tuning tuning =
+        new NodeConfig.Tuning(
+            RETENTION_BYTES,
+            LAG_LIMIT_MS,
+            MEMORY_BYTES,
+            SNAPSHOT_BYTES_PER_SECOND,
+            shape.maxChildren,
+            AUDIT_INTERVAL_MS);
     ClusterSpec spec =
         new ClusterSpec(dir)
-            .voters(voterCount)
-            .listeners(listenerCount)
-            .basePort(basePort)
+            .voters(shape.voters)
+            .listeners(shape.listeners)
+            .basePort(shape.basePort)
             .small()
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
-            .configure(config -> config.withTuning(TUNING));
+            .configure(config -> config.withTuning(tuning));
     try {
-      for (String id : tmpfs ? ON_TMPFS : List.<String>of()) {
+      for (String id : shape.tmpfs ? ON_TMPFS : List.<String>of()) {
         disks.mount(id);
       }
       cluster = LocalCluster.start(spec);

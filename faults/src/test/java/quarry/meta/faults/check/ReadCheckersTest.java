@@ -9,6 +9,7 @@ import static quarry.meta.faults.history.Freshness.pinnedAt;
 import static quarry.meta.faults.history.Freshness.staleBy;
 import static quarry.meta.protocol.wire.ErrorCode.CURSOR_AHEAD;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Listed;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.history.Step;
 import quarry.meta.faults.history.Usage;
 
 /** Each test adds to a history of three puts, first legally where it can, and then not. */
@@ -39,7 +41,7 @@ class ReadCheckersTest {
     story.put(1, OLD);
     story.put(2, NEW);
     story.put(3, DEEP);
-    story.client = "two";
+    story.client = "java-2";
   }
 
   @Test
@@ -63,7 +65,7 @@ class ReadCheckersTest {
 
   @Test
   void sessionsSeeTheirOwnWrites() throws IOException {
-    story.client = "one";
+    story.client = "java-1";
     thenBreaks("P3", () -> story.stat(staleBy(100), 2, "f/a", NEW));
   }
 
@@ -177,6 +179,12 @@ class ReadCheckersTest {
   @Test
   void theClusterMustRecover() throws IOException {
     thenBreaks("progress", () -> story.add(new Event.Recovery(0, 1, "voter-1 does not answer")));
+  }
+
+  @Test
+  void anInterfaceThatNeverAnswersProvesNothing() throws IOException {
+    story.client = "json-1";
+    thenBreaks("progress", () -> story.write(UNAVAILABLE, 0, 0, Step.delete("f/a")));
   }
 
   @Test

@@ -24,7 +24,7 @@ final class Story {
 
   final List<Change> log = new ArrayList<>();
   long nowUs = 1;
-  String client = "one";
+  String client = "java-1";
   boolean concurrent;
   private final List<Event> events = new ArrayList<>();
   private final Map<String, Item> objects = new HashMap<>();
@@ -65,7 +65,7 @@ final class Story {
   /** The whole history, with the log read to its end and the cluster well. */
   List<Event> events() {
     List<Event> all = new ArrayList<>(List.of(new Event.Start(Event.Start.FORMAT, 0, 0, 2000)));
-    Call witness = new Call("witness", "", 0, Long.MAX_VALUE / 2, OK, END_INDEX);
+    Call witness = new Call("java-0", "", 0, Long.MAX_VALUE / 2, OK, END_INDEX);
     all.add(new Event.Changes(witness, 0, END_INDEX, log));
     all.addAll(events);
     all.add(new Event.Recovery(nowUs, nowUs, ""));
