@@ -1,5 +1,14 @@
 package quarry.meta.simulation;
 
+import quarry.meta.simulation.world.World;
+import quarry.meta.consensus.wire.CheckMessage;
+import quarry.meta.consensus.wire.LeaderReport;
+import quarry.meta.consensus.wire.ProbeReply;
+import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.consensus.wire.PeerMessage;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MICROS;
@@ -16,6 +25,38 @@ import quarry.meta.simulation.load.Requests;
 
 /** What reads wait for, and when they are refused. All times are simulated. */
 class ReadCheckTest {
+  @Test
+  void aReplyToAnEarlierRunOfTheListenerReleasesNoRead() {
+    Story story = new Story(1, 1, 1);
+    Machine voter = story.leader();
+    Machine machine = story.cluster.machine("l1");
+    Node listener = Story.node(machine);
+    story.isolate(List.of(machine));
+    story.write();
+    List<Reply> replies = new ArrayList<>();
+    listener.handle(Requests.list(), replies::add);
+    story.world.runFor(50 * World.MILLIS);
+
+    Membership membership = Story.status(voter).membership();
+    Standing.Builder standing =
+        Standing.newBuilder().setStartId(membership.getMembers(0).getStartId()).setVerified(true);
+    ProbeReply.Builder reply =
+        ProbeReply.newBuilder()
+            .setTerm(Story.status(voter).term())
+            .setStanding(standing)
+            .setLeader(LeaderReport.newBuilder().setMembership(membership));
+    CheckMessage.Builder late =
+        CheckMessage.newBuilder()
+            .setAskerRun(1)
+            .setCheckId(listener.replica().gate().ticket() - 1)
+            .setProbeReply(reply);
+    PeerMessage message = PeerMessage.newBuilder().setCheck(late).build();
+    listener.process().run(() -> listener.replica().onMessage(voter.peer(), true, message));
+    story.world.runFor(50 * World.MILLIS);
+
+    assertThat(replies).isEmpty();
+  }
+
   @OnManySeeds
   void aBusyListenerAnswersManyReadsWithEachCheck(long seed) {
     Story story = new Story(seed, 3, 1);

@@ -1,5 +1,10 @@
 package quarry.meta.simulation;
 
+import quarry.meta.consensus.wire.NodeList;
+import quarry.meta.consensus.wire.RelayMessage;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.consensus.wire.PeerMessage;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
@@ -11,6 +16,29 @@ import quarry.meta.simulation.cluster.Machine;
 
 /** How the tree forms and repairs itself. A node feeds four others. All times are simulated. */
 class RelayTreeTest {
+  @Test
+  void aFloodOfDirectoriesIsNotPassedOnSoNoneCanRaceAroundALoop() {
+    Story story = new Story(1, 1, 6);
+    Node relay =
+        story.cluster.inService().stream()
+            .filter(machine -> !machine.isVoter())
+            .map(Story::node)
+            .filter(listener -> !listener.replica().status().children().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    Machine parent = story.cluster.machine(relay.replica().status().self().getParentId());
+    PeerMessage directory =
+        PeerMessage.newBuilder()
+            .setRelay(RelayMessage.newBuilder().setDirectory(NodeList.getDefaultInstance()))
+            .build();
+    long eventsBefore = story.world.eventCount();
+    for (int i = 0; i < 1000; i++) {
+      relay.replica().onMessage(parent.peer(), parent.isVoter(), directory);
+    }
+
+    assertThat(story.world.eventCount() - eventsBefore).isLessThan(10);
+  }
+
   @OnManySeeds
   void theTreeIsAsShallowAsItCanBeAndSparesTheLeader(long seed) {
     Story story = new Story(seed, 3, 20);

@@ -11,7 +11,7 @@ import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.World;
 
 /** Runs a range of seeds on every core, and adds up what they reached. */
-public final class Sweep {
+final class Sweep {
   /** A broken build fails most seeds, and the first few say enough. */
   private static final int MAX_FAILURES = 20;
 
@@ -22,34 +22,20 @@ public final class Sweep {
   private final LongAdder simulatedNanos = new LongAdder();
 
   /** Runs the seeds from {@code first} on. */
-  public Sweep(long first, long count) {
+  Sweep(long first, long count) {
     LongStream.range(first, first + count).parallel().forEach(this::run);
   }
 
-  /** With one argument, prints the story of that seed. With two, runs that many from the first. */
-  public static void main(String[] args) {
-    if (args.length == 1) {
-      Simulation.run(Long.parseLong(args[0]), System.out::println);
-    } else if (args.length == 2) {
-      Sweep sweep = new Sweep(Long.parseLong(args[0]), Long.parseLong(args[1]));
-      System.out.print(sweep.report());
-      System.exit(sweep.failures().isEmpty() ? 0 : 1);
-    } else {
-      System.err.println("usage: simulate SEED | simulate FIRST_SEED COUNT");
-      System.exit(2);
-    }
-  }
-
   /** In order of seed. */
-  public List<AssertionError> failures() {
+  List<AssertionError> failures() {
     return List.copyOf(failures.values());
   }
 
-  public List<Probe> unreached() {
+  List<Probe> unreached() {
     return Stream.of(Probe.values()).filter(probe -> !seedsByProbe.containsKey(probe)).toList();
   }
 
-  public String report() {
+  String report() {
     StringBuilder text = new StringBuilder();
     for (Probe probe : Probe.values()) {
       text.append("%9d seeds  %s%n".formatted(seedsByProbe.getOrDefault(probe, 0L), probe));
