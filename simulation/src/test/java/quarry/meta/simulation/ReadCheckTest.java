@@ -1,14 +1,5 @@
 package quarry.meta.simulation;
 
-import quarry.meta.simulation.world.World;
-import quarry.meta.consensus.wire.CheckMessage;
-import quarry.meta.consensus.wire.LeaderReport;
-import quarry.meta.consensus.wire.ProbeReply;
-import quarry.meta.consensus.wire.Standing;
-import quarry.meta.consensus.wire.Membership;
-import quarry.meta.simulation.cluster.Node;
-import quarry.meta.consensus.wire.PeerMessage;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MICROS;
@@ -17,11 +8,20 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.wire.CheckMessage;
+import quarry.meta.consensus.wire.LeaderReport;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.ProbeReply;
+import quarry.meta.consensus.wire.Standing;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
 import quarry.meta.simulation.load.Requests;
+import quarry.meta.simulation.world.World;
 
 /** What reads wait for, and when they are refused. All times are simulated. */
 class ReadCheckTest {

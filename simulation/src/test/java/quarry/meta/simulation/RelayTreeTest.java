@@ -1,18 +1,18 @@
 package quarry.meta.simulation;
 
-import quarry.meta.consensus.wire.NodeList;
-import quarry.meta.consensus.wire.RelayMessage;
-import quarry.meta.simulation.cluster.Node;
-import quarry.meta.consensus.wire.PeerMessage;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.NodeList;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.RelayMessage;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
 
 /** How the tree forms and repairs itself. A node feeds four others. All times are simulated. */
 class RelayTreeTest {

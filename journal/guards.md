@@ -1,0 +1,90 @@
+# Do the tests bite?
+
+Each guard below was removed by itself, in a scratch copy, and the tests were run. No such switch is in the product. The
+runs were at b066fd0, except the three marked †, which were just after a41ef8a.
+
+"Seed" is the first of the 2,000 default simulation seeds that failed, with its checker; a dash means that all passed. "Scripted test" names one that failed. Where a guard lies outside the `raft` package, its own module's unit tests were
+not run, so a blank there means only that no scripted simulation caught it.
+
+## Reads
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A read may join a check in flight | 0, P2 | Most |
+| A check needs no quorum | 40, P2 | `LeadershipTest.aLeaderCutOffWithEveryListenerServesNothingAndIsReplaced` |
+| Replies to earlier checks count | 56, P2 | The same |
+| Voters in a later term count | 80, P2 | |
+| Replies to an earlier run of the asker count † | - | `ReadCheckTest.aReplyToAnEarlierRunOfTheListenerReleasesNoRead` |
+| A leader answers before its first commit | 9, P2 | `LeadershipTest.aSoleVoterRestartsAndAnswersItsListener` |
+| No lag limit | 5, P5 | `ReadCheckTest.aListenerThatIsCutOffRefusesEvenStaleReadsOncePastItsLimit` |
+| A session's index is ignored | 0, P3 | `MembershipTest.twoVotersAreReplacedUnderLoadOneOfThemTheLeader` |
+| Staleness ignores the wall clock | 51, P3 | |
+
+## Replication and elections
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A follower acknowledges before its sync | 0, P1 | Most |
+| A leader counts itself before its sync | 1, P1 | Most |
+| A member that does not vote is counted | 9, P1 | `QuorumTest` |
+| A sync covers entries that replaced truncated ones | - | `ReplicationRulesTest.aSyncThatBeganBeforeATruncationDoesNotCoverTheNewEntries` |
+| Counting copies commits an earlier term's entry | - | `ReplicationRulesTest.anEntryOfAnEarlierTermIsNotCommittedByCountingCopies` |
+| The hash chain is not checked | - | `ReplicationRulesTest.anEntryThatBreaksTheHashChainIsNotTaken` |
+| A vote is sent before it is saved | 0, P6 | Most |
+| A candidate leads before its own vote is saved | 710, P6 | `VotingRulesTest.aCandidateLeadsOnlyOnceItsOwnVoteIsSaved` |
+| A vote ignores the candidate's log | 0, progress; 1, P6 | `DistrustedDisksTest.aHarmedVoterAndTwoThatMissedAWriteElectNobody` |
+| Votes from another campaign count | 187, P6 | `VotingRulesTest.aPreVoteIsNoVote` |
+| Pre-votes are granted despite a live leader | - | `LeadershipTest.aLeaderWithAMajorityStaysWhicheverSingleLinkIsCut` |
+| A leader without a quorum stays | 145, progress | `LeadershipTest.aLeaderThatCanOnlySendDoesNotBlockItsSuccessor` |
+| A leader with a stalled disk stays | - | `LeadershipTest.aLeaderWhoseDiskStallsGivesWay` |
+| Timers count a pause | - | `LeadershipTest.aPauseOfEveryVoterAtOnceCausesNoElection` |
+| The log is compacted past what is flushed | 30, progress | |
+| Directories are passed down without limit † | - (500 run) | `RelayTreeTest.aFloodOfDirectoriesIsNotPassedOnSoNoneCanRaceAroundALoop` |
+
+## Disks and membership
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A disk with no mark is trusted | 53, P6 | `DistrustedDisksTest.aHarmedVoterAndTwoThatMissedAWriteElectNobody` |
+| A voter is verified before its entry commits | - | `VotingRulesTest.aVoterIsVerifiedOnceTheEntryThatNamesItIsCommitted` |
+| A voter counts under any start id | - | `VotingRulesTest.aVoteCountsOnlyUnderTheStartIdThatTheLogNames` |
+| A vote is for any start of the candidate | - | `VotingRulesTest.aVoteIsForOneStartOfTheCandidate` |
+| Replies to an earlier start count | - | `VotingRulesTest.aVoteThatAnswersAnEarlierStartIsDropped` |
+| A follower's old acknowledgements outlive its start | - | `ReplicationRulesTest.aFollowersNewStartOwesNothingToItsOldAcknowledgements` |
+| A late reply may bring back an earlier start | - | `ReplicationRulesTest.aLateReplyDoesNotBringBackAFollowersEarlierStart` |
+| "Every voter" ignores the configuration | - | `DistrustedDisksTest.oldDisksAndAStaleLeaderCannotReviveAnOldMembership` |
+| "Every voter" waits for the one just removed | 233, progress | `DistrustedDisksTest.aPowerCutDuringARemovalDoesNotStrandTheCluster` |
+| A majority known to be lost may go on | - | `DistrustedDisksTest.aClusterRefusesToGoOnWhenAMajorityIsKnownToHaveLostData` |
+| `--trust-disk` applies to a lost disk | 18, progress | `DistrustedDisksTest.anEmptiedDiskCannotBeTrustedEvenAfterAnotherRestart` |
+| Two membership changes at once | 229, P6 | `MembershipTest.anIsolatedLeaderCannotShrinkTheClusterToItself` |
+| A change before the leader's first commit | - | `ReplicationRulesTest.theMembershipDoesNotChangeBeforeTheLeadersFirstCommit` |
+| A new voter that is being removed does not campaign | 387, progress | `MembershipTest.aNewVoterThatAloneHoldsItsOwnRemovalStillCampaigns` |
+
+## Writes and views
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A leader decides before it has applied its log | 1, P6 | Several |
+| A pending effect is forgotten while an older read is undecided | 1, P6 | Several |
+| A retry is decided again | 6, P7 | |
+| The client forgets that an attempt may have happened | 6, P7 | |
+| A view being built applies changes to keys not yet scanned † | 128, P4 | Not run |
+
+## Outside the simulator
+
+| Guard removed | Caught by |
+|---|---|
+| The log is never synced | `LogPowerCutTest.everyPowerCutKeepsWhatWasAcknowledged` |
+| Storage calls a disk with no mark current | `ReplicaStorageTest.afterAMachineRestartTheDiskIsUnprovenUntilANewStartIsSaved` |
+| A view's index is committed apart from its rows | `KillTest.everyViewStaysExactThroughBuildingFollowingAndRebuilding` |
+| A view's commit does not compare its index | `FaultTest.twoMirrorsShareADatabaseWhileEachInTurnIsPaused` |
+
+## What this taught
+
+All 48 are caught now, but one was not. Accepting replies to an earlier run of a listener failed one seed in 2,000 at
+first, and none after the simulator changed, so it got a scripted test. The first draft of that test passed without the
+guard too, because it forged a reply with the wrong term. Only removing the guard again showed it.
+
+Random runs miss 17 of the 44 guards that they could see, within the default seeds. About half are the finer rules about start
+ids, which need a rollback, a delayed message and an election to line up. So a clean sweep says little about those rules,
+and their evidence is the scripted tests, which play the bad schedule message by message.

@@ -1,0 +1,45 @@
+# The simulator
+
+## Problem
+
+A million runs must fit in half an hour on eight cores, and each must still reach compaction, catch-up and elections.
+
+## Decisions
+
+**Small and short.** A run has 1 to 5 voters, a dozen keys, retention of a few entries, and 1 to 8 seconds of faults. It
+averages 16,000 events. Messages pass as objects, without encoding. A profile was flat, so nothing was tuned.
+
+**Checkers see inside.** They know what each disk has synced, and the moment at which any node first treats an entry as
+committed. So an acknowledgement before a sync fails at once, with no need for a power cut to follow, and no search for a
+linearization is needed. The real-process rig checks from outside, with separate code.
+
+**Most requests go straight to a node,** since the real client soon learns to avoid the cut-off and deposed nodes that
+matter most. Two runs in five also have the real client, and most of those have mirrors.
+
+**Faults wait for delicate moments,** such as a saved vote, an election or an installed checkpoint. At first each such
+trap fired once. With guards removed, 2,000 seeds then found neither a leader elected before its vote was saved, nor two
+membership changes at once. Some runs now repeat one fault at one kind of moment, and some have an operator who asks for
+changes without waiting (9732605). Both are now found, and so was a real fault, at seed 387.
+
+**Rejected: the listeners' in-memory copy of the rows.** It takes 2 MiB of native memory for each start of a node, so it
+was left to the namespace's own tests without being tried here.
+
+## What it found
+
+No seed has given a wrong answer or lost a write. All findings were failures to make progress. Seeds replay only at the
+commits just before their fixes.
+
+| Seed | Fault | Fixed in |
+|---|---|---|
+| 158 | A mirror never fetched if its monotonic clock was negative | d940ffa |
+| 535, 2093 | Listeners, and a voter that was catching up, stayed for ever under a removed voter | eb6da63 |
+| 1000 | An orphan never found the only vacancy, four hops down | eb6da63 |
+| 749 | A power cut during a removal left no electable voter | 786ddf4 |
+| 9731 | A removed voter's old list of voters overwrote the real one | 2b744cf |
+| 38913 | Old news of an ancestor hid the only vacancy | 2b744cf |
+| 387 | A new voter that alone held its own removal did not campaign | d8f74f0 |
+| 52470, 341718 | Directories raced around a loop of listeners, and multiplied | a41ef8a |
+
+One failure was the test's. Seed 148320 expected a listener to rejoin although the only voter that it had ever known was
+replaced and stopped. The simulated operator now gives such a listener new seeds, but only if it knows no member at all
+(e192f3c). Looking into it showed that a restarted listener ignored the voters on its own disk, which was fixed (b066fd0).
