@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Function;
@@ -16,8 +17,8 @@ import quarry.meta.ledgerview.view.Table;
  * snapshot goes on seeing the old rows at the old index.
  */
 final class RowTable {
-  /** Keeps each deletion of retired rows to a few milliseconds. */
-  private static final int DELETE_ROWS = 5000;
+  /** Keeps each deletion of retired rows to some tens of milliseconds. */
+  private static final int DELETE_ROWS = 2000;
 
   private final Table table;
   private final Dialect dialect;
@@ -25,6 +26,7 @@ final class RowTable {
   private final String name;
   private final String upsert;
   private final String delete;
+  private final String deleteIfGone;
 
   RowTable(Table table, Dialect dialect) {
     this.table = table;
@@ -39,12 +41,9 @@ final class RowTable {
                 names(table.key()),
                 list(table.values(), column -> quote(column) + " = " + newValue(column)));
     this.delete =
-        "DELETE FROM %s WHERE (generation, %s) = (?, %s)%s"
-            .formatted(
-                name,
-                names(table.key()),
-                list(table.key(), _ -> "?"),
-                isTotals() ? " AND objects = 0" : "");
+        "DELETE FROM %s WHERE (generation, %s) = (?, %s)"
+            .formatted(name, names(table.key()), list(table.key(), _ -> "?"));
+    this.deleteIfGone = isTotals() ? delete + " AND objects = 0" : delete;
   }
 
   void createIfAbsent(Sql sql) throws SQLException {
@@ -75,15 +74,15 @@ final class RowTable {
       return;
     }
     try (PreparedStatement upserts = sql.connection().prepareStatement(upsert);
-        PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
+        PreparedStatement deletes = sql.connection().prepareStatement(deleteIfGone)) {
       for (Row change : changes) {
         if (!change.values().isEmpty()) {
-          bindKey(upserts, generation, change);
+          bindKey(upserts, generation, change.key());
           cells.bind(upserts, 2 + table.key().size(), table.values(), change.values());
           upserts.addBatch();
         }
         if (change.values().isEmpty() || (isTotals() && (Long) change.values().getFirst() <= 0)) {
-          bindKey(deletes, generation, change);
+          bindKey(deletes, generation, change.key());
           deletes.addBatch();
         }
       }
@@ -93,19 +92,36 @@ final class RowTable {
   }
 
   /**
-   * Deletes some of a generation's rows, and returns whether more may remain. It deletes a range of
-   * the primary key, since a planner may answer a join by reading the whole table.
+   * Deletes some of a generation's rows, from behind the key {@code after} unless that is empty.
+   * Returns the last key deleted, or an empty one once no row is left. PostgreSQL would read far
+   * more than it deletes for a range of keys, or for a search from the start past dead rows.
    */
-  boolean deleteSome(Sql sql, long generation) throws SQLException {
-    String all = "DELETE FROM %s WHERE generation = ?".formatted(name);
-    String some =
-        "%s AND (%3$s) <= (SELECT %3$s FROM %s WHERE generation = ? ORDER BY %3$s LIMIT 1 OFFSET %4$d)"
-            .formatted(all, name, names(table.key()), DELETE_ROWS);
-    if (sql.update(some, generation, generation) > 0) {
-      return true;
+  List<Object> deleteSome(Sql sql, long generation, List<Object> after) throws SQLException {
+    String behind =
+        after.isEmpty()
+            ? ""
+            : "AND (%s) > (%s)".formatted(names(table.key()), list(table.key(), _ -> "?"));
+    String select =
+        "SELECT %1$s FROM %2$s WHERE generation = ? %3$s ORDER BY %1$s LIMIT %4$d"
+            .formatted(names(table.key()), name, behind, DELETE_ROWS);
+    List<Object> last = List.of();
+    try (PreparedStatement some = sql.connection().prepareStatement(select);
+        PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
+      bindKey(some, generation, after);
+      try (ResultSet keys = some.executeQuery()) {
+        while (keys.next()) {
+          last = cells.read(keys, 1, table.key());
+          bindKey(deletes, generation, last);
+          deletes.addBatch();
+        }
+      }
+      deletes.executeBatch();
     }
-    sql.update(all, generation);
-    return false;
+    if (last.isEmpty()) {
+      // Normally nothing, but the database may have been restored since the last call.
+      sql.update("DELETE FROM " + name + " WHERE generation = ?", generation);
+    }
+    return last;
   }
 
   /** A query for what readers see, in the order of {@link Row#compareKeys}. */
@@ -114,9 +130,10 @@ final class RowTable {
         .formatted(names(table.columns()), table.name(), names(table.key()));
   }
 
-  private void bindKey(PreparedStatement statement, long generation, Row row) throws SQLException {
+  private void bindKey(PreparedStatement statement, long generation, List<Object> key)
+      throws SQLException {
     statement.setLong(1, generation);
-    cells.bind(statement, 2, table.key(), row.key());
+    cells.bind(statement, 2, table.key(), key);
   }
 
   private String newValue(Column column) {

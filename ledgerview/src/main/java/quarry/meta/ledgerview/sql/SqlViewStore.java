@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import java.util.Collections;
 import java.util.List;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Row;
@@ -12,6 +13,9 @@ final class SqlViewStore implements ViewStore {
   private final Session schemaSession;
   private final String view;
   private final RowTable rows;
+
+  /** Where the deletion of retired rows has got to. Only speed depends on it. */
+  private List<Object> deletedUpTo = List.of();
 
   /** Views share {@code schemaSession}, so that they do not race to create the catalog. */
   SqlViewStore(Session session, Session schemaSession, String view, RowTable rows) {
@@ -64,10 +68,16 @@ final class SqlViewStore implements ViewStore {
         sql -> {
           Catalog catalog = new Catalog(sql);
           List<Long> retired = catalog.lockRetired(view);
-          if (!retired.isEmpty() && !rows.deleteSome(sql, retired.getFirst())) {
-            catalog.forget(view, retired.getFirst());
+          if (retired.isEmpty()) {
+            deletedUpTo = List.of();
+            return false;
           }
-          return !retired.isEmpty();
+          long oldest = Collections.min(retired);
+          deletedUpTo = rows.deleteSome(sql, oldest, deletedUpTo);
+          if (deletedUpTo.isEmpty()) {
+            catalog.forget(view, oldest);
+          }
+          return true;
         });
   }
 }
