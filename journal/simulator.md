@@ -21,9 +21,6 @@ trap fired once. With guards removed, 2,000 seeds then found neither a leader el
 membership changes at once. Some runs now repeat one fault at one kind of moment, and some have an operator who asks for
 changes without waiting (9732605). Both are now found, and so was a real fault, at seed 387.
 
-**Rejected: the listeners' in-memory copy of the rows.** It takes 2 MiB of native memory for each start of a node, so it
-was left to the namespace's own tests without being tried here.
-
 ## What it found
 
 No seed has given a wrong answer or lost a write. All findings were failures to make progress. Seeds replay only at the

@@ -32,6 +32,9 @@ final class PeerTransport implements Transport {
     if (message.getRaft().hasTakeOver()) {
       cluster.world().hit(Probe.HANDOVER, self.id());
     }
+    if (self.isVoter() && message.getRelay().getFeeding().getMergesChecks()) {
+      cluster.world().hit(Probe.FOLLOWER_MERGED_CHECKS, self.id());
+    }
     Machine target = cluster.machine(to.address());
     Node meant = target.node();
     cluster

@@ -28,9 +28,12 @@ public record Setup(
     WriteLimits writeLimits) {
 
   public static Setup random(Dice dice) {
+    int listeners = dice.pick(List.of(0, 0, 0, 1, 1, 1, 1, 2, 2, 3, 5, 7));
+    // A wide tree makes followers merge their children's checks.
+    boolean wide = listeners >= 5 && dice.chance(0.6);
     return new Setup(
         dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5)),
-        dice.pick(List.of(0, 0, 1, 1, 1, 2, 2, 3, 5)),
+        listeners,
         dice.scale(50 * World.MICROS, 8 * World.MILLIS),
         dice.scale(100 * World.MICROS, 15 * World.MILLIS),
         dice.chance(0.75) ? RaftOptions.DEFAULT_HEARTBEAT_NANOS : 15 * World.MILLIS,
@@ -38,7 +41,7 @@ public record Setup(
         dice.scale(16, 16_000),
         (int) dice.scale(64, 4_000),
         (int) dice.scale(1, 256) - 1,
-        dice.between(1, 3),
+        wide ? 6 : dice.between(1, 3),
         dice.scale(4_000, 1_000_000),
         new WriteLimits(
             (int) dice.scale(4, 256),
