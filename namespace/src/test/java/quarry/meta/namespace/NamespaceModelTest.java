@@ -57,7 +57,6 @@ class NamespaceModelTest {
               1 << 20,
               1 + random.nextInt(400),
               1 + random.nextInt(3),
-              Duration.ZERO,
               9,
               999,
               999,

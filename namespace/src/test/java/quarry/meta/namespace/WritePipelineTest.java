@@ -28,7 +28,7 @@ import quarry.meta.protocol.wire.WriteResult;
 class WritePipelineTest {
   /** Four held keys, three sessions, four answers each and six in all. */
   private static final WriteLimits TIGHT =
-      new WriteLimits(4, 1 << 20, 1 << 20, 1, Duration.ZERO, 3, 4, 6, Duration.ofSeconds(10));
+      new WriteLimits(4, 1 << 20, 1 << 20, 1, 3, 4, 6, Duration.ofSeconds(10));
 
   private final TestNode node = TestNode.with();
 

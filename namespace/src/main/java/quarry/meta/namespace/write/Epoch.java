@@ -34,7 +34,6 @@ public final class Epoch {
   private @Nullable Draft open;
   private Totals totals;
   private int uncommitted;
-  private long proposedNanos;
   private int heldKeys;
   private long heldBytes;
 
@@ -83,7 +82,7 @@ public final class Epoch {
         }
       }
     }
-    if (uncommitted == 0 || mayPipeline()) {
+    if (uncommitted < limits.entriesInFlight()) {
       proposeOpen();
     }
     retireApplied();
@@ -98,11 +97,6 @@ public final class Epoch {
     for (Round round : rounds) {
       round.attempts.forEach(attempt -> attempt.done.accept(WriteReplies.NOT_LEADER));
     }
-  }
-
-  private boolean mayPipeline() {
-    return uncommitted < limits.entriesInFlight()
-        && host.nanoTime() - proposedNanos >= limits.entryGap().toNanos();
   }
 
   private void startReads() {
@@ -162,7 +156,6 @@ public final class Epoch {
     totals = payload.totals();
     proposed.add(draft);
     uncommitted++;
-    proposedNanos = host.nanoTime();
     host.propose(
         number,
         payload.encode(),

@@ -9,8 +9,6 @@ import java.time.Duration;
  * @param heldBytes likewise, in request bytes
  * @param entryBytes an entry is proposed at once when it has grown to this size
  * @param entriesInFlight smaller entries keep growing while this many await their commit
- * @param entryGap and for this long after the last was proposed, unless that commits sooner. Every
- *     entry costs every node a fixed amount, however few writes it holds.
  * @param sessions beyond this many, the longest idle expires
  * @param sessionAnswers unsettled writes in one session; more are refused
  * @param totalAnswers beyond this many in all sessions together, the longest idle expires
@@ -21,7 +19,6 @@ public record WriteLimits(
     long heldBytes,
     int entryBytes,
     int entriesInFlight,
-    Duration entryGap,
     int sessions,
     int sessionAnswers,
     int totalAnswers,
@@ -30,13 +27,5 @@ public record WriteLimits(
   /** Holds a third of a second of peak load, and keeps the session table under about 40 MiB. */
   public static final WriteLimits DEFAULT =
       new WriteLimits(
-          131_072,
-          64 << 20,
-          256 << 10,
-          4,
-          Duration.ofMillis(2),
-          65_536,
-          131_072,
-          524_288,
-          Duration.ofMinutes(10));
+          131_072, 64 << 20, 256 << 10, 4, 65_536, 131_072, 524_288, Duration.ofMinutes(10));
 }

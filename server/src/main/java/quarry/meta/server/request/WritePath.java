@@ -29,6 +29,15 @@ public final class WritePath implements AutoCloseable {
   /** Requests on their way to the pipeline, which has its own limits. */
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+  /**
+   * Every entry costs every node a sync, packets and wake-ups, however few writes it holds. So
+   * after deciding some writes, the leader gathers the next for this long per write. Above about
+   * 12,000 writes/s the pause grows to its limit; a lone writer is never held up.
+   */
+  private static final long PAUSE_PER_WRITE_NANOS = TimeUnit.MICROSECONDS.toNanos(80);
+
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private static final Reply NOT_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
   private static final Reply OVERLOADED = Replies.unavailable("too many writes are waiting");
@@ -50,8 +59,11 @@ public final class WritePath implements AutoCloseable {
   private final AtomicLong unfinishedReads = new AtomicLong();
   private volatile boolean leading;
 
-  /** Belongs to the decider's thread. */
+  // These belong to the decider's thread.
   private @Nullable WritePipeline pipeline;
+
+  private long gathered;
+  private long pauseEndNanos = System.nanoTime();
 
   public WritePath(LiveState state, PolledLoop core, Consumer<Throwable> onFailure) {
     this.state = state;
@@ -99,6 +111,7 @@ public final class WritePath implements AutoCloseable {
             if (pipeline == null) {
               done.accept(NOT_LEADER);
             } else {
+              gathered++;
               pipeline.submit(request, done);
             }
           });
@@ -106,10 +119,16 @@ public final class WritePath implements AutoCloseable {
   }
 
   private long poll() {
+    long now = System.nanoTime();
+    if (now - pauseEndNanos < 0) {
+      return pauseEndNanos;
+    }
+    pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    gathered = 0;
     if (pipeline != null) {
       pipeline.poll();
     }
-    return System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    return now + TimeUnit.HOURS.toNanos(1);
   }
 
   private void endEpoch() {

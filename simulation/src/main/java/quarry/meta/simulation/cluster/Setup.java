@@ -48,7 +48,6 @@ public record Setup(
             1 << 20,
             (int) dice.scale(64, 4_000),
             dice.between(1, 4),
-            WriteLimits.DEFAULT.entryGap(),
             (int) dice.scale(2, 16),
             (int) dice.scale(4, 256),
             1024,
