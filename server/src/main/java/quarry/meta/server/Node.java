@@ -12,7 +12,7 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
-import quarry.meta.server.loop.ThreadScheduling;
+import quarry.meta.server.loop.BackgroundThreads;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
@@ -84,7 +84,7 @@ public final class Node {
   }
 
   private static void run(Node node, boolean trustDisk) throws IOException {
-    ThreadScheduling.start();
+    BackgroundThreads.start();
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
