@@ -95,7 +95,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "I/O threads for reads; half as many send. Default: from the cores and rate.")
+      description =
+          "I/O threads for reads; a third as many send. Default: from the cores and rate.")
   @Nullable Integer threads;
 
   @Mixin OutputOptions output;
@@ -140,7 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
         seconds,
         seed != null ? seed : startAt != null ? startAt : new SecureRandom().nextLong(1L << 53),
         Plan.Shard.parse(shard),
-        Math.ceilDiv(ioThreads(), 2),
+        Math.ceilDiv(ioThreads(), 3),
         begin);
   }
 

@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  */
 final class Arrivals implements Callable<Long> {
   /** A sleep costs a system call, so requests that are due close together leave together. */
-  private static final long SHORTEST_SLEEP_NANOS = 500_000;
+  private static final long SHORTEST_SLEEP_NANOS = 1_000_000;
 
   private final Schedule schedule;
   private final double perSecond;

@@ -19,9 +19,9 @@ public final class Clients implements AutoCloseable {
   private static final int READS_IN_FLIGHT = 1 << 19;
 
   /** Leaves a thread room for the bursts, and for checking pages. */
-  private static final int READS_PER_THREAD = 50_000;
+  private static final int READS_PER_THREAD = 25_000;
 
-  private static final int MAX_DEFAULT_THREADS = 8;
+  private static final int MAX_DEFAULT_THREADS = 12;
 
   private final QuarryClient writing;
   private final QuarryClient reading;
@@ -47,7 +47,8 @@ public final class Clients implements AutoCloseable {
 
   /** How many I/O threads to use on this machine for a rate of reads. */
   public static int threadsFor(int readsPerSecond) {
-    int most = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS);
+    int most =
+        Math.clamp(Runtime.getRuntime().availableProcessors() * 5 / 8, 1, MAX_DEFAULT_THREADS);
     return Math.clamp(Math.ceilDiv(readsPerSecond, READS_PER_THREAD), 1, most);
   }
 

@@ -17,10 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of the threads that no read waits for, so that a burst of reads gets the cores
- * and compaction catches up afterwards. Java's thread priorities do nothing on Linux, and RocksDB
- * and the JVM start threads of their own, so this finds threads by name. It needs no privilege, and
- * affects only speed.
+ * Lowers the priority of the threads that no read waits for, so that a burst of reads gets the
+ * cores and compaction catches up afterwards. Java's thread priorities do nothing on Linux, and
+ * RocksDB and the JVM start threads of their own, so this finds threads by name. It needs no
+ * privilege, and affects only speed.
  */
 public final class BackgroundThreads {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
