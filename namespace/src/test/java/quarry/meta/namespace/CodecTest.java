@@ -16,6 +16,7 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
@@ -63,6 +64,7 @@ class CodecTest {
       input[random.nextInt(input.length)] = (byte) random.nextInt();
     }
     decodeEveryWay(input);
+    assertThat(nameIn(new String(input, UTF_8))).isIn(null, Requests.utf8("some/key"));
   }
 
   @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
@@ -74,8 +76,12 @@ class CodecTest {
   private static void decodeEveryWay(byte[] input) {
     for (String token :
         List.of(new String(input, UTF_8), Base64.getUrlEncoder().encodeToString(input))) {
-      ByteString name = TOKENS.startAfter(LIST.toBuilder().setContinuationToken(token).build());
-      assertThat(name).isIn(null, ByteString.EMPTY, Requests.utf8("some/key"));
+      // The checksum is no secret, and the fuzzer finds it. Only what we would issue may pass.
+      ByteString name = nameIn(token);
+      if (name != null && !token.isEmpty()) {
+        assertThat(Base64.getUrlDecoder().decode(TOKENS.encode(LIST, name)))
+            .isEqualTo(Base64.getUrlDecoder().decode(token));
+      }
     }
     acceptsOrRefuses(
         () -> {
@@ -120,6 +126,10 @@ class CodecTest {
               body.map(Requests::utf8).ifPresent(record::setBody);
               return record.build();
             });
+  }
+
+  private static @Nullable ByteString nameIn(String token) {
+    return TOKENS.startAfter(LIST.toBuilder().setContinuationToken(token).build());
   }
 
   private static void acceptsOrRefuses(Runnable decode) {

@@ -54,6 +54,7 @@ final class FrontEnds {
     discovery = new Discovery(replica, config.self());
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
+    metrics.registerResidence(() -> host.state.namespace().isResident());
     changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
     loops = lifetime.loops("request", new Sizing(config).requestLoops());
     Dispatcher.Parts parts =

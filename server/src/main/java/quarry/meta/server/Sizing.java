@@ -14,7 +14,7 @@ import quarry.meta.storage.rocks.RocksStore;
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
   /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
-  private static final long VOTER_STORE_BYTES = 32 << 20;
+  private static final long VOTER_STORE_BYTES = 48 << 20;
 
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;

@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Replica;
@@ -51,6 +52,10 @@ public final class NodeMetrics {
     counter("refused_writes", "Writes refused for overload", requests.refusedWrites::sum);
     counter("peer_sent_bytes", "Bytes sent to other nodes", peerBytes::getAsLong);
     gauge("audited_index", "Index of the last clean audit, or 0", auditedIndex::getAsLong);
+  }
+
+  public void registerResidence(BooleanSupplier resident) {
+    gauge("resident", "1 if all records are in memory", () -> resident.getAsBoolean() ? 1 : 0);
   }
 
   private void registerTraffic() {

@@ -14,6 +14,9 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 final class RocksSettings {
   private static final long MIB = 1 << 20;
 
+  /** One fills while one is flushed. The third keeps a burst from stopping for a slow flush. */
+  private static final int WRITE_BUFFERS = 3;
+
   /** Flushed write buffers are merged once there are this many bytes, or files, of them. */
   private static final long LEVEL_ZERO_BYTES = 128 * MIB;
 
@@ -27,13 +30,14 @@ final class RocksSettings {
 
   private RocksSettings() {}
 
-  /** The budget is for two write buffers: one that fills while the other is flushed. */
   static Options options(long memoryBytes) {
-    long bufferBytes = Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / 2;
+    long bufferBytes =
+        Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / WRITE_BUFFERS;
     return withoutSetters()
         .setTableFormatConfig(tables())
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(bufferBytes)
+        .setMaxWriteBufferNumber(WRITE_BUFFERS)
         .setLevel0FileNumCompactionTrigger(
             (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
         .setMemtableWholeKeyFiltering(true)

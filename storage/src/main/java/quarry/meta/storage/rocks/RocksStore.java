@@ -41,7 +41,7 @@ public final class RocksStore implements OrderedStore {
    * It makes no use of a larger budget: inserts into bigger write buffers miss the processor's
    * cache.
    */
-  public static final long MAX_MEMORY_BYTES = 64 << 20;
+  public static final long MAX_MEMORY_BYTES = 96 << 20;
 
   /** Idle cursors hold on to old files, so they are dropped every few seconds under load. */
   private static final int BATCHES_PER_CURSOR_SWEEP = 16;

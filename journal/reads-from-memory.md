@@ -1,0 +1,69 @@
+# Reads from memory
+
+## Problem
+
+The mix doubles for one second in thirty, so the floor of 200,000 reads/s needs 400,000 on six cores,
+and the goal three times that. At the baseline a listener spent 16 µs per read ([baseline](baseline.md)).
+
+## Method
+
+A throwaway driver called `Namespace` directly on one thread: 50 million keys from the benchmark's
+generator, 2.5 million writes to give RocksDB its levels, then ten reads of the mix per write. It ran
+for 1 to 5 million reads, so the caches were only half warm. The 32-core EPYC VM was heavily loaded
+by other work, and a random memory access took 350 to 440 ns. Rows with the same letter ran at the
+same time; the others compare only roughly.
+
+| | Design | Stat, from the store | List of 20 | 20 subdirectories | Page of 1,000 | Mean per read, µs |
+|---|---|---|---|---|---|---|
+| a | Row and page caches, reused iterators | 23.5 | 75 | 229 | 569 | 16.4 |
+| b | The same, with [RocksDB tuned](rocksdb-settings.md) | 17.6 | 67 | 181 | 443 | 12.4 |
+| b | A resident copy | 2.8 | 8.4 | 22 | 158 | 3.7 |
+
+## Caches were not enough
+
+They answered 53% of stats and 44% of small lists, in 1.4 to 3 µs. A fifth of stats are uniform, and
+the rest have a long tail, so no cache in a 2 GiB heap gets far beyond two thirds. The misses were
+nearly all cache misses in RocksDB's indexes, write buffer and levels, spread over dozens of
+functions. Even an absent key, which reads no block, took 7 µs.
+
+The caches stay for namespaces that are too large for memory, and for those so small that the row
+cache holds them whole. Both are a few large arrays, so the collector has nothing to trace.
+
+- A row's entry has the index from which it holds. A fill is dropped if its shard has changed since
+  the filler's view.
+- A page is good until anything under its directory changes. The writer only stamps watched
+  directories, and never looks for pages. A first design, one stamp per hash bucket with no tag, failed
+  on paper: at 20,000 writes/s collisions would have spoiled every page within seconds.
+- Claiming the rings at the first fill stalled one read for 556 ms, because fresh memory costs
+  seconds per GiB on this VM. They now grow with the namespace, one shard per apply.
+
+## A resident copy
+
+A listener whose memory budget can hold every row keeps them in a B+-tree of 2 KiB pages outside the
+heap, at about 95 bytes a key. Pages change in place under a generation stamp. A reader that meets a
+newer page turns to its RocksDB snapshot, so there are no locks, no old versions and nothing to
+reclaim. Stats and short lists are then answered on the event loop. Scans ran at 5.2 million
+records/s.
+
+Rejected on paper:
+
+- Our own storage engine. It might reach the same speed without the memory, but the copy can be
+  thrown away and an engine cannot.
+- A cache of whole directories. It does nothing for flat buckets, subdirectories or long pages.
+- Holding part of the key range when all of it does not fit. The page cache uses that memory better.
+
+Tried:
+
+| Change | Result |
+|---|---|
+| Chunks aligned to huge pages, with `glibc.malloc.hugetlb=1` | 4.7 to 3.9 µs per read. Kept |
+| Branches of at most 55 children, in chunks of their own (4709fc6) | Stats 3.9 against 4.0 µs. Removed |
+| Reused buffers for listings | Pages of 1,000 from 202 to 164 µs. Kept |
+| Fetching eight pages at once, in a microbenchmark | 730 to 490 ns per page. Not built: it needs reads in batches all through the server |
+| Filling the copy on the apply thread | On separate machines, read p99 stayed at 35 ms for over 100 s. It now has its own thread |
+
+## What remains
+
+Two or three cold pages per stat are about two thirds of its time. Two billion keys would need 190 GB, so
+there a listener reads through the caches and RocksDB, at a third of the rate or less. After a start
+the copy takes 30 to 50 s per 50 million keys to fill, and reads are that slow meanwhile.
