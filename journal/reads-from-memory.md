@@ -59,6 +59,7 @@ Tried:
 | Chunks aligned to huge pages, with `glibc.malloc.hugetlb=1` | 4.7 to 3.9 µs per read. Kept |
 | Branches of at most 55 children, in chunks of their own (4709fc6) | Stats 3.9 against 4.0 µs. Removed |
 | Reused buffers for listings | Pages of 1,000 from 202 to 164 µs. Kept |
+| Deciding on the first byte before a full key comparison | A loop of stats: hot 840 to 460 ns, cold 2.7 to 2.2 µs. No change in the mix. Kept |
 | Fetching eight pages at once, in a microbenchmark | 730 to 490 ns per page. Not built: it needs reads in batches all through the server |
 | Filling the copy on the apply thread | On separate machines, read p99 stayed at 35 ms for over 100 s. It now has its own thread |
 

@@ -140,6 +140,10 @@ final class PageReader {
 
   /** Returns how many bytes of a suffix match the target's rest, or -1 unless it sorts below. */
   private int matchIfBelow(int suffix, int length, byte[] target, int from) {
+    // Nearly always the first byte decides, which is much cheaper than a general comparison.
+    if (length > 0 && from < target.length && page[suffix] != target[from]) {
+      return Byte.compareUnsigned(page[suffix], target[from]) < 0 ? 0 : -1;
+    }
     int same = Arrays.mismatch(page, suffix, suffix + length, target, from, target.length);
     exact = same < 0;
     if (exact || from + same == target.length) {
