@@ -100,3 +100,20 @@ or failed. Its latencies, hundreds of milliseconds, measured only the overload.
 A listener with a 256 MiB heap and default settings took 316 MiB of private memory. With `-Xmx96m` and `--memory 16MiB`
 it peaked at 262 MiB under 20,000 writes/s. With `-Xmx64m` and no huge pages it peaked at 233 MiB, through a catch-up, a
 bulk load to 2 million keys and 20,000 writes/s. It was not run under an enforced limit.
+
+## Pacing small listeners
+
+On separate one-core machines, listeners were fully busy at 20,000 writes/s with almost no reads. A packet cost about
+250 µs there, and each listener took some 900 feed packets and 450 apply steps a second. So a listener with one core now
+asks for a pace of 10 ms: it checks no more often, and its parent holds entries until an answer needs them.
+
+In the model, with six children to a follower, four to a listener, 112 bytes a write, and followers merging checks:
+
+| 95 listeners | Messages/s to a listener | Read p50 ms | Read p99 ms |
+|---|---|---|---|
+| No pace | 1,308 | 12.1 | 16.5 |
+| 10 ms | 308 | 21.1 | 30.9 |
+
+An answer and its entries are two messages in one packet. The model's messages are cheap, so it shows the pace's cost
+and not its gain. With 995 paced listeners, all answered again 1.1 s after a tenth lost power, and the read p99 was then
+53 ms.

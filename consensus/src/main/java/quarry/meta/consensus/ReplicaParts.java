@@ -79,6 +79,7 @@ final class ReplicaParts {
     long now = host.clock().nanos();
     applier.poll(now, progress.commitIndex());
     checks.confirm(progress.appliedIndex());
+    checks.forEachDueAnswer(tree::onAnswering);
     long treeAt = tree.poll(now);
     checks.answerChildren();
     if (receiver == null && applier.needsSnapshot()) {

@@ -13,6 +13,8 @@ import java.util.List;
  * @param snapshotBytesPerSecond the most that it sends to all receivers of checkpoints together
  * @param batchBytes the size of a checkpoint chunk, and the most in a feed or an apply of more than
  *     one entry; windows are multiples of it
+ * @param pace zero, or for a listener short of processor time, how far apart to keep its checks and
+ *     its batches of entries. It trades that much latency at each level for far fewer packets.
  */
 public record ReplicaSettings(
     Peer self,
@@ -21,11 +23,21 @@ public record ReplicaSettings(
     Duration maxLag,
     int maxChildren,
     long snapshotBytesPerSecond,
-    int batchBytes) {
+    int batchBytes,
+    Duration pace) {
   /** Occupies a gigabit link for 1 ms, which is as long as a check should wait behind it. */
   public static final int DEFAULT_BATCH_BYTES = 128 << 10;
 
+  /** Beyond this, a few levels of the tree would use up the lag limit. */
+  public static final Duration MAX_PACE = Duration.ofMillis(50);
+
+  /** A machine that needs a pace also stalls for many times that long. */
+  private static final int PACES_OF_SLACK = 20;
+
   public ReplicaSettings {
+    if (pace.isNegative() || pace.compareTo(MAX_PACE) > 0) {
+      throw new IllegalArgumentException("the pace must be from zero to " + MAX_PACE);
+    }
     seeds = List.copyOf(seeds);
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("a replica needs at least one seed");
@@ -37,5 +49,10 @@ public record ReplicaSettings(
         || batchBytes < 1) {
       throw new IllegalArgumentException("a replica's limits must be positive");
     }
+  }
+
+  /** What this node adds to its time limits on others. Zero without a pace. */
+  public long slackNanos() {
+    return pace.toNanos() * PACES_OF_SLACK;
   }
 }

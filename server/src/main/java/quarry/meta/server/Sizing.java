@@ -16,6 +16,9 @@ final class Sizing {
   /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
   private static final long VOTER_STORE_BYTES = 48 << 20;
 
+  /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
+  private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
+
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
   private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), machineBytes() / 2);
@@ -49,7 +52,10 @@ final class Sizing {
         Duration.ofMillis(tuning.maxLagMs()),
         tuning.maxChildren(),
         tuning.snapshotBytesPerSecond(),
-        ReplicaSettings.DEFAULT_BATCH_BYTES);
+        ReplicaSettings.DEFAULT_BATCH_BYTES,
+        !isVoter() && Runtime.getRuntime().availableProcessors() == 1
+            ? ONE_CORE_PACE
+            : Duration.ZERO);
   }
 
   /** A voter keeps its memory for writes in flight, and serves few reads. */

@@ -30,6 +30,7 @@ final class CheckPacer {
   private static final int SMOOTHING = 16;
 
   private final long idleIntervalNanos;
+  private final long paceNanos;
   private long lastStartNanos;
   private long lastStartedId;
   private long awaitedId;
@@ -38,13 +39,15 @@ final class CheckPacer {
   private boolean requested;
   private boolean atOnce = true;
 
-  CheckPacer(long idleIntervalNanos) {
+  /** With a pace that is not zero, no request starts a check sooner than that after the last. */
+  CheckPacer(long idleIntervalNanos, long paceNanos) {
     this.idleIntervalNanos = idleIntervalNanos;
+    this.paceNanos = paceNanos;
   }
 
   /** A read, here or below, needs a check that has not started yet. */
   void request() {
-    atOnce |= !isAwaited();
+    atOnce |= paceNanos == 0 && !isAwaited();
     requested = true;
   }
 
@@ -64,9 +67,9 @@ final class CheckPacer {
     }
     if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
       long gap = roundTripNanos / CHECKS_PER_ROUND_TRIP;
-      return lastStartNanos + Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS);
+      return lastStartNanos + Math.max(paceNanos, Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS));
     }
-    return lastStartNanos + (isAwaited() ? RETRY_NANOS : idleIntervalNanos);
+    return lastStartNanos + (isAwaited() ? RETRY_NANOS + 4 * paceNanos : idleIntervalNanos);
   }
 
   void started(CheckStart check) {

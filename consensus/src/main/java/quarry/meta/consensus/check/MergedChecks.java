@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.CheckAnswer;
 import quarry.meta.consensus.wire.CheckMessage;
@@ -34,6 +35,12 @@ final class MergedChecks {
     while (!waiting.isEmpty() && waiting.getFirst().ticket() <= checkId) {
       Waiting covered = waiting.removeFirst();
       unsent.put(covered.child().id(), new Answer(covered, commit));
+    }
+  }
+
+  void forEachUnsent(ObjLongConsumer<Peer> action) {
+    for (Answer answer : unsent.values()) {
+      action.accept(answer.waiting().child(), answer.commit().getIndex());
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +65,9 @@ public final class ReadChecks {
     this.worryNanos = maxLagNanos / 4;
     this.lastAnsweredNanos = host.clock().nanos() - worryNanos;
     this.gate = new ReadGate(host.clock(), settings.maxLag());
-    this.pacer = new CheckPacer(Math.min(MAX_IDLE_INTERVAL_NANOS, maxLagNanos / 10));
+    this.pacer =
+        new CheckPacer(
+            Math.min(MAX_IDLE_INTERVAL_NANOS, maxLagNanos / 10), settings.pace().toNanos());
     this.gatherer = new QuorumGatherer(voters);
     this.responder = new ProbeResponder(witness, this::sendDirect);
   }
@@ -138,6 +141,11 @@ public final class ReadChecks {
       gate.confirm(newest);
       host.events().readsAdvanced();
     }
+  }
+
+  /** Shows each answer that is about to go to a child, with the index that the child will need. */
+  public void forEachDueAnswer(ObjLongConsumer<Peer> action) {
+    children.forEachUnsent(action);
   }
 
   /** Call after feeding the children, so that an answer travels behind the entries it names. */

@@ -1,5 +1,7 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class ChildFeed {
   private final Peer child;
   private final long subscription;
   private final LongConsumer onSent;
+  private final @Nullable FeedPacer pacer;
 
   /** Where the child subscribed, or the newest committed entry sent since. */
   private Position anchor;
@@ -50,6 +53,8 @@ final class ChildFeed {
     this.child = child;
     this.subscription = subscription;
     this.onSent = onSent;
+    long paceNanos = MICROSECONDS.toNanos(Integer.toUnsignedLong(first.getPaceMicros()));
+    this.pacer = paceNanos == 0 ? null : new FeedPacer(paceNanos, node.now());
     this.anchor = first.getLast();
     this.sent = anchor;
     this.sentBytes = first.getReceivedBytes();
@@ -77,17 +82,32 @@ final class ChildFeed {
     receivedBytes = Math.max(receivedBytes, Math.min(bytes, sentBytes));
   }
 
+  /** The child's reads are waiting for an index. */
+  void need(long index) {
+    if (pacer != null) {
+      pacer.need(index);
+    }
+  }
+
+  /** When entries that are being held back are due. */
+  long deadline() {
+    return pacer == null ? Long.MAX_VALUE : pacer.deadline(node.progress().commitIndex());
+  }
+
   /** Sends what the window allows. Returns why the feed cannot go on, or null. */
-  FeedRefusal.@Nullable Reason pump() {
+  FeedRefusal.@Nullable Reason pump(long now) {
     Log log = node.log();
+    long commitIndex = node.progress().commitIndex();
+    long limit =
+        pacer == null
+            ? Math.min(log.last().getIndex(), commitIndex + MAX_UNCOMMITTED_ENTRIES)
+            : pacer.release(now, commitIndex);
     if (!Chain.holds(log, sent)) {
       sent = anchor;
       if (!Chain.holds(log, anchor)) {
         return obstacle(node, anchor);
       }
     }
-    long commitIndex = node.progress().commitIndex();
-    long limit = Math.min(log.last().getIndex(), commitIndex + MAX_UNCOMMITTED_ENTRIES);
     int batchBytes = node.settings().batchBytes();
     while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
       List<Entry> entries = log.recent(sent.getIndex() + 1, limit, batchBytes);

@@ -125,19 +125,31 @@ final class Children {
     }
   }
 
+  void onAnswering(Peer peer, long index) {
+    Child child = children.get(peer.id());
+    if (child != null) {
+      child.feed.need(index);
+    }
+  }
+
   void onDisconnected(Peer peer) {
     children.remove(peer.id());
   }
 
-  /** Feeds every child, and tells them at once when the way to the voters or the role changes. */
-  void poll(long now, List<String> currentPath) {
+  /**
+   * Feeds every child, and tells them at once when the way to the voters or the role changes.
+   * Returns when entries that are being held back are due.
+   */
+  long poll(long now, List<String> currentPath) {
+    long deadline = Long.MAX_VALUE;
     boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
     restartPoint.poll(now);
     path = currentPath;
     handingOver = node.isSparedLeader();
     for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
       Child child = all.next();
-      FeedRefusal.Reason obstacle = canFeed() ? child.feed.pump() : FeedRefusal.Reason.UNSUITABLE;
+      FeedRefusal.Reason obstacle =
+          canFeed() ? child.feed.pump(now) : FeedRefusal.Reason.UNSUITABLE;
       if (obstacle != null) {
         all.remove();
         refuse(child.peer, child.feed.subscription(), obstacle);
@@ -146,7 +158,11 @@ final class Children {
       } else if (changed) {
         sendFeeding(child);
       }
+      if (obstacle == null) {
+        deadline = Math.min(deadline, child.feed.deadline());
+      }
     }
+    return deadline;
   }
 
   /** A spooling listener's log is all committed, but a spooling voter's may not be. */

@@ -17,6 +17,7 @@ final class ParentJudge {
   /** Patience halves after this long without a move. */
   private static final long CALM_NANOS = SECONDS.toNanos(10);
 
+  private final long slackNanos;
   private long patienceNanos = MIN_PATIENCE_NANOS;
   private long calmSinceNanos;
   private long nextSampleNanos;
@@ -30,6 +31,10 @@ final class ParentJudge {
   private long lastShortfall = Long.MAX_VALUE;
   private boolean starved;
 
+  ParentJudge(long slackNanos) {
+    this.slackNanos = slackNanos;
+  }
+
   /** What any parent worth moving to has committed. */
   long overdueIndex() {
     return overdueIndex;
@@ -39,14 +44,16 @@ final class ParentJudge {
   boolean isSlow(ParentLink parent, long now, long knownCommitIndex, long ownIndex) {
     if (now >= nextSampleNanos) {
       // The higher a node is, the sooner it moves, which usually cures all below it.
-      nextSampleNanos = now + patienceNanos * Math.max(1, parent.ownPath().size() - 1);
+      nextSampleNanos =
+          now + (patienceNanos + slackNanos) * Math.max(1, parent.ownPath().size() - 1);
       sample(knownCommitIndex, ownIndex);
     }
     if (now - calmSinceNanos > CALM_NANOS) {
       calmSinceNanos = now;
       patienceNanos = Math.max(MIN_PATIENCE_NANOS, patienceNanos / 2);
     }
-    return (starved && ownIndex < overdueIndex) || parent.silenceNanos(now) > patienceNanos;
+    return (starved && ownIndex < overdueIndex)
+        || parent.silenceNanos(now) > patienceNanos + slackNanos;
   }
 
   /** Nothing that has happened so far is held against the parent. */

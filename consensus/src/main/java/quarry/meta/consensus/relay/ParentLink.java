@@ -43,7 +43,7 @@ final class ParentLink {
     this.subscription = subscription;
     this.openedNanos = node.now();
     this.rootedNanos = openedNanos;
-    this.nextPingNanos = rootedNanos + PING_INTERVAL_NANOS;
+    this.nextPingNanos = rootedNanos + pingIntervalNanos();
   }
 
   Peer peer() {
@@ -73,6 +73,10 @@ final class ParentLink {
 
   boolean isAskedToMove() {
     return newest.getMove();
+  }
+
+  long pingIntervalNanos() {
+    return PING_INTERVAL_NANOS + node.slackNanos() / 4;
   }
 
   long ageNanos(long now) {
@@ -134,7 +138,7 @@ final class ParentLink {
     boolean batchReceived = receivedBytes - acknowledgedBytes >= node.settings().batchBytes();
     if (now >= nextPingNanos || (batchReceived && mayAcknowledge)) {
       acknowledgedBytes = mayAcknowledge ? receivedBytes : acknowledgedBytes;
-      nextPingNanos = now + PING_INTERVAL_NANOS;
+      nextPingNanos = now + pingIntervalNanos();
       Follow.Builder ping = follow.get().setSentNanos(now).setReceivedBytes(acknowledgedBytes);
       pings.addLast(now);
       node.send(peer, subscription, RelayMessage.newBuilder().setFollow(ping));

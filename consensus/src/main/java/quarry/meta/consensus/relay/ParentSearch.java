@@ -177,7 +177,7 @@ final class ParentSearch {
       trials.pollFirstEntry();
     }
     awaited = candidate;
-    nextTryNanos = now + TRY_NANOS;
+    nextTryNanos = now + TRY_NANOS + node.slackNanos() / 2;
     node.send(candidate, subscription, RelayMessage.newBuilder().setFollow(follow));
   }
 

@@ -58,7 +58,7 @@ public final class RelayTree {
 
   public CheckRoute checkRoute() {
     ParentLink link = uplink.parent();
-    if (link == null || !link.isVoter()) {
+    if (link == null || !link.isVoter() || node.settings().pace().isPositive()) {
       return CheckRoute.PARENT;
     }
     return link.mergesChecks() ? CheckRoute.PARENT_THEN_VOTERS : CheckRoute.VOTERS;
@@ -99,6 +99,11 @@ public final class RelayTree {
   /** Logs the held entries up to one that a check has shown to be committed. */
   public void learnCommitted(Position commit) {
     uplink.intake().commit(commit);
+  }
+
+  /** A child is about to be told that its reads need an index. Call before the poll. */
+  public void onAnswering(Peer child, long index) {
+    children.onAnswering(child, index);
   }
 
   public void onLogRestarted() {
@@ -148,8 +153,8 @@ public final class RelayTree {
   /** Returns when to poll again. */
   public long poll(long now) {
     long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
-    children.poll(now, path());
-    return Math.min(uplinkAt, directory.poll(now, parent()));
+    long childrenAt = children.poll(now, path());
+    return Math.min(Math.min(uplinkAt, childrenAt), directory.poll(now, parent()));
   }
 
   private void onMessageFromAbove(Peer from, boolean fromVoter, RelayMessage message) {

@@ -25,6 +25,11 @@ record TreeNode(ReplicaSettings settings, Host host, Progress progress, KnownVot
     return host.clock().nanos();
   }
 
+  /** What a paced node adds to its time limits. */
+  long slackNanos() {
+    return settings.slackNanos();
+  }
+
   /** A leader feeds others only when no follower can. */
   boolean isSparedLeader() {
     return progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;

@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -37,9 +38,6 @@ final class Uplink {
   /** For each level of depth, so that the highest node moves first. Longer than an election. */
   private static final long UNANSWERED_NANOS = SECONDS.toNanos(1);
 
-  /** Pings make polls frequent, so a longer gap between two means that this node was paused. */
-  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(80);
-
   /** Why another parent is wanted. */
   private enum Motive {
     NONE,
@@ -56,7 +54,7 @@ final class Uplink {
   private final RelayTree.Owner owner;
   private final IntSupplier subtreeSize;
   private final Intake intake;
-  private final ParentJudge judge = new ParentJudge();
+  private final ParentJudge judge;
   private final ParentSearch search;
   private final Rebalancer rebalancer;
   private @Nullable ParentLink parent;
@@ -71,6 +69,7 @@ final class Uplink {
       IntSupplier subtreeSize) {
     this.node = node;
     this.owner = owner;
+    this.judge = new ParentJudge(node.slackNanos());
     this.subtreeSize = subtreeSize;
     this.lastPollNanos = node.now();
     this.intake = new Intake(node);
@@ -153,7 +152,8 @@ final class Uplink {
   }
 
   long poll(long now) {
-    if (parent != null && now - lastPollNanos > PAUSE_NANOS) {
+    // Every ping takes a poll, so a longer gap between two means that this node was paused.
+    if (parent != null && now - lastPollNanos > 2 * parent.pingIntervalNanos()) {
       parent.forgivePings();
       judge.startAfresh(now);
     }
@@ -178,7 +178,7 @@ final class Uplink {
 
   private Motive motive(long now) {
     ParentLink link = parent;
-    if (link == null || link.cutOffNanos(now) > CUT_OFF_NANOS) {
+    if (link == null || link.cutOffNanos(now) > CUT_OFF_NANOS + node.slackNanos()) {
       return Motive.CUT_OFF;
     }
     long known = Math.max(link.commitIndex(), owner.newestKnownCommitIndex());
@@ -198,7 +198,10 @@ final class Uplink {
   }
 
   private Follow.Builder follow() {
-    return Follow.newBuilder().setLast(node.log().last()).setSubtreeSize(subtreeSize.getAsInt());
+    return Follow.newBuilder()
+        .setLast(node.log().last())
+        .setSubtreeSize(subtreeSize.getAsInt())
+        .setPaceMicros((int) MICROSECONDS.convert(node.settings().pace()));
   }
 
   /**

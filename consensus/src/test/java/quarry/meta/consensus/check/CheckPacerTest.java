@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CheckPacerTest {
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
 
-  private final CheckPacer pacer = new CheckPacer(IDLE_NANOS);
+  private final CheckPacer pacer = new CheckPacer(IDLE_NANOS, 0);
 
   @Test
   void aLoneCallerNeverWaitsForPacing() {
@@ -45,6 +45,17 @@ class CheckPacerTest {
     CheckStart retry = start(2, CheckPacer.RETRY_NANOS);
     pacer.answered(awaited, retry.nanos());
     assertThat(pacer.nextStartNanos(retry.nanos())).isEqualTo(retry.nanos() + IDLE_NANOS);
+  }
+
+  @Test
+  void aPacedNodeWaitsOutItsPaceEvenForALoneCaller() {
+    CheckPacer paced = new CheckPacer(IDLE_NANOS, MILLISECONDS.toNanos(10));
+    CheckStart first = new CheckStart(1, 0, 0);
+    paced.started(first);
+    paced.answered(first, 1);
+    paced.request();
+
+    assertThat(paced.nextStartNanos(2)).isEqualTo(MILLISECONDS.toNanos(10));
   }
 
   private CheckStart start(long id, long nanos) {

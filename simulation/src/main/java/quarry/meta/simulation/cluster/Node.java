@@ -205,7 +205,7 @@ public final class Node {
 
   private Replica newReplica(Host host, boolean trustDisk) {
     Setup setup = cluster.setup();
-    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters);
+    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters, machine.isVoter());
     return machine.isVoter()
         ? new VoterReplica(
             settings, host, voterStore, setup.raft(machine.peer(), configuredVoters, trustDisk))

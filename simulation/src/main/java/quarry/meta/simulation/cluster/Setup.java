@@ -25,6 +25,7 @@ public record Setup(
     int cachedEntries,
     int maxChildren,
     long snapshotBytesPerSecond,
+    boolean mixedPaces,
     WriteLimits writeLimits) {
 
   public static Setup random(Dice dice) {
@@ -43,6 +44,7 @@ public record Setup(
         (int) dice.scale(1, 256) - 1,
         wide ? 6 : dice.between(1, 3),
         dice.scale(4_000, 1_000_000),
+        true,
         new WriteLimits(
             (int) dice.scale(4, 256),
             1 << 20,
@@ -68,6 +70,7 @@ public record Setup(
         256,
         4,
         1_000_000,
+        false,
         WriteLimits.DEFAULT);
   }
 
@@ -84,10 +87,11 @@ public record Setup(
         cachedEntries,
         maxChildren,
         bytesPerSecond,
+        mixedPaces,
         writeLimits);
   }
 
-  ReplicaSettings replica(Peer self, List<Peer> seeds) {
+  ReplicaSettings replica(Peer self, List<Peer> seeds, boolean voter) {
     return new ReplicaSettings(
         self,
         seeds,
@@ -95,7 +99,14 @@ public record Setup(
         Duration.ofNanos(maxLagNanos),
         maxChildren,
         snapshotBytesPerSecond,
-        batchBytes);
+        batchBytes,
+        voter ? Duration.ZERO : paceOf(self));
+  }
+
+  /** A third of the listeners of a random set-up have a pace, of up to 20 ms. */
+  private Duration paceOf(Peer listener) {
+    long luck = Math.floorMod(latencyNanos + listener.id().hashCode(), 60);
+    return Duration.ofMillis(mixedPaces && luck % 3 == 0 ? 1 + luck / 3 : 0);
   }
 
   RaftOptions raft(Peer self, List<Peer> voters, boolean trustDisk) {

@@ -7,6 +7,7 @@ import org.HdrHistogram.Histogram;
  * What a modelled cluster did over some time. Latencies include the client's round trip.
  *
  * @param checks started by all listeners together
+ * @param listenerMessagesPerSecond the mean that a listener receives
  * @param leaderLoad the share of its core thread's time that the leader spent on messages
  * @param depth of the deepest listener, at the end
  */
@@ -15,6 +16,7 @@ record Measurement(
     Histogram writeMicros,
     long refusedReads,
     long checks,
+    long listenerMessagesPerSecond,
     long leaderBytesPerSecond,
     double leaderLoad,
     int depth) {
@@ -24,7 +26,7 @@ record Measurement(
     return String.format(
         Locale.ROOT,
         "read p50 %.1f p99 %.1f max %.1f ms, %d refused, %.1f reads a check; write p99 %.1f ms;"
-            + " leader %.1f MB/s, %.0f%% busy; depth %d",
+            + " leader %.1f MB/s, %.0f%% busy; %d messages/s to a listener; depth %d",
         readMicros.getValueAtPercentile(50) / 1e3,
         readMicros.getValueAtPercentile(99) / 1e3,
         readMicros.getMaxValue() / 1e3,
@@ -33,6 +35,7 @@ record Measurement(
         writeMicros.getValueAtPercentile(99) / 1e3,
         leaderBytesPerSecond / 1e6,
         leaderLoad * 100,
+        listenerMessagesPerSecond,
         depth);
   }
 }

@@ -10,6 +10,7 @@ import quarry.meta.simulation.world.World;
  * @param linkMbit what each machine can send
  * @param bytesPerWrite in the log, as relayed
  * @param readsPerSecond over all listeners
+ * @param paceMillis of every listener; zero for none
  */
 public record Model(
     int listeners,
@@ -17,7 +18,8 @@ public record Model(
     int listenerChildren,
     int linkMbit,
     int bytesPerWrite,
-    int readsPerSecond) {
+    int readsPerSecond,
+    int paceMillis) {
   static final int VOTERS = 5;
   static final int WRITES_PER_SECOND = 20_000;
   static final int WRITES_PER_ENTRY = 20;
@@ -45,6 +47,6 @@ public record Model(
 
   /** Eight children to a follower and four to a listener, on gigabit links. */
   public static Model of(int listeners, int readsPerSecond) {
-    return new Model(listeners, 8, 4, 1000, 150, readsPerSecond);
+    return new Model(listeners, 8, 4, 1000, 150, readsPerSecond, 0);
   }
 }

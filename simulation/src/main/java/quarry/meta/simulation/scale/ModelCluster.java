@@ -117,12 +117,17 @@ final class ModelCluster {
     long bytesBefore = leader.sentBytes();
     long cpuBefore = leader.cpuNanos();
     long checksBefore = checksStarted();
+    long messagesBefore = messagesReceived();
     world.runFor(nanos);
     return new Measurement(
         readMicros.copy(),
         writeMicros.copy(),
         refusedReads - refusedBefore,
         checksStarted() - checksBefore,
+        (messagesReceived() - messagesBefore)
+            * World.SECONDS
+            / nanos
+            / Math.max(1, listeners.size()),
         (leader.sentBytes() - bytesBefore) * World.SECONDS / nanos,
         (leader.cpuNanos() - cpuBefore) / (double) nanos,
         listeners().stream().mapToInt(l -> l.replica().status().self().getDepth()).max().orElse(0));
@@ -149,6 +154,10 @@ final class ModelCluster {
     return (nanos + network.oneWayNanos() + network.oneWayNanos()) / World.MICROS;
   }
 
+  private long messagesReceived() {
+    return listeners.stream().mapToLong(ModelNode::messagesReceived).sum();
+  }
+
   private long checksStarted() {
     return listeners.stream().mapToLong(l -> l.replica().gate().ticket()).sum();
   }
@@ -168,7 +177,8 @@ final class ModelCluster {
             Duration.ofSeconds(2),
             voter ? model.voterChildren() : model.listenerChildren(),
             Model.CHECKPOINT_BYTES_PER_SECOND,
-            ReplicaSettings.DEFAULT_BATCH_BYTES);
+            ReplicaSettings.DEFAULT_BATCH_BYTES,
+            Duration.ofMillis(voter ? 0 : model.paceMillis()));
     ModelNode node = new ModelNode(this, settings, voter);
     network.attach(node);
     return node;

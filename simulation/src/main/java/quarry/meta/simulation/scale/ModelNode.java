@@ -46,6 +46,7 @@ final class ModelNode implements ReplicaEvents {
 
   private long cpuNanos;
   private long sentBytes;
+  private long messagesReceived;
   private long lastServedAt;
 
   ModelNode(ModelCluster cluster, ReplicaSettings settings, boolean voter) {
@@ -98,6 +99,10 @@ final class ModelNode implements ReplicaEvents {
     return cpuNanos;
   }
 
+  long messagesReceived() {
+    return messagesReceived;
+  }
+
   long sentBytes() {
     return sentBytes;
   }
@@ -119,6 +124,7 @@ final class ModelNode implements ReplicaEvents {
   void receive(ModelNode from, PeerMessage message) {
     process.run(
         () -> {
+          messagesReceived++;
           charge(message);
           replica.onMessage(from.peer, from.replica instanceof VoterReplica, message);
         });

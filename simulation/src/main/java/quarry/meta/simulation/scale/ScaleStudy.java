@@ -11,7 +11,7 @@ import quarry.meta.simulation.world.World;
 public final class ScaleStudy {
   private static final String USAGE =
       "usage: ScaleStudy steady|failures|crowd LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
-          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED";
+          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS]";
 
   private static final long LIMIT_NANOS = 300 * World.SECONDS;
 
@@ -21,11 +21,11 @@ public final class ScaleStudy {
   private ScaleStudy() {}
 
   public static void main(String[] args) {
-    if (args.length != 8) {
+    if (args.length != 8 && args.length != 9) {
       throw new IllegalArgumentException(USAGE);
     }
     int[] n = Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray();
-    Model model = new Model(n[0], n[1], n[2], n[3], n[4], n[5]);
+    Model model = new Model(n[0], n[1], n[2], n[3], n[4], n[5], n.length > 7 ? n[7] : 0);
     ModelCluster cluster = new ModelCluster(model, n[6]);
     System.out.println(model);
     switch (args[0]) {

@@ -10,12 +10,21 @@ import quarry.meta.simulation.world.World;
 class ScaleStudyTest {
   @Test
   void theLeadersTrafficDoesNotGrowOnceTheTopOfTheTreeIsFull() {
-    Measurement few = steady(32);
-    Measurement many = steady(96);
+    Measurement few = steady(Model.of(32, 400_000));
+    Measurement many = steady(Model.of(96, 400_000));
 
     assertThat(many.refusedReads()).isZero();
     assertThat(many.depth()).isGreaterThan(1);
     assertThat(many.leaderBytesPerSecond()).isLessThan(few.leaderBytesPerSecond() * 11 / 10);
+  }
+
+  @Test
+  void aPacedListenerGetsAFewHundredMessagesASecond() {
+    Measurement paced = steady(new Model(40, 4, 4, 1000, 150, 400_000, 10));
+
+    assertThat(paced.refusedReads()).isZero();
+    assertThat(paced.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
+    assertThat(paced.listenerMessagesPerSecond()).isLessThan(400);
   }
 
   @Test
@@ -32,8 +41,8 @@ class ScaleStudyTest {
     ScaleStudy.main(System.getProperty("study").split(" ", -1));
   }
 
-  private static Measurement steady(int listeners) {
-    ModelCluster cluster = new ModelCluster(Model.of(listeners, 400_000), 1);
+  private static Measurement steady(Model model) {
+    ModelCluster cluster = new ModelCluster(model, 1);
     ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
     return cluster.measure(500 * World.MILLIS);
   }
