@@ -11,18 +11,11 @@ import quarry.meta.protocol.wire.Put;
  * A bounded run of rows, by bucket and with each key once. Filled by one thread, then handed on.
  */
 final class Chunk {
-  /** Large enough that rows in random order still form batches, and the pause between is rare. */
-  private static final int MAX_ROWS = 100_000;
-
-  private static final int MAX_BYTES = 32 << 20;
-
   final Map<String, Map<ByteString, Put>> objects = new LinkedHashMap<>();
 
   /** The creation times of the buckets that have a row of their own. */
   final Map<String, Long> createdMs = new HashMap<>();
 
-  private int rows;
-  private long bytes;
   private long superseded;
   private long bad;
 
@@ -32,29 +25,20 @@ final class Chunk {
   }
 
   void add(String bucket, Put put) {
-    rows++;
-    bytes += put.getSerializedSize();
     keysOf(bucket).merge(put.getRecord().getKey(), put, this::newerOf);
   }
 
   void addBucket(String bucket, long millis) {
-    rows++;
     keysOf(bucket);
     createdMs.put(bucket, millis);
   }
 
   void countSuperseded() {
-    rows++;
     superseded++;
   }
 
   void countBad() {
-    rows++;
     bad++;
-  }
-
-  boolean isFull() {
-    return rows >= MAX_ROWS || bytes >= MAX_BYTES;
   }
 
   long objectCount() {

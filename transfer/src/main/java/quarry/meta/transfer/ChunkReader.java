@@ -3,6 +3,7 @@ package quarry.meta.transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ final class ChunkReader implements Closeable {
   }
 
   Chunk next() throws IOException {
-    Chunk chunk = new Chunk();
+    ChunkBuilder chunk = new ChunkBuilder(decoder, this::report);
     while (hasMore() && !chunk.isFull()) {
       RowReader reader = rows != null ? rows : open(inputs.get(input));
       try {
@@ -60,29 +61,29 @@ final class ChunkReader implements Closeable {
           finishInput();
         }
       } catch (IOException e) {
-        throw new IOException(
-            place(reader) + Objects.requireNonNullElse(e.getMessage(), "cut short"), e);
+        chunk.build(); // Reports the bad rows above this one.
+        String cause = Objects.requireNonNullElse(e.getMessage(), "cut short");
+        throw new IOException(file() + ":" + reader.line() + ": " + cause, e);
       }
     }
     long bytes = finishedBytes + (text == null ? 0 : text.bytesRead());
     observer.onProgress((double) bytes / Math.max(1, totalBytes), rowsSeen);
-    return chunk;
+    return chunk.build();
   }
 
   /** Returns false at the end of the file. */
-  private boolean readRow(RowReader reader, Chunk chunk) throws IOException {
+  private boolean readRow(RowReader reader, ChunkBuilder chunk) throws IOException {
     boolean isNew = rowsInInput >= rowsToSkip;
     try {
       Row row = reader.next();
       if (row == null) {
         return false;
       } else if (isNew) {
-        decoder.addTo(chunk, row);
+        chunk.add(file(), reader.line(), row);
       }
     } catch (BadRow bad) {
       if (isNew) {
-        chunk.countBad();
-        report(place(reader) + bad.getMessage());
+        chunk.addBad(file(), reader.line(), bad);
       }
     }
     rowsInInput++;
@@ -98,8 +99,8 @@ final class ChunkReader implements Closeable {
     }
   }
 
-  private String place(RowReader reader) {
-    return inputs.get(input).file() + ":" + reader.line() + ": ";
+  private Path file() {
+    return inputs.get(input).file();
   }
 
   private RowReader open(Input next) throws IOException {

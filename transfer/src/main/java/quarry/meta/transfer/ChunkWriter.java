@@ -34,7 +34,7 @@ import quarry.meta.protocol.wire.Put;
  */
 final class ChunkWriter {
   /** Keeps the log busy without crowding out other writers. A request counts for at least 8. */
-  private static final int ROWS_IN_FLIGHT = 16_000;
+  private static final int ROWS_IN_FLIGHT = 32_000;
 
   private static final int MIN_REQUEST_COST = 8;
 

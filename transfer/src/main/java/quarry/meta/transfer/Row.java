@@ -17,6 +17,7 @@ final class Row {
 
   final Dialect dialect;
   private final @Nullable String[] fields = new String[Column.COUNT];
+  private int chars;
 
   Row(Dialect dialect) {
     this.dialect = dialect;
@@ -31,6 +32,11 @@ final class Row {
       throw new BadRow("the text is not valid in the file's encoding; name it with --encoding");
     }
     fields[column.ordinal()] = text;
+    chars += text.length();
+  }
+
+  int chars() {
+    return chars;
   }
 
   /** The field exactly as written, or null if there is none. */

@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.URLCodec;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +32,19 @@ final class RowDecoder {
     this.options = options;
   }
 
-  void addTo(Chunk chunk, Row row) throws BadRow {
+  /** Returns what the row adds to a chunk. Thread-safe. */
+  Consumer<Chunk> decode(Row row) throws BadRow {
     String bucket = bucket(row);
     if (row.exact(Column.CREATED_MS) != null && row.exact(Column.KEY) == null) {
       long createdMs = number(row, Column.CREATED_MS, "createdMs");
       check(Validation.check(newBucket(bucket, createdMs)));
-      chunk.addBucket(bucket, createdMs);
+      return chunk -> chunk.addBucket(bucket, createdMs);
     } else if (flag(row, Column.IS_DELETE_MARKER, false) || !flag(row, Column.IS_LATEST, true)) {
-      chunk.countSuperseded();
+      return Chunk::countSuperseded;
     } else {
       Put put = put(row);
       check(Validation.check(bucket, put));
-      chunk.add(bucket, put);
+      return chunk -> chunk.add(bucket, put);
     }
   }
 
