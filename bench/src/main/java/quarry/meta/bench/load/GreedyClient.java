@@ -1,10 +1,12 @@
 package quarry.meta.bench.load;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import quarry.meta.bench.report.Op;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.Reply;
 
 /**
  * A client that keeps thousands of reads in flight at every node, one in ten a page of 1,000. What
@@ -24,8 +26,17 @@ record GreedyClient(Traffic traffic) implements Subject {
     try (QuarryClient client = QuarryClient.connect(node)) {
       AsyncSession session = client.at(node).async();
       RequestHandler sender =
-          (request, done) ->
-              session.send(request).thenAccept(done).whenComplete((_, _) -> room.release());
+          (request, done) -> {
+            CompletableFuture<Reply> result = session.send(request);
+            result.thenAccept(
+                reply -> {
+                  // A future that has waited long is in the old generation, and would draw its page
+                  // there too. The pauses for that would be timed as the cluster's.
+                  result.obtrudeValue(Reply.getDefaultInstance());
+                  done.accept(reply);
+                  room.release();
+                });
+          };
       Reads reads = new Reads(traffic, picker, () -> sender, _ -> Op.SUBJECT);
       while (System.nanoTime() - traffic.schedule.endNanos() < 0) {
         room.acquireUninterruptibly();
