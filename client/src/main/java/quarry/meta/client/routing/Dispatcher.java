@@ -72,7 +72,7 @@ public final class Dispatcher {
     boolean busy = now - submittedAt < IDLE_POLL_NANOS;
     List<Remote> nodes = remotes.all();
     for (Remote remote : nodes) {
-      remote.poll(now);
+      remote.poll(now, hedging.delayNanos());
       busy |= remote.load() > 0;
     }
     if (router.deadlines.beginSearch(now)) {

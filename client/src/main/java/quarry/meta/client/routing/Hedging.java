@@ -1,18 +1,15 @@
 package quarry.meta.client.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a read is slow enough to be sent to a second node as well. "Slow" follows the
- * latencies seen, and a budget keeps hedges from adding much to a cluster that is slow everywhere.
+ * latencies seen, however long, and every hedge is paid from a budget, so a cluster that is slow
+ * everywhere gets little more work than it was asked for.
  */
 final class Hedging {
-  private static final long MIN_DELAY_NANOS = MILLISECONDS.toNanos(4);
-
-  /** Leaves time for the second attempt within 100 ms. */
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** A read is slow at this multiple of the recent mean. */
   private static final int SLOW_FACTOR = 3;
@@ -20,31 +17,33 @@ final class Hedging {
   /** The mean covers about the last 256 reads. */
   private static final int MEAN_SHIFT = 8;
 
-  /** One hedge is earned by this many answered reads. */
-  private static final int READS_PER_HEDGE = 50;
-
-  private static final int MAX_CREDIT = 200 * READS_PER_HEDGE;
-
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
 
+  /** For reads that are slow on a node that is working. */
+  private final Budget stragglers = new Budget(50, 200);
+
+  /** Saved up for a node that stops, with all that it then holds. */
+  private final Budget rescues = new Budget(25, 4000);
+
   private final boolean enabled;
   private long meanNanos = MIN_DELAY_NANOS;
-  private int credit = MAX_CREDIT;
   private long searchedAt;
 
   Hedging(boolean enabled, long now) {
-    this.searchedAt = now;
     this.enabled = enabled;
+    this.searchedAt = now;
   }
 
   void onAnswered(long latencyNanos) {
-    meanNanos += (Math.min(latencyNanos, MAX_DELAY_NANOS) - meanNanos) >> MEAN_SHIFT;
-    credit = Math.min(MAX_CREDIT, credit + 1);
+    // A few reads that sat out an election should not make the next failure slow to notice.
+    meanNanos += (Math.min(latencyNanos, 2 * delayNanos()) - meanNanos) >> MEAN_SHIFT;
+    stragglers.earn();
+    rescues.earn();
   }
 
   long delayNanos() {
-    return Math.max(MIN_DELAY_NANOS, Math.min(MAX_DELAY_NANOS, meanNanos * SLOW_FACTOR));
+    return Math.max(MIN_DELAY_NANOS, meanNanos * SLOW_FACTOR);
   }
 
   /** Whether the node has answered nothing for as long as makes a read slow. */
@@ -52,19 +51,15 @@ final class Hedging {
     return node.stallNanos(now) > delayNanos();
   }
 
-  /**
-   * Whether to look through the attempts now. Under a backlog, that must not add to the overload.
-   */
+  /** Whether to look through the attempts now. Under a backlog, that must not add to the overload. */
   boolean beginSearch(List<Remote> nodes, long now) {
     long attempts = 0;
-    boolean trouble = false;
+    boolean affordable = false;
     for (Remote node : nodes) {
       attempts += node.load();
-      trouble |= node.isSilent() || isStalled(node, now);
+      affordable |= budgetFor(node, now).allowsOne();
     }
-    if (!enabled
-        || !(trouble || credit >= READS_PER_HEDGE)
-        || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
+    if (!enabled || !affordable || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
       return false;
     }
     searchedAt = now;
@@ -78,14 +73,38 @@ final class Hedging {
       return false;
     }
     Remote node = attempt.link.remote;
-    return node.isSilent()
-        || (call.isPrompt() && (isStalled(node, now) || credit >= READS_PER_HEDGE));
+    return (call.isPrompt() || node.isSilent()) && budgetFor(node, now).allowsOne();
   }
 
-  /** Charges for a hedge. Leaving a stalled node is free, as that node does no work meanwhile. */
   void onHedged(Attempt attempt, long now) {
-    if (!isStalled(attempt.link.remote, now)) {
-      credit = Math.max(0, credit - READS_PER_HEDGE);
+    budgetFor(attempt.link.remote, now).spend();
+  }
+
+  private Budget budgetFor(Remote node, long now) {
+    return node.isSilent() || isStalled(node, now) ? rescues : stragglers;
+  }
+
+  private static final class Budget {
+    private final int readsPerHedge;
+    private final int maxCredit;
+    private int credit;
+
+    Budget(int readsPerHedge, int maxSavedHedges) {
+      this.readsPerHedge = readsPerHedge;
+      this.maxCredit = readsPerHedge * maxSavedHedges;
+      this.credit = maxCredit;
+    }
+
+    void earn() {
+      credit = Math.min(maxCredit, credit + 1);
+    }
+
+    boolean allowsOne() {
+      return credit >= readsPerHedge;
+    }
+
+    void spend() {
+      credit -= readsPerHedge;
     }
   }
 }

@@ -20,8 +20,8 @@ final class Link implements Network.Events {
     void onClosed(Link link, String reason);
   }
 
-  /** Longer than a healthy read, so a working connection carries no pings. */
-  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(20);
+  /** For one connection that is quiet while its node speaks on others. */
+  private static final long LONE_PING_AFTER_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
   private static final long DEAD_AFTER_NANOS = MILLISECONDS.toNanos(3000);
@@ -75,6 +75,7 @@ final class Link implements Network.Events {
   void heard(long now) {
     quietSince = now;
     probing = false;
+    remote.onHeard(now);
   }
 
   /** How long a greeting or ping has gone unanswered. */
@@ -85,11 +86,19 @@ final class Link implements Network.Events {
   void poll(long now) {
     if (silenceNanos(now) > DEAD_AFTER_NANOS) {
       close("no answer for " + DEAD_AFTER_NANOS / 1_000_000 + " ms");
-    } else if (open && !probing && owed > 0 && now - quietSince > PING_AFTER_NANOS) {
+    } else {
+      pingIfQuietFor(LONE_PING_AFTER_NANOS, now);
+    }
+  }
+
+  /** Returns whether a ping is now unanswered. */
+  boolean pingIfQuietFor(long nanos, long now) {
+    if (open && !probing && owed > 0 && now - quietSince > nanos) {
       probing = true;
       probedAt = now;
       connection.send(PING_ID, PING);
     }
+    return open && probing;
   }
 
   void close(String reason) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node as the dispatcher sees it: its connections, its load, and how it has been behaving. */
 final class Remote {
+  /** Longer than a healthy read, so a working node gets no pings. */
+  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(20);
+
   /** A ping is answered without any work, so this long a silence means a pause or a cut. */
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(50);
 
@@ -25,6 +28,7 @@ final class Remote {
   private boolean everOpen;
   private boolean silent;
   private long usedAt;
+  private long heardAt;
   private String problem = "no answer";
 
   /** Prompt attempts that await a reply, including those that a hedge has overtaken. */
@@ -38,6 +42,7 @@ final class Remote {
     this.network = network;
     this.observer = observer;
     this.usedAt = now;
+    this.heardAt = now;
   }
 
   /** Starts connections until there are {@code count}, unless one has just failed. */
@@ -105,14 +110,30 @@ final class Remote {
     problem = reason;
   }
 
-  void poll(long now) {
-    long silence = 0;
+  void onHeard(long now) {
+    heardAt = now;
+  }
+
+  /**
+   * Pings a node that owes replies and has gone quiet, on one connection only.
+   *
+   * @param slowNanos how long a slow read takes just now; a busy cluster is given that much patience
+   */
+  void poll(long now, long slowNanos) {
     for (int i = links.size() - 1; i >= 0; i--) {
-      Link link = links.get(i);
-      link.poll(now);
-      silence = Math.max(silence, link.isOpen() ? link.silenceNanos(now) : 0);
+      links.get(i).poll(now);
     }
-    silent = silence > SILENT_AFTER_NANOS;
+    silent = false;
+    long pingAfter = Math.max(PING_AFTER_NANOS, slowNanos);
+    if (now - heardAt <= pingAfter) {
+      return;
+    }
+    for (Link link : links) {
+      if (link.pingIfQuietFor(pingAfter, now)) {
+        silent = link.silenceNanos(now) > Math.max(SILENT_AFTER_NANOS, slowNanos);
+        return;
+      }
+    }
   }
 
   int load() {
@@ -128,8 +149,9 @@ final class Remote {
     return silent;
   }
 
+  /** After a refusal it gets nothing for a while, and then one call at a time until it serves one. */
   boolean isRefusing(long now) {
-    return refusals.isPausing(now);
+    return refusals.isPausing(now) || (refusals.isFailing() && load > 0);
   }
 
   /** Whether the last connection to it failed, and none is open. */

@@ -7,6 +7,7 @@ import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -81,6 +82,37 @@ class ReadRoutingTest {
     int sent = cluster.nodes.values().stream().mapToInt(node -> node.reads.size()).sum();
     assertThat(sent).isLessThan(15_000 * 105 / 100);
     assertThat(cluster.node("v2").reads).isEmpty();
+  }
+
+  @Test
+  void clusterThatIsSlowEverywhereGetsFewExtraReadsAndPings() {
+    ScriptedCluster slow = new ScriptedCluster(20, new RoutingOptions(List.of("v2"), List.of(), 24, 8, true));
+    slow.stream(STAT, 100, 20);
+    slow.nodes.values().forEach(node -> node.answersEveryMs = 400);
+    slow.stream(STAT, 2000, 20);
+    slow.nodes.values().forEach(node -> node.reads.clear());
+    slow.nodes.values().forEach(node -> node.pings = 0);
+
+    assertAnsweredWithin(slow.stream(STAT, 4000, 20), 400);
+    assertThat(slow.nodes.values().stream().mapToInt(node -> node.reads.size()).sum()).isLessThan(80_000 * 107 / 100);
+    assertThat(slow.nodes.values()).allMatch(node -> node.pings <= 10);
+    assertThat(slow.node("v2").reads).isEmpty();
+  }
+
+  @Test
+  void refusingListenerGetsOnlyProbesUntilItServesAgain() {
+    Node lagging = cluster.node("l1");
+    lagging.script = request -> Replies.unavailable("too far behind");
+    lagging.answersEveryMs = 3;
+    cluster.stream(STAT, 500, 100);
+    lagging.reads.clear();
+    cluster.stream(STAT, 1000, 100);
+    assertThat(lagging.reads).hasSizeBetween(1, 10);
+
+    lagging.script = request -> Replies.ok(1);
+    lagging.answersEveryMs = 1;
+    cluster.stream(STAT, 500, 100);
+    assertThat(lagging.reads).hasSizeGreaterThan(10_000);
   }
 
   @Test

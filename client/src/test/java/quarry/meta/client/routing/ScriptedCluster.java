@@ -32,6 +32,12 @@ final class ScriptedCluster implements Network {
     String clusterId = "one";
     boolean paused;
     boolean dead;
+    int pings;
+
+    /** If above 1, it answers everything, pings included, only at multiples of this time. */
+    int answersEveryMs = 1;
+
+    private final List<Runnable> answers = new ArrayList<>();
 
     /** Answers reads, and writes while it leads. Null leaves the request unanswered. */
     Function<Request, @Nullable Reply> script = request -> Replies.ok(1);
@@ -52,6 +58,7 @@ final class ScriptedCluster implements Network {
     private @Nullable Reply answer(Request request) {
       Directory belief = staleDirectory != null ? staleDirectory : directory();
       if (request.hasDiscover()) {
+        pings += request.getDiscover().getPing() ? 1 : 0;
         return Replies.ok(0, belief);
       }
       if (!request.hasWrite() && !request.hasAdmin()) {
@@ -183,6 +190,13 @@ final class ScriptedCluster implements Network {
   void run(int millis) {
     for (int ms = 0; ms < millis; ms++) {
       nowMs++;
+      for (Node node : nodes.values()) {
+        // Each node has its own phase.
+        if ((nowMs + 97L * node.name.hashCode()) % node.answersEveryMs == 0) {
+          deliveries.addAll(node.answers);
+          node.answers.clear();
+        }
+      }
       for (int due = deliveries.size(); due > 0; due--) {
         deliveries.removeFirst().run();
       }
@@ -206,7 +220,7 @@ final class ScriptedCluster implements Network {
       public void send(long id, Request request) {
         Reply reply = node.paused || node.dead ? null : node.answer(request);
         if (reply != null) {
-          deliveries.add(() -> events.onReply(reply.toBuilder().setId(id).build()));
+          node.answers.add(() -> events.onReply(reply.toBuilder().setId(id).build()));
         }
       }
 
