@@ -18,7 +18,6 @@ import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.WritePath;
-import quarry.meta.server.request.WriteRehearsal;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
 import quarry.meta.server.state.WarmUp;
@@ -54,9 +53,7 @@ final class ReplicaHost {
       condemnIfDamaged(e);
       throw e;
     }
-    if (sizing.isVoter()) {
-      Thread.ofPlatform().name("rehearsal").daemon().start(() -> WriteRehearsal.run(state::read));
-    } else {
+    if (!sizing.isVoter()) {
       lifetime.keep(new WarmUp(state, this::fail));
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));

@@ -51,7 +51,9 @@ final class Hedging {
     return node.stallNanos(now) > delayNanos();
   }
 
-  /** Whether to look through the attempts now. Under a backlog, that must not add to the overload. */
+  /**
+   * Whether to look through the attempts now. Under a backlog, that must not add to the overload.
+   */
   boolean beginSearch(List<Remote> nodes, long now) {
     long attempts = 0;
     boolean affordable = false;

@@ -117,7 +117,8 @@ final class Remote {
   /**
    * Pings a node that owes replies and has gone quiet, on one connection only.
    *
-   * @param slowNanos how long a slow read takes just now; a busy cluster is given that much patience
+   * @param slowNanos how long a slow read takes just now; a busy cluster is given that much
+   *     patience
    */
   void poll(long now, long slowNanos) {
     for (int i = links.size() - 1; i >= 0; i--) {
@@ -149,7 +150,9 @@ final class Remote {
     return silent;
   }
 
-  /** After a refusal it gets nothing for a while, and then one call at a time until it serves one. */
+  /**
+   * After a refusal it gets nothing for a while, and then one call at a time until it serves one.
+   */
   boolean isRefusing(long now) {
     return refusals.isPausing(now) || (refusals.isFailing() && load > 0);
   }

@@ -86,7 +86,8 @@ class ReadRoutingTest {
 
   @Test
   void clusterThatIsSlowEverywhereGetsFewExtraReadsAndPings() {
-    ScriptedCluster slow = new ScriptedCluster(20, new RoutingOptions(List.of("v2"), List.of(), 24, 8, true));
+    ScriptedCluster slow =
+        new ScriptedCluster(20, new RoutingOptions(List.of("v2"), List.of(), 24, 8, true));
     slow.stream(STAT, 100, 20);
     slow.nodes.values().forEach(node -> node.answersEveryMs = 400);
     slow.stream(STAT, 2000, 20);
@@ -94,7 +95,8 @@ class ReadRoutingTest {
     slow.nodes.values().forEach(node -> node.pings = 0);
 
     assertAnsweredWithin(slow.stream(STAT, 4000, 20), 400);
-    assertThat(slow.nodes.values().stream().mapToInt(node -> node.reads.size()).sum()).isLessThan(80_000 * 107 / 100);
+    assertThat(slow.nodes.values().stream().mapToInt(node -> node.reads.size()).sum())
+        .isLessThan(80_000 * 107 / 100);
     assertThat(slow.nodes.values()).allMatch(node -> node.pings <= 10);
     assertThat(slow.node("v2").reads).isEmpty();
   }
