@@ -2,6 +2,7 @@ package quarry.meta.storage.rocks;
 
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -36,7 +37,8 @@ final class RocksSettings {
     return withoutSetters()
         .setTableFormatConfig(tables())
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setWriteBufferSize(bufferBytes)
+        // Replicas see the same writes. With equal buffers they would all compact at one moment.
+        .setWriteBufferSize(bufferBytes - ThreadLocalRandom.current().nextLong(bufferBytes / 4))
         .setMaxWriteBufferNumber(WRITE_BUFFERS)
         .setLevel0FileNumCompactionTrigger(
             (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
