@@ -24,6 +24,7 @@ final class DataFolder implements AutoCloseable {
   static final String LOG = "log";
   static final String STATE = "state";
   static final String VOTER = "voter";
+  private static final String LOCK = "lock";
   private static final String IDENTITY = "identity";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
@@ -57,14 +58,32 @@ final class DataFolder implements AutoCloseable {
             .setNodeId(options.nodeId())
             .setVoter(options.voter())
             .build();
+    refuseForeignParts(root);
     this.lock = lock(root);
+  }
+
+  /**
+   * Where no node has ever run, a {@code log} or {@code state} is somebody else's, and must not be
+   * taken for damage. This precedes the lock, whose file would make the folder look like ours.
+   */
+  private static void refuseForeignParts(Path root) throws UnusableFolderException {
+    if (Files.exists(root.resolve(LOCK)) || Files.exists(root.resolve(IDENTITY))) {
+      return;
+    }
+    for (String part : PARTS) {
+      if (Files.exists(root.resolve(part))) {
+        throw new UnusableFolderException(
+            "%s holds '%s', but is not a quarry-meta data folder. Use a new or empty folder"
+                .formatted(root, part));
+      }
+    }
   }
 
   private static FileChannel lock(Path root) throws IOException {
     if (LOCKED_HERE.add(root)) {
       boolean locked = false;
       try {
-        FileChannel channel = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+        FileChannel channel = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
         locked = channel.tryLock() != null;
         if (locked) {
           return channel;

@@ -199,6 +199,19 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void somebodyElsesLogIsRefusedEveryTimeAndLeftAlone() throws IOException {
+    Disk.deleteTree(data());
+    Path notes = Files.createDirectories(data().resolve("log")).resolve("notes.txt");
+    Files.writeString(notes, "mine");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(this::open)
+          .isInstanceOf(UnusableFolderException.class)
+          .hasMessageContaining("not a quarry-meta data folder");
+    }
+    assertThat(notes).hasContent("mine");
+  }
+
+  @Test
   void aNewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
     ByteBuffer identity = ByteBuffer.wrap(Files.readAllBytes(data().resolve("identity")));
     int end = identity.limit() - 4;
