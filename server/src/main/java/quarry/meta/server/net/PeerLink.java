@@ -6,7 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +33,12 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   /** Held while connecting. Senders repeat what is lost, so few are worth keeping. */
   private static final int MAX_UNSENT_MESSAGES = 1024;
 
+  /** After a partition, a new connection works long before TCP would retransmit on the old one. */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
+
+  /** Above any sender's window, so that only a peer that has stopped reading gets there. */
+  private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(32 << 20, 64 << 20);
+
   private final PeerNetwork network;
   private final Lane lane;
   private final long createdNanos = System.nanoTime();
@@ -44,6 +53,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     this.network = network;
     this.peer = peer;
     this.lane = lane;
+  }
+
+  /** Sets the socket options of a channel that will carry a link. */
+  static void configure(Channel channel) {
+    channel.config().setWriteBufferWaterMark(BACKLOG);
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 
   /** The peer has introduced itself. On loopback, its own word is all that tells its role. */
@@ -99,6 +115,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  /** Logs why this link cannot be made. Safe on any thread. */
+  void warn(String reason) {
+    network.refused(peer, reason);
+  }
+
   private static void write(Channel out, List<PeerMessage> messages) {
     if (!out.isWritable()) {
       // Closing tells both sides that messages were lost, and frees what is queued.
@@ -138,7 +159,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
             ? network.objectionTo(context.channel(), welcome.getNodeId())
             : welcome.getRefusal();
     if (objection != null) {
-      network.refused(peer, objection);
+      warn(objection);
       refused = true;
       context.close();
       return;
@@ -149,7 +170,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause.getCause() instanceof SSLException tls) {
-      network.refused(peer, "TLS failed: " + tls.getMessage());
+      warn("TLS failed: " + tls.getMessage());
     }
     LOG.debug("Closing the link to {}: {}", peer, cause.toString());
     context.close();

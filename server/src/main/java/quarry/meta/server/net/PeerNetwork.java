@@ -1,22 +1,11 @@
 package quarry.meta.server.net;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollChannelOption;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +16,6 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
-import quarry.meta.protocol.Addresses;
-import quarry.meta.protocol.Frames;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.Hello;
-import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -42,32 +26,18 @@ import quarry.meta.server.loop.PolledLoop;
 public final class PeerNetwork implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
-  private static final int CONNECT_TIMEOUT_MS = 1_000;
-
-  /** After a partition, a new connection works long before TCP would retransmit on the old one. */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 3_000;
-
   /** Spaces out attempts on a node that is down. */
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A link younger than this may have crossed with the peer's own, and then both are good. */
-  private static final long CROSSING_NANOS = TimeUnit.MILLISECONDS.toNanos(CONNECT_TIMEOUT_MS);
+  private static final long CROSSING_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(PeerDialer.CONNECT_TIMEOUT_MS);
 
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Above any sender's window, so that only a peer that has stopped reading gets there. */
-  private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(32 << 20, 64 << 20);
-
-  /**
-   * Looking a name up blocks, which the core thread must not. Each route has one look-up at most.
-   */
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolve").daemon().factory());
-
   private record Route(String address, Lane lane) {}
 
-  private final String clusterId;
-  private final Peer self;
+  private final PeerDialer dialer;
   private final boolean listener;
   private final Access access;
   private final PolledLoop core;
@@ -86,8 +56,7 @@ public final class PeerNetwork implements Transport {
       Access access,
       PolledLoop core,
       EventLoop bulkLoop) {
-    this.clusterId = clusterId;
-    this.self = self;
+    this.dialer = new PeerDialer(clusterId, self, listener, access);
     this.listener = listener;
     this.core = core;
     this.bulkLoop = bulkLoop;
@@ -145,7 +114,7 @@ public final class PeerNetwork implements Transport {
   void adopt(Channel channel, Peer peer, boolean saysListener, Lane lane) {
     PeerLink link = new PeerLink(this, peer, lane);
     link.greeted(peer, saysListener);
-    configure(channel);
+    PeerLink.configure(channel);
     channel.pipeline().addLast(link);
     Runnable register =
         () -> loopFor(lane).register(channel).addListener(done -> use(link, channel));
@@ -212,51 +181,15 @@ public final class PeerNetwork implements Transport {
     PeerLink link = new PeerLink(this, to, route.lane());
     links.put(route, link);
     tellRevocations(link);
-    RESOLVER.execute(() -> resolveAndConnect(link, route));
+    dialer.dial(
+        link,
+        loopFor(route.lane()),
+        channel -> {
+          core.execute(() -> link.connected(channel));
+          watch(link, channel);
+        },
+        () -> core.execute(() -> closed(link)));
     return link;
-  }
-
-  /** The address is another node's word, so a bad one must fail no more than this link. */
-  private void resolveAndConnect(PeerLink link, Route route) {
-    try {
-      InetSocketAddress named = Addresses.parse(route.address());
-      connect(
-          link,
-          route,
-          new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort()));
-    } catch (IllegalArgumentException | UnknownHostException e) {
-      refused(link.peer(), e.toString());
-      core.execute(() -> closed(link));
-    }
-  }
-
-  private void connect(PeerLink link, Route route, InetSocketAddress address) {
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(loopFor(route.lane()))
-            .channel(Sockets.channelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    configure(channel);
-                    access.protect(Access.Link.PEER_OUT, channel.pipeline());
-                    channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
-                  }
-                })
-            .connect(address);
-    Channel channel = connecting.channel();
-    connecting.addListener(
-        result -> {
-          if (result.isSuccess()) {
-            NativePort.sendFrame(channel, hello(route.lane()));
-            core.execute(() -> link.connected(channel));
-            watch(link, channel);
-          } else {
-            core.execute(() -> closed(link));
-          }
-        });
   }
 
   private void watch(PeerLink link, Channel channel) {
@@ -278,19 +211,6 @@ public final class PeerNetwork implements Transport {
     }
   }
 
-  private Hello hello(Lane lane) {
-    return Hello.newBuilder()
-        .setProtocolVersion(Frames.PROTOCOL_VERSION)
-        .setPeer(
-            PeerHello.newBuilder()
-                .setClusterId(clusterId)
-                .setNodeId(self.id())
-                .setAddress(self.address())
-                .setListener(listener)
-                .setLane(NativePort.LANES.indexOf(lane)))
-        .build();
-  }
-
   private void onCore(Runnable input) {
     if (core.eventLoop().inEventLoop()) {
       core.run(input);
@@ -305,11 +225,5 @@ public final class PeerNetwork implements Transport {
 
   private static Route routeOf(PeerLink link) {
     return new Route(link.peer().address(), link.lane());
-  }
-
-  private static void configure(Channel channel) {
-    channel.config().setWriteBufferWaterMark(BACKLOG);
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 }

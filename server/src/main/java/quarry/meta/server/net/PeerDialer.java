@@ -1,0 +1,99 @@
+package quarry.meta.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.PeerHello;
+import quarry.meta.server.access.Access;
+
+/** Opens a link's connection, and introduces this node on it. Never blocks its caller. */
+final class PeerDialer {
+  static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  /**
+   * Looking a name up blocks, which the core thread must not. Each route has one look-up at most.
+   */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolve").daemon().factory());
+
+  private final PeerHello introduction;
+  private final Access access;
+
+  PeerDialer(String clusterId, Peer self, boolean listener, Access access) {
+    this.introduction =
+        PeerHello.newBuilder()
+            .setClusterId(clusterId)
+            .setNodeId(self.id())
+            .setAddress(self.address())
+            .setListener(listener)
+            .build();
+    this.access = access;
+  }
+
+  /** Calls exactly one of the callbacks, later and on any thread. */
+  void dial(PeerLink link, EventLoop loop, Consumer<Channel> onConnected, Runnable onFailed) {
+    RESOLVER.execute(
+        () -> {
+          try {
+            ChannelFuture connecting = connect(link, loop, resolve(link.peer().address()));
+            connecting.addListener(
+                result -> {
+                  if (result.isSuccess()) {
+                    NativePort.sendFrame(connecting.channel(), hello(link.lane()));
+                    onConnected.accept(connecting.channel());
+                  } else {
+                    onFailed.run();
+                  }
+                });
+          } catch (IllegalArgumentException | UnknownHostException e) {
+            // The address is another node's word, so a bad one must fail no more than this link.
+            link.warn(e.toString());
+            onFailed.run();
+          }
+        });
+  }
+
+  private static InetSocketAddress resolve(String address) throws UnknownHostException {
+    InetSocketAddress named = Addresses.parse(address);
+    return new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort());
+  }
+
+  private ChannelFuture connect(PeerLink link, EventLoop loop, InetSocketAddress address) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Sockets.channelClass())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                PeerLink.configure(channel);
+                access.protect(Access.Link.PEER_OUT, channel.pipeline());
+                channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
+              }
+            })
+        .connect(address);
+  }
+
+  private Hello hello(Lane lane) {
+    return Hello.newBuilder()
+        .setProtocolVersion(Frames.PROTOCOL_VERSION)
+        .setPeer(introduction.toBuilder().setLane(NativePort.LANES.indexOf(lane)))
+        .build();
+  }
+}
