@@ -68,6 +68,9 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     if (failureTolerance() >= 0) {
       return "Enough voters are up, so an election should end within seconds. "
           + "If it does not, check the network between them.";
+    } else if (absent.isEmpty() && voters().stream().allMatch(ClusterReport::isBlank)) {
+      return "No voter knows of any election. If this lasts, and the cluster is new, they were"
+          + " started without --create: run 'init' again, and use empty data folders.";
     } else if (absent.isEmpty()) {
       return "Every voter answers, so they should verify each other within seconds. "
           + "If they do not, check the network between them and their problems below.";
@@ -80,6 +83,11 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
             + " Unverified voters wait for every voter. If one is gone for good, restart those"
             + " whose disks are certainly current with 'node --trust-disk'."
         : start;
+  }
+
+  private static boolean isBlank(Survey.Node voter) {
+    NodeStatus status = voter.status();
+    return status != null && status.getTerm() == 0;
   }
 
   private static String remedy(Survey.Node node) {

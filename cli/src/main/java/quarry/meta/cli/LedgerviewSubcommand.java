@@ -24,10 +24,9 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   @Option(
       names = "--database",
       paramLabel = "PATH_OR_URL",
-      defaultValue = "${env:QUARRY_META_DATABASE}",
       description =
-          "An SQLite file, or jdbc:postgresql://HOST/NAME?user=USER. Default:"
-              + " $QUARRY_META_DATABASE, or that of --dir, or ledgerview.db.")
+          "An SQLite file, or jdbc:postgresql://HOST/NAME?user=USER. Default: that of --dir, or"
+              + " $QUARRY_META_DATABASE, or ledgerview.db.")
   private @Nullable String location;
 
   Dialect database() throws IOException {
@@ -35,7 +34,10 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
       return Dialect.of(location);
     }
     ClusterFile.Ledgerview local = cluster.localLedgerview();
-    return Dialect.of(local == null ? "ledgerview.db" : local.database());
+    return Dialect.of(
+        local != null
+            ? local.database()
+            : System.getenv().getOrDefault("QUARRY_META_DATABASE", "ledgerview.db"));
   }
 
   DatabaseSnapshot readDatabase() throws IOException {

@@ -21,10 +21,6 @@ final class Output {
     return JsonNodeFactory.instance.objectNode();
   }
 
-  boolean isJson() {
-    return json;
-  }
-
   PrintWriter out() {
     return spec.commandLine().getOut();
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -51,6 +52,8 @@ public final class Json {
   static JsonNode parse(byte[] body) {
     try {
       return MAPPER.readTree(Utf8.decode(body, body.length, "the body"));
+    } catch (JsonEOFException e) {
+      throw Refusal.invalidArgument("the body is not valid JSON: it ends too early");
     } catch (JsonProcessingException e) {
       throw Refusal.invalidArgument("the body is not valid JSON: " + e.getOriginalMessage());
     }

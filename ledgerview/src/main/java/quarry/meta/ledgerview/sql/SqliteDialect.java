@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -72,6 +73,9 @@ final class SqliteDialect implements Dialect {
 
   @Override
   public Connection connectReader() throws SQLException {
+    if (Files.notExists(file)) {
+      throw new SQLException("no such database; `ledgerview run` creates one");
+    }
     SQLiteConfig config = config();
     config.resetOpenMode(SQLiteOpenMode.CREATE);
     return connect(config);
