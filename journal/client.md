@@ -1,0 +1,67 @@
+# The client: routing, hedging and cost
+
+## One state machine
+
+Routing, retries, hedging and the write session are one single-threaded class, `routing.Dispatcher`, behind a
+three-method network port. Each I/O thread runs its own, so nothing is locked, and the simulator runs the same class.
+Whether a failed write is "not done" or "unknown" is decided in one place, `Verdict`.
+
+## What a stat costs
+
+The aim was 2 million reads/s on six cores, or 3 µs each. `StatCostBenchmark` sums the CPU time of the client's threads
+against a node that does no work:
+
+    java -XX:+UseParallelGC -Xms1g -cp 'client/target/test-classes:cli/target/lib/*' quarry.meta.client.StatCostBenchmark
+
+| Three samples of 3 s, on a busy machine | CPU per stat | Garbage |
+|---|---|---|
+| Protobuf writing into the direct buffer | 2.22, 2.31, 2.16 µs | 1,504 bytes |
+| Writing into an array, then one copy (kept) | 1.66, 3.86, 1.72 µs | 1,384 bytes |
+
+The slow sample coincided with the rate falling to 0.9 million/s; the other two ran at 2.2 million/s. The garbage is
+short-lived protobuf messages and futures. A hand-written codec would cut it, and was not worth a second wire format.
+
+Deadlines first had a walk over all calls every 10 ms, and hedging another every 2 ms. Under a backlog those took 19%
+of the I/O threads, just when they had least to spare. Now the client tracks the earliest deadline, and spaces its
+searches for slow reads by how many are in flight.
+
+## Hedging
+
+`bench/faults.sh` at 50,000 reads and 10,000 writes a second, on an idle 32-core machine, with five voters and three
+listeners of two cores each, at `216ac0c`. The slowest read in ms, for each run:
+
+| | Hedging off | Hedging on |
+|---|---|---|
+| Nothing fails | 37, 18 | 30, 11, 13 |
+| A listener is paused for 2 s | 2,032, 2,015 | 22, 15, 17 |
+| A listener is killed | 59, 49 | 15, 16, 16 |
+
+### It made an overload worse
+
+That version capped the hedge delay at 50 ms, to promise a second attempt within 100 ms, and did not charge for a hedge
+away from a node that had answered nothing for that long. We reasoned that such a node does no work meanwhile. On twenty
+overloaded one-core machines, where every answer took about 250 ms, every node looked like that in turn. Listeners
+served up to 13,800 reads/s for 5,000 asked, and one that was refusing was sent 22,000 a second.
+
+`ReadRoutingTest` now has both cases in virtual time:
+
+| | Before | After (`4844b8f`) |
+|---|---|---|
+| Reads sent for 80,000, when each node answers every 400 ms | 159,880 | 81,200 |
+| Pings in those 4 s | 1,740 | 16 |
+| Reads sent in a second to a node that refuses | 640 | 10 |
+
+The delay has no cap, every hedge has a budget, a node is pinged on one connection, and after a refusal it gets one call
+at a time.
+
+## A new leader is cold
+
+In the same runs a planned transfer failed no request, and the slowest read took 35 to 43 ms. The slowest write took
+119 to 169 ms, which misses the goal of 100.
+
+Passing the lead around five voters twice, at 5,000 writes/s on a busy machine, shows why. The first time that a voter
+led, the slowest write took 147 to 316 ms; the second time, 19 to 47. So the cost is the JVM's and not the protocol's.
+We tried having each voter decide 1,600 writes against a scratch namespace when it starts (`c7bb58e`). First transfers
+then took 77 to 369 ms, which is no different, and it was removed. Class-loading logs showed the time spread over Raft's
+leader code, the first reads and the first proposal, with no single step to warm. It may deserve another try on an idle
+machine.
