@@ -113,7 +113,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail("the connection was closed");
+    fail(welcomed ? "the connection was closed" : "it hung up at once; does it need credentials?");
   }
 
   @Override
