@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
@@ -28,7 +29,7 @@ public record ObjectInfo(String key, ObjectRecord record) {
   }
 
   public String storageClass() {
-    return record.getStorageClass().isEmpty() ? "STANDARD" : record.getStorageClass();
+    return StorageClasses.of(record);
   }
 
   public Instant modified() {

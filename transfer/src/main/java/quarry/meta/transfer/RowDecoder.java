@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.URLCodec;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -79,7 +80,7 @@ final class RowDecoder {
             .setEtag(etag(row))
             .setLocation(base64(row, Column.LOCATION, "location"));
     String storageClass = row.text(Column.STORAGE_CLASS);
-    record.setStorageClass(storageClass.equals("STANDARD") ? "" : storageClass);
+    record.setStorageClass(storageClass.equals(StorageClasses.STANDARD) ? "" : storageClass);
     if (row.exact(Column.BODY) != null) {
       record.setBody(base64(row, Column.BODY, "body"));
     }

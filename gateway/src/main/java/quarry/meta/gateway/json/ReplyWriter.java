@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import quarry.meta.gateway.http.Records;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -143,7 +143,7 @@ final class ReplyWriter {
     text(key);
     out.writeNumberField("size", record.getSize());
     out.writeStringField("etag", record.getEtag());
-    out.writeStringField("storageClass", Records.storageClass(record));
+    out.writeStringField("storageClass", StorageClasses.of(record));
     out.writeNumberField("modifiedMs", record.getModifiedMs());
     out.writeNumberField("version", record.getVersion());
     binaryUnlessEmpty("location", record.getLocation());

@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
-import quarry.meta.gateway.http.Records;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -130,7 +130,7 @@ final class ObjectListing {
       xml.markup("</Key><LastModified>").time(object.getModifiedMs());
       xml.markup("</LastModified><ETag>&quot;").text(object.getEtag());
       xml.markup("&quot;</ETag><Size>").number(object.getSize());
-      xml.markup("</Size><StorageClass>").text(Records.storageClass(object));
+      xml.markup("</Size><StorageClass>").text(StorageClasses.of(object));
       xml.markup("</StorageClass>").markup(owner).markup("</Contents>");
     }
     for (ByteString prefix : page.getPrefixesList()) {

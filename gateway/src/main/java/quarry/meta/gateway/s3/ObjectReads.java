@@ -12,9 +12,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
-import quarry.meta.gateway.http.Records;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Responses;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
@@ -42,8 +42,8 @@ final class ObjectReads {
     headers.add(HttpHeaderNames.ETAG, Etags.quote(UserMetadata.headerValue(record.getEtag())));
     headers.add(HttpHeaderNames.LAST_MODIFIED, Dates.http(record.getModifiedMs()));
     headers.add(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
-    String storageClass = Records.storageClass(record);
-    if (!storageClass.equals(Records.STANDARD)) {
+    String storageClass = StorageClasses.of(record);
+    if (!storageClass.equals(StorageClasses.STANDARD)) {
       headers.add("x-amz-storage-class", UserMetadata.headerValue(storageClass));
     }
     UserMetadata.write(record.getUserMetadataList(), headers);

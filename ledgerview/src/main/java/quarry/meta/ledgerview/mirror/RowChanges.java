@@ -9,6 +9,7 @@ import java.util.Map;
 import quarry.meta.ledgerview.view.StoredObject;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -79,14 +80,13 @@ public final class RowChanges {
   }
 
   private void map(String bucket, ByteString key, ObjectRecord record, int sign) {
-    String storageClass = record.getStorageClass();
     StoredObject object =
         new StoredObject(
             bucket,
             key,
             record.getSize(),
             record.getEtag(),
-            storageClass.isEmpty() ? "STANDARD" : storageClass,
+            StorageClasses.of(record),
             record.getModifiedMs(),
             record.getVersion());
     if (table.kind() == Table.Kind.TOTALS) {

@@ -1,13 +1,18 @@
-package quarry.meta.ledgerview.mirror;
+package quarry.meta.ledgerview;
 
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.mirror.ViewStore;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Table;
 
-/** A store for simulations, where it plays the database and outlives mirrors. For one thread. */
-public final class MemoryViewStore implements ViewStore {
+/** A store that plays the database and outlives mirrors. For one thread. */
+final class MemoryViewStore implements ViewStore {
   private final Table table;
   private @Nullable String clusterId;
   private @Nullable Generation published;
@@ -16,17 +21,17 @@ public final class MemoryViewStore implements ViewStore {
   private NavigableMap<List<Object>, Row> buildingRows = new TreeMap<>(Row::compareKeys);
   private long generations;
 
-  public MemoryViewStore(Table table) {
+  MemoryViewStore(Table table) {
     this.table = table;
   }
 
   /** Null until the first build ends. */
-  public @Nullable Generation published() {
+  @Nullable Generation published() {
     return published;
   }
 
   /** What an SQL reader would see, in key order. */
-  public List<Row> publishedRows() {
+  List<Row> publishedRows() {
     return List.copyOf(publishedRows.values());
   }
 
