@@ -35,6 +35,9 @@ cost one small class, `Intake`: the hash chain lets any (index, hash) from the l
 The price is the leader's load, which follows the number of top listeners and nothing else. It was the same at
 2,000,000 reads/s as at 400,000 (77 reads a check), and half as much at 10,000.
 
+On real machines packets cost ten times what the model assumes, and the choice changed for clusters of more than a
+dozen listeners: see [separate-machines.md](separate-machines.md).
+
 ## One check for each read
 
 The classic read index, with the leader still merging its own rounds, at 20 listeners:
