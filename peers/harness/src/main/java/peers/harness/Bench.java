@@ -62,10 +62,10 @@ public final class Bench {
     measureWrites();
     measureReads();
     if (term >= 0) {
-      Score.ELECTIONS_UNDER_LOAD.print(peer.term() - term);
+      Score.ELECTIONS_UNDER_LOAD.print((double) (peer.term() - term));
     }
     killLeader();
-    Score.WRONG_OR_STALE.print(workload.wrong.sum() + workload.stale.sum());
+    Score.WRONG_OR_STALE.print((double) (workload.wrong.sum() + workload.stale.sum()));
   }
 
   private void measureWrites() throws Exception {

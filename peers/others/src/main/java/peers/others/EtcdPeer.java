@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,8 @@ final class EtcdPeer implements Peer {
   public void start(Cluster cluster) throws Exception {
     for (int node : VOTING) spawn(cluster, node, VOTING, "new");
     Cluster.await("a leader", () -> leader() >= 0);
-    UnknownFieldSet learner = message(bytes(url(Cluster.peerPort(LEARNER)).getBytes()), number(1));
+    UnknownFieldSet learner =
+        message(bytes(url(Cluster.peerPort(LEARNER)).getBytes(StandardCharsets.UTF_8)), number(1));
     Cluster.await("room for a learner", () -> call(0, MEMBER_ADD, learner) != null);
     List<Integer> all = new ArrayList<>(VOTING);
     all.add(LEARNER);
