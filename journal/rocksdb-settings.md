@@ -25,6 +25,18 @@ Mapped files were the default for a while (12e7ba4 to bc855cc). With no block ca
 | Mapped | 265 µs, 11 KB read | 487 µs | 0.5 million records/s |
 | `pread` | 108 µs, 6 KB read | 252 µs | 1.1 million records/s |
 
+## Size
+
+One store, loaded in bulk and then reopened:
+
+| Keys | Disk | Indexes and filters in memory |
+|---|---|---|
+| 5 million | 311 MiB | 14 MiB |
+| 50 million | 3,095 MiB | 129 MiB |
+| 200 million | 12,384 MiB | 478 MiB |
+
+That is 65 and 2.5 bytes a key, so two billion would take about 130 GB of disk and 5 GB of memory.
+
 ## Writes
 
 Every default read waits for the apply step, and inserts into RocksDB's skip list were most of it.
