@@ -1,0 +1,77 @@
+# Fault testing on real processes
+
+The rig and its checkers were written from the promises and the documents, apart from the product, and its author changed
+no product code. This review is model-labelled.
+
+## Why the checker takes the log as a claim
+
+A general linearizability search grows exponentially with writes whose outcome is unknown, and a run has thousands. But
+every reply names a log index, and the change stream says what each index did. So the checker takes the stream as a
+proposed order and verifies it: each change must be the effect of one request, each answer must follow from the state at
+its index, and indexes must respect real time. A wrong stream cannot pass, and the only search left is inside one entry
+and one folder. No general search was built.
+
+The price is that the whole log must be recorded although nodes keep only 512 KiB. Readers follow every voter, and a
+writer waits if they are eight of its writes behind. A history whose log has a gap fails.
+
+## Does it bite?
+
+Forty-one unit tests give the checkers small histories, most with a planted violation. Then eight guards were removed from
+a copy of the product, one at a time, and each copy got one run of the eight faults that `mvn verify` uses. The unchanged
+copy passed.
+
+| Guard removed | Violations reported |
+|---|---|
+| A read joins a check that is already in flight | P2 486, P3 31, P4 12, P5 6 |
+| No lag limit | P5 1 |
+| `minIndex` is ignored | P3 114, P4 104 |
+| A voter trusts an old disk | All of P1 to P7, and progress |
+| A retry is not recognised | P7 41 |
+| The client reports a write in doubt as `Unavailable` | P7 70 |
+| Decisions ignore pending writes | P1 3, P4 21, P7 7, progress |
+| A view's index commits before its rows | P4 4 |
+
+The lag limit was caught by a single read, so the short run could miss it. Long runs cut nodes off for longer.
+
+## Failures
+
+| Seen | What happened | Cause | Outcome |
+|---|---|---|---|
+| Seed 7, fault 52; seed 101, fault 190 | A node never came back after a bit of an SST file was flipped. No answer was wrong | The damaged block was read while the namespace opened. That path logged the error and opened the same store again, for ever | Fixed in 7cca8b6. The folder that had been stuck is now set aside, and the node starts |
+| Seed 6 | One P7 alarm | The checker's fault. It credited a batch's delete to a plain delete with an unknown outcome, which a later entry needed. The history was legal | 8f841ce changes only the order of the search, and adds a test. A second model-labelled review found it as strict. The recorded history passes |
+| `watch` on separate machines | It passed, although every JSON call had failed on a certificate | Nothing required an interface to have answered | b1bd6af fails such a history |
+| Setting up `watch` | `listener --listen` without `--advertise` gave out port 7100, so nobody could reach it | The default ignored `--listen` | Changed in 70e48f4 |
+| All runs before 9da36f8 | No listener ever fed another | On loopback every peer passed for a voter. The rig did not notice; it showed in a separate scale test | Fixed there. Earlier runs say nothing about relays |
+
+The rig did not find that an interrupted start could pass a rolled-back log as current, which was fixed in eae965b. The
+`crash-loop` fault was added afterwards.
+
+## Runs
+
+Operations include refused ones. Some commits are the product's state under a rig change that had yet to land. The runs
+shared a 32-core machine whose load average was 40 to 150, so their timings are not measurements of speed.
+
+| Commit | Seed | Voters + listeners | Drawn from | Seconds | Faults | Operations | Result |
+|---|---|---|---|---|---|---|---|
+| 90a3cfe | 1 | 5 + 5 | Leader faults | 35 | 12 | 132,843 | Passed |
+| 90a3cfe | 2 | 5 + 5 | All | 256 | 57 | 493,485 | Passed |
+| 90a3cfe | 3 | 3 + 3 | All | 250 | 55 | 383,703 | Passed |
+| a2964d8 | 4 | 5 + 5 | All | 415 | 79 | 622,894 | Passed |
+| a2964d8 | 5 | 3 + 3 | Disks | 416 | 68 | 440,278 | Passed |
+| 42afa65 | 6 | 3 + 2 | Disks, crowds, mirrors | 254 | 40 | 638,064 | False alarm |
+| 8f841ce | 101 | 5 + 5 | All | 959 | 191 | 2,089,695 | **A voter did not recover** |
+| f9a1562 | 7 | 3 + 3 | Disks, membership | 471 | 52 | 798,127 | **A listener did not recover** |
+| 964adf3 | 1 | 3 + 2 | As in `mvn verify`, on two cores | 54 | 8 | 34,420 | Passed |
+| 964adf3 | 8 | 3 + 7 | All | 621 | 106 | 716,536 | Passed |
+| 8e8999e | 9 | 5 + 6 | Links, catch-up, membership | 433 | 67 | 547,596 | Passed |
+| 8f7ee6c | 10 | 5 + 2 | Bare majorities, `--trust-disk` | 226 | 25 | 166,335 | Passed |
+| b1bd6af | 11 | 3 + 10, 8 children | All | 505 | 97 | 834,016 | Passed |
+| e5a4a63 | 12 | 3 + 2 | Disks, catch-up | 615 | 94 | 1,374,005 | Passed |
+| b1bd6af | 101 | 5 + 5 | All | **1,816** | **361** | 3,664,822 | Passed |
+
+In the 30-minute run on b1bd6af, 21,692 writes had an unknown outcome and 8,736 of them took effect. Nodes installed 126
+checkpoints, and views were rebuilt 30 times. One node met a damaged block while opening, and recovered. After healing, the cluster was whole
+in 3.8 s at the median and 11.6 s at worst.
+
+One claim lies outside the rig's limit of a minority of bad disks, and was tried by a script at 8f7ee6c. With three of five
+voters emptied, the cluster refused reads and writes and said why, with and without `--trust-disk`.
