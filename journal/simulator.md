@@ -40,3 +40,19 @@ commits just before their fixes.
 One failure was the test's. Seed 148320 expected a listener to rejoin although the only voter that it had ever known was
 replaced and stopped. The simulated operator now gives such a listener new seeds, but only if it knows no member at all
 (e192f3c). Looking into it showed that a restarted listener ignored the voters on its own disk, which was fixed (b066fd0).
+
+## Long sweeps
+
+Each ran seeds from 0 upward, on eight cores of a busy 32-core machine, at 170 to 280 s for 100,000. A sweep was started
+again whenever the protocol changed.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 9732605 | 150,000 | 1: seed 148320, above |
+| b066fd0 | 500,000 | 2: the loop of directories, above |
+| a41ef8a | 200,000 | 0 |
+| 8a3d0f3 | 300,000 | 0 |
+| b4c102f, the released protocol | 500,000 | 0 |
+
+The last covered 7.9 billion events and 28 simulated days. It was stopped halfway to the million that was planned, to free
+the machine.
