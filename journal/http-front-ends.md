@@ -34,3 +34,11 @@ a prepared reply. So there is no storage and no read check in these figures, and
 The low first runs follow a short warm-up, and are probably the compiler sharing the core. URL encoding, which
 boto3 and DuckDB always ask for, halved the listing rate while it appended to a `StringBuilder` byte by byte.
 That left too little for storage, so it now fills an array.
+
+## On a real listener
+
+The first comparison with SeaweedFS used 128 connections and 50,000 keys: 12.0k, 12.3k, 12.4k HeadObject/s against 2.5k, 2.3k, 2.3k, and
+564k, 642k, 692k listed entries/s against 40k, 42k, 39k. The rate stood still while the listener's CPU fell to half a core. A listener
+on one core checks every 10 ms, so 128 callers could not pass 12,800 a second. The comparison now uses 1,024 connections
+for both systems. The listener was still speeding up in its last run, with the compiler sharing its core, and stayed below
+the target of 30,000.

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.LongAdder;
  * and the server's pid.
  */
 final class Replay {
-  private static final int CONNECTIONS = 128;
+  private static final int CONNECTIONS = 1024;
 
   private final AtomicLong next = new AtomicLong();
   private final LongAdder answered = new LongAdder();
