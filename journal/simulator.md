@@ -52,7 +52,7 @@ again whenever the protocol changed.
 | b066fd0 | 500,000 | 2: the loop of directories, above |
 | a41ef8a | 200,000 | 0 |
 | 8a3d0f3 | 300,000 | 0 |
-| b4c102f, the released protocol | 500,000 | 0 |
+| b4c102f, the released protocol | 1,000,000 | 0 |
 
-The last covered 7.9 billion events and 28 simulated days. It was stopped halfway to the million that was planned, to free
-the machine.
+The last took 37 minutes, and covered 15.9 billion events and 56 simulated days. The rarest of its 60 faults and paths was
+reached by 13,967 seeds.
