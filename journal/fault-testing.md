@@ -68,6 +68,7 @@ shared a 32-core machine whose load average was 40 to 150, so their timings are 
 | b1bd6af | 11 | 3 + 10, 8 children | All | 505 | 97 | 834,016 | Passed |
 | e5a4a63 | 12 | 3 + 2 | Disks, catch-up | 615 | 94 | 1,374,005 | Passed |
 | b1bd6af | 101 | 5 + 5 | All | **1,816** | **361** | 3,664,822 | Passed |
+| cd78a4f | 202 | 5 + 6, 2 children | All | **1,803** | **448** | 7,443,507 | Passed |
 
 In the 30-minute run on b1bd6af, 21,692 writes had an unknown outcome and 8,736 of them took effect. Nodes installed 126
 checkpoints, and views were rebuilt 30 times. One node met a damaged block while opening, and recovered. After healing, the cluster was whole
