@@ -4,7 +4,7 @@
 machines, with 50 million keys and TLS, gave a p50 of 10 ms and a p99 of 44 ms at 400,000 reads/s.
 
 These machines reach each other through tunnels that run on their own cores, so a packet costs of the order of 100 µs
-of CPU, where the model assumed 10. Their speed also drifted by a factor of two within an hour, and the idle round trip
+of CPU (estimated from CPU shares and message rates), where the model assumed 10. Their speed also drifted by a factor of two within an hour, and the idle round trip
 had a p99 of 3 to 7 ms. Runs made at different times therefore say little. To compare settings, a scratch build switched
 them every ten seconds during one run, and we took the median of each setting's seconds. That build was not committed.
 
@@ -14,7 +14,8 @@ them every ten seconds during one run, and we took the median of each setting's 
   not the cause.
 - **ZGC.** G1 paused for 3 to 16 ms every few seconds. Two runs under ZGC gave a p99 of 51 and 35 ms, against 44 under
   G1 with the same caches and 19 under G1 with the rows in memory. Nothing was gained.
-- **Smaller batches are faster.** Every step towards fewer, fuller packets lowered the latency or left it alone.
+- **Smaller batches are faster.** Fewer, fuller packets lowered the latency of writes, and changed that of reads by
+  about a millisecond either way.
 
 ## Pacing, and who gathers the quorum
 
