@@ -10,6 +10,10 @@
   <artifactId>quarry-meta-acceptance</artifactId>
   <description>Tests against a running cluster</description>
 
+  <properties>
+    <native.arch>x86_64</native.arch>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
@@ -94,8 +98,24 @@
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
+          <!-- As the root script sets it. The processes that tests start inherit it. -->
+          <argLine>${argLine} -Djava.library.path=${project.basedir}/../cli/target/lib/native/${native.arch}</argLine>
         </configuration>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>aarch64</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <native.arch>aarch64</native.arch>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -10,6 +10,11 @@
   <artifactId>quarry-meta-cli</artifactId>
   <description>The quarry-meta command</description>
 
+  <properties>
+    <native.artifacts>rocksdbjni,lz4-java,sqlite-jdbc</native.artifacts>
+    <native.directory>${project.build.directory}/lib/native</native.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
@@ -64,6 +69,39 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- Left in their jars, these would be copied to /tmp at each start, and stay there after a kill. -->
+          <execution>
+            <id>native-x86_64</id>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>*-linux64.so,**/linux/amd64/*.so,**/Linux/x86_64/*.so</includes>
+              <outputDirectory>${native.directory}/x86_64</outputDirectory>
+              <markersDirectory>${native.directory}/x86_64</markersDirectory>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+            </configuration>
+          </execution>
+          <execution>
+            <id>native-aarch64</id>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>*-linux-aarch64.so,**/linux/aarch64/*.so,**/Linux/aarch64/*.so</includes>
+              <outputDirectory>${native.directory}/aarch64</outputDirectory>
+              <markersDirectory>${native.directory}/aarch64</markersDirectory>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
             </configuration>
           </execution>
         </executions>

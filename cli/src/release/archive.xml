@@ -28,6 +28,13 @@
       <directory>${project.basedir}/src/release/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${native.directory}</directory>
+      <outputDirectory>lib/native</outputDirectory>
+      <includes>
+        <include>*/*.so</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

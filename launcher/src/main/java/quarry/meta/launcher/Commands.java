@@ -44,6 +44,10 @@ public final class Commands {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags("common"));
     command.addAll(flags(profile));
+    // The root script points this at the libraries that the build unpacked.
+    String libraries = System.getProperty("java.library.path");
+    command.add("-Djava.library.path=" + libraries);
+    command.add("-Dorg.sqlite.lib.path=" + libraries);
     command.addAll(extraFlags);
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS));
     command.addAll(List.of(arguments));
