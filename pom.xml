@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>files</module>
     <module>protocol</module>
     <module>client</module>
     <module>consensus</module>

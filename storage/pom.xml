@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>

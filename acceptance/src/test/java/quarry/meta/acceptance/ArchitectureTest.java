@@ -29,13 +29,14 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
+    "files, files",
     "protocol, protocol",
     "consensus, consensus",
     "client, client protocol",
     "namespace, namespace protocol",
-    "storage, storage consensus namespace",
+    "storage, storage consensus namespace files",
     "gateway, gateway protocol",
-    "ledgerview, ledgerview client protocol",
+    "ledgerview, ledgerview client protocol files",
     "faults.check, faults protocol"
   })
   void aModuleKnowsOnlyThoseBelowIt(String module, String known) {

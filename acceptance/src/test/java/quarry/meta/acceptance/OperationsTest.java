@@ -79,6 +79,10 @@ class OperationsTest {
       limitFileSize(leader, "0");
       await().atMost(PATIENCE).until(() -> cluster.status(leader.id()) == null);
       traffic.awaitMore(500);
+      String seeds = String.join(",", cluster.describe().addresses());
+      await()
+          .atMost(PATIENCE)
+          .until(() -> Cli.PLAIN.run("status", "--seeds", seeds).out().contains("File too large"));
       Session direct = at(leader).withTimeout(Duration.ofSeconds(1));
       assertThatThrownBy(() -> direct.withMaxStaleness(PATIENCE).stat("full", "a/0"))
           .isInstanceOf(UnavailableException.class);

@@ -110,7 +110,7 @@ public final class BenchCommand implements Callable<Integer> {
     PrintWriter err = command.commandLine().getErr();
     Plan plan = plan();
     try (LedgerviewTables ledgerview = loadOnly ? null : target.openLedgerview();
-        Clients clients = new Clients(target.client(), connections, ioThreads())) {
+        Clients clients = new Clients(target.builder(), connections, ioThreads())) {
       Sessions sessions = clients.sessions();
       Totals loaded = new Loader(plan.dataset(), sessions, err::println).loadOrAwait(plan.shard());
       if (loadOnly) {
@@ -150,7 +150,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void validate() {
-    target.validate(command.commandLine());
+    target.requireNamed(command.commandLine());
     requireRange("--keys", keys, 1, Integer.MAX_VALUE);
     requireRange("--reads", reads, search ? 1 : 0, MAX_RATE);
     requireRange("--writes", writes, 0, MAX_RATE);

@@ -10,7 +10,7 @@ import quarry.meta.client.QuarryClient;
 abstract class ClientCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  @Mixin ClusterOptions cluster;
+  @Mixin ClientOptions cluster;
   @Mixin Output output;
 
   /** Does the work, and returns the exit code. */

@@ -67,7 +67,7 @@ final class CredentialsCommand {
 
     @Mixin private CertificateOptions certificate;
     @Mixin private VoterOptions voter;
-    @Mixin private ClusterOptions cluster;
+    @Mixin private ClientOptions cluster;
 
     @Override
     void run(Authority authority) throws IOException {
@@ -119,7 +119,7 @@ final class CredentialsCommand {
     @Parameters(index = "1", paramLabel = "NAME")
     private String name;
 
-    @Mixin private ClusterOptions cluster;
+    @Mixin private ClientOptions cluster;
 
     @Override
     void run(Authority authority) throws IOException {

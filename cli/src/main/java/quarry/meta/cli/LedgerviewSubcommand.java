@@ -8,7 +8,6 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quarry.meta.launcher.ClusterFile;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
@@ -18,7 +17,7 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  @Mixin private ClusterOptions cluster;
+  @Mixin private ClientOptions cluster;
   @Mixin Output output;
 
   @Option(
@@ -33,10 +32,10 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
     if (location != null) {
       return Dialect.of(location);
     }
-    ClusterFile.Ledgerview local = cluster.localLedgerview();
+    String local = cluster.localDatabase();
     return Dialect.of(
         local != null
-            ? local.database()
+            ? local
             : System.getenv().getOrDefault("QUARRY_META_DATABASE", "ledgerview.db"));
   }
 

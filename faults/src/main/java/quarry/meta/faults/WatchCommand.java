@@ -17,6 +17,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.workload.Target;
 import quarry.meta.faults.workload.Workload;
+import quarry.meta.launcher.ClusterOptions;
 import quarry.meta.protocol.wire.Directory;
 
 /** The clients and the checkers alone, for a cluster that someone else is breaking. */
@@ -33,15 +34,7 @@ final class WatchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private TrafficOptions traffic;
 
-  @Option(names = "--seeds", required = true, split = ",", paramLabel = "HOST:PORT")
-  private List<String> seeds;
-
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      defaultValue = "${env:QUARRY_META_CREDENTIALS}",
-      description = "A folder with write rights. Default: $QUARRY_META_CREDENTIALS.")
-  private @Nullable Path credentials;
+  @Mixin private ClusterOptions cluster;
 
   @Option(names = "--history", required = true, description = "A new file to record in.")
   private Path history;
@@ -58,8 +51,11 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     traffic.validate(spec.commandLine());
+    cluster.requireNamed(spec.commandLine());
     PrintWriter out = spec.commandLine().getOut();
-    Target target = new Target(seeds, nodes(), List.of(), credentials, ledgerview, lagLimitMs);
+    Target target =
+        new Target(
+            cluster.seeds(), nodes(), List.of(), cluster.credentials(), ledgerview, lagLimitMs);
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(target, recorder, traffic.seed)) {
       workload.start(traffic.rate);
@@ -72,7 +68,7 @@ final class WatchCommand implements Callable<Integer> {
   }
 
   private List<Target.Node> nodes() throws IOException {
-    try (QuarryClient client = Target.connect(seeds, credentials)) {
+    try (QuarryClient client = cluster.builder().build()) {
       client.readIndex();
       Directory directory = client.admin().directory();
       return Stream.concat(

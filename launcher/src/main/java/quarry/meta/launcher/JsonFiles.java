@@ -7,8 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import quarry.meta.files.WholeFile;
 
 /** The launcher's small files. */
 final class JsonFiles {
@@ -30,8 +29,6 @@ final class JsonFiles {
 
   /** The file appears whole or not at all, and only its owner can read it. */
   static void write(Path file, Object value) throws IOException {
-    Path next = Files.createTempFile(file.getParent(), file.getFileName().toString(), ".tmp");
-    Files.writeString(next, JSON.writeValueAsString(value) + "\n", StandardOpenOption.SYNC);
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.PRIVATE.writeText(file, JSON.writeValueAsString(value) + "\n");
   }
 }

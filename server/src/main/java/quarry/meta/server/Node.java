@@ -3,6 +3,7 @@ package quarry.meta.server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ public final class Node {
   private final @Nullable Path configFile;
 
   private final CompletableFuture<Boolean> stopAsked = new CompletableFuture<>();
+
+  private final FailureNotice notice = new FailureNotice();
 
   private Node(NodeConfig firstConfig, @Nullable Path configFile) {
     this.firstConfig = firstConfig;
@@ -96,20 +99,25 @@ public final class Node {
     try {
       // The operator vouched for the disk as it was, not as a later failure leaves it.
       for (boolean trust = trustDisk; !node.stopAsked.isDone(); trust = false) {
-        node.live(trust);
+        NodeConfig config = node.currentConfig();
+        node.live(config, trust).ifPresent(failure -> node.notice.show(config, failure));
         node.stopAsked
             .copy()
             .completeOnTimeout(false, REOPEN_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
             .join();
       }
     } finally {
+      node.notice.withdraw();
       stopped.complete(true);
     }
   }
 
-  /** One life: from opening the folder until the node is stopped or fails. */
-  private void live(boolean trustDisk) throws IOException {
-    NodeConfig config = configFile == null ? firstConfig : NodeConfig.read(configFile);
+  private NodeConfig currentConfig() throws IOException {
+    return configFile == null ? firstConfig : NodeConfig.read(configFile);
+  }
+
+  /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
+  private Optional<Throwable> live(NodeConfig config, boolean trustDisk) throws IOException {
     try (Lifetime lifetime = new Lifetime()) {
       Access access = lifetime.keep(AccessChoice.of(config));
       ReplicaHost host;
@@ -119,8 +127,9 @@ public final class Node {
         throw e;
       } catch (IOException | StoreException e) {
         LOG.error("Cannot open {}, and will try again: {}", config.dataDir(), e.toString());
-        return;
+        return Optional.of(e);
       }
+      notice.withdraw();
       Auditor auditor =
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
       new FrontEnds(config, host, auditor, lifetime).start(access);
@@ -131,9 +140,12 @@ public final class Node {
       CompletableFuture.anyOf(stopAsked, host.failure()).join();
       if (host.failure().isDone()) {
         report(host);
-      } else if (host.voter != null) {
+        return Optional.of(host.failure().join());
+      }
+      if (host.voter != null) {
         Handover.await(host.core, host.voter);
       }
+      return Optional.empty();
     }
   }
 

@@ -1,10 +1,5 @@
 package quarry.meta.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -17,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Addresses;
 
 /**
@@ -138,16 +134,15 @@ public record NodeConfig(
   }
 
   public void write(Path file) throws IOException {
-    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    WholeFile.ORDINARY.writeText(
+        file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
   }
 
   /** Rewrites a file with other voters, in one step that a power cut cannot tear. */
   static void replaceVoters(Path file, List<Peer> voters) throws IOException {
     ObjectNode settings = JSON.readValue(Files.readAllBytes(file), ObjectNode.class);
     settings.set("voters", JSON.valueToTree(voters));
-    Path next = file.resolveSibling(file.getFileName() + ".next");
-    Files.writeString(next, settings.toPrettyString() + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
-    Files.move(next, file, ATOMIC_MOVE);
+    WholeFile.ORDINARY.writeText(file, settings.toPrettyString() + "\n");
   }
 
   public NodeConfig withTuning(Tuning other) {

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
+import quarry.meta.files.WholeFile;
 
 /**
  * How far an import has come: every row before this position is durable.
@@ -44,7 +44,7 @@ record Checkpoint(int version, int input, long rows, ImportReport report) {
       Checkpoint saved =
           Files.exists(file) ? JsonRows.JSON.readValue(file.toFile(), Checkpoint.class) : START;
       return saved != null && saved.version == VERSION && saved.report != null ? saved : START;
-    } catch (JsonProcessingException tornByAPowerCut) {
+    } catch (JsonProcessingException damaged) {
       return START;
     }
   }
@@ -54,8 +54,6 @@ record Checkpoint(int version, int input, long rows, ImportReport report) {
   }
 
   void write(Path file) throws IOException {
-    Path next = Path.of(file + ".next");
-    Files.writeString(next, JsonRows.JSON.writeValueAsString(this) + "\n");
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.ORDINARY.writeText(file, JsonRows.JSON.writeValueAsString(this) + "\n");
   }
 }

@@ -5,12 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +13,7 @@ import java.util.zip.GZIPOutputStream;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
@@ -48,19 +44,9 @@ public final class Exporter {
 
   /** Exports to the file, replacing it, and compressed if its name ends in {@code .gz}. */
   public static Result export(Session session, Path target, Observer observer) throws IOException {
-    Path partial = Path.of(target + "." + ProcessHandle.current().pid() + ".partial");
-    partial.toFile().deleteOnExit();
-    try (FileChannel channel =
-            FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        Snapshot snapshot = session.snapshot()) {
-      Result result =
-          new Exporter(Channels.newOutputStream(channel), TextFile.isGzipped(target))
-              .write(snapshot, observer);
-      channel.force(true);
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-      return result;
-    } finally {
-      Files.deleteIfExists(partial);
+    try (Snapshot snapshot = session.snapshot()) {
+      return WholeFile.ORDINARY.write(
+          target, out -> new Exporter(out, TextFile.isGzipped(target)).write(snapshot, observer));
     }
   }
 

@@ -24,8 +24,7 @@ public record Target(
   /** A node, and its native address. */
   public record Node(String id, String address) {}
 
-  public static QuarryClient connect(List<String> seeds, @Nullable Path credentials)
-      throws IOException {
+  QuarryClient connect() throws IOException {
     QuarryClient.Builder builder = QuarryClient.builder(seeds);
     return (credentials == null ? builder : builder.credentials(credentials)).build();
   }

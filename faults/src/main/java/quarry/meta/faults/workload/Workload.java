@@ -60,8 +60,8 @@ public final class Workload implements AutoCloseable {
     this.target = target;
     this.recorder = recorder;
     random = new SplittableRandom(seed);
-    client = Target.connect(target.seeds(), target.credentials());
-    direct = Target.connect(target.seeds(), target.credentials());
+    client = target.connect();
+    direct = target.connect();
     json = new JsonTransport(target.credentials());
     changes = new ChangeReader(client.clusterId(), keyspace.buckets);
     witness = new Witness(changes, client.readIndex());

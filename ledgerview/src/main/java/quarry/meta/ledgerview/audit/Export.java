@@ -1,17 +1,18 @@
 package quarry.meta.ledgerview.audit;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import quarry.meta.files.WholeFile;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
@@ -39,22 +40,20 @@ public final class Export {
     for (View view : views) {
       Table table = view.table();
       String name = format.fileName(table);
-      try (Writer out = Files.newBufferedWriter(folder.resolve(name), CREATE_NEW)) {
-        long rows = format.write(table, cut.rows(table), out);
-        files.add(new ViewFile(table.name(), view.definition(), name, rows));
-      }
-      sync(folder.resolve(name));
+      long rows =
+          WholeFile.ORDINARY.write(
+              folder.resolve(name),
+              bytes -> {
+                try (Writer out = new BufferedWriter(new OutputStreamWriter(bytes, UTF_8))) {
+                  return format.write(table, cut.rows(table), out);
+                }
+              });
+      files.add(new ViewFile(table.name(), view.definition(), name, rows));
     }
     Manifest manifest = new Manifest(FORMAT_VERSION, cut.clusterId(), cut.index(), files);
-    Path manifestFile = folder.resolve("manifest.json");
-    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(manifestFile.toFile(), manifest);
-    sync(manifestFile);
+    WholeFile.ORDINARY.writeText(
+        folder.resolve("manifest.json"),
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(manifest));
     return manifest;
-  }
-
-  private static void sync(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      channel.force(true);
-    }
   }
 }

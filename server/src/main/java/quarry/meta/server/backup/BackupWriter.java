@@ -12,10 +12,10 @@ import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
 import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Snapshot;
+import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ScanPage;
-import quarry.meta.storage.Disk;
 
 /**
  * Writes a backup: one LZ4 frame, checksummed by block and as a whole, that holds a header, the
@@ -32,23 +32,16 @@ public final class BackupWriter {
    */
   public static BackupInfo write(Snapshot snapshot, Path file, LongConsumer progress)
       throws IOException {
-    Path target = file.toAbsolutePath();
-    if (Files.exists(target)) {
+    if (Files.exists(file)) {
       throw new IOException(file + " already exists");
     }
-    Path partial = Files.createTempFile(target.getParent(), target.getFileName() + ".", ".partial");
-    try {
-      BackupInfo info;
-      try (DataOutputStream out = new DataOutputStream(compress(Files.newOutputStream(partial)))) {
-        info = copy(snapshot, out, progress);
-      }
-      Disk disk = new Disk();
-      disk.syncFile(partial);
-      disk.rename(partial, target);
-      return info;
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    return WholeFile.PRIVATE.write(
+        file,
+        bytes -> {
+          try (DataOutputStream out = new DataOutputStream(compress(bytes))) {
+            return copy(snapshot, out, progress);
+          }
+        });
   }
 
   private static OutputStream compress(OutputStream out) throws IOException {

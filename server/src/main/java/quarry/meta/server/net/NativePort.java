@@ -28,7 +28,7 @@ public final class NativePort {
   /** A lane's number on the wire is its place here. */
   static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.STREAM, Lane.BULK);
 
-  private static final int HELLO_TIMEOUT_SECONDS = 10;
+  static final int HELLO_TIMEOUT_SECONDS = 10;
 
   private final Welcome welcome;
   private final RequestHandler requests;

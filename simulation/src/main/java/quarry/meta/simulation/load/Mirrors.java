@@ -27,13 +27,13 @@ public final class Mirrors {
   private final World world;
   private final SimClient client;
   private final View view = new BucketUsage();
-  private final MemoryViewStore store;
+  private final SimViewStore store;
   private final List<SimProcess> processes = new ArrayList<>();
 
   public Mirrors(Cluster cluster, SimClient client) {
     this.world = cluster.world();
     this.client = client;
-    store = new MemoryViewStore(world, view.table(), cluster.checkers().views());
+    store = new SimViewStore(world, view.table(), cluster.checkers().views());
     store.setFailureChance(world.dice().chance(0.3) ? 0.02 : 0);
     for (int count = world.dice().between(1, 2); count > 0; count--) {
       processes.add(start());
@@ -74,7 +74,7 @@ public final class Mirrors {
               @Override
               public void failed(RuntimeException problem) {
                 Violation.unless(
-                    problem instanceof MemoryViewStore.Outage || problem instanceof QuarryException,
+                    problem instanceof SimViewStore.Outage || problem instanceof QuarryException,
                     "P4 exact views",
                     () -> "the mirror failed with " + problem);
               }

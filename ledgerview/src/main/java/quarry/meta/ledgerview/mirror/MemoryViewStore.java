@@ -1,18 +1,13 @@
-package quarry.meta.ledgerview;
+package quarry.meta.ledgerview.mirror;
 
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
-import quarry.meta.ledgerview.mirror.ViewState;
-import quarry.meta.ledgerview.mirror.ViewStore;
-import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Table;
 
-/** A store that plays the database and outlives mirrors. For one thread. */
-final class MemoryViewStore implements ViewStore {
+/** The plainest store that keeps the contract. Seeded tests run mirrors on it. For one thread. */
+public final class MemoryViewStore implements ViewStore {
   private final Table table;
   private @Nullable String clusterId;
   private @Nullable Generation published;
@@ -21,17 +16,17 @@ final class MemoryViewStore implements ViewStore {
   private NavigableMap<List<Object>, Row> buildingRows = new TreeMap<>(Row::compareKeys);
   private long generations;
 
-  MemoryViewStore(Table table) {
+  public MemoryViewStore(Table table) {
     this.table = table;
   }
 
   /** Null until the first build ends. */
-  @Nullable Generation published() {
+  public @Nullable Generation published() {
     return published;
   }
 
   /** What an SQL reader would see, in key order. */
-  List<Row> publishedRows() {
+  public List<Row> publishedRows() {
     return List.copyOf(publishedRows.values());
   }
 

@@ -1,10 +1,8 @@
 package quarry.meta.simulation.load;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.MemoryViewStore;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
@@ -14,8 +12,7 @@ import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.World;
 
 /** A database for one view. A commit may fail, before or after it has taken effect. */
-final class MemoryViewStore implements ViewStore {
-  private record Copy(Generation generation, Map<List<Object>, Row> rows) {}
+final class SimViewStore implements ViewStore {
 
   /** What the mirror is meant to survive, unlike any other exception. */
   static final class Outage extends RuntimeException {
@@ -23,16 +20,14 @@ final class MemoryViewStore implements ViewStore {
   }
 
   private final World world;
-  private final Table table;
+  private final MemoryViewStore store;
   private final ExactViews checker;
-  private @Nullable Copy published;
-  private @Nullable Copy building;
-  private long generations;
+
   private double failureChance;
 
-  MemoryViewStore(World world, Table table, ExactViews checker) {
+  SimViewStore(World world, Table table, ExactViews checker) {
     this.world = world;
-    this.table = table;
+    this.store = new MemoryViewStore(table);
     this.checker = checker;
   }
 
@@ -42,39 +37,27 @@ final class MemoryViewStore implements ViewStore {
 
   @Override
   public ViewState load(String clusterId) {
-    return new ViewState(
-        published == null ? null : published.generation(),
-        building == null ? null : building.generation(),
-        false);
+    return store.load(clusterId);
   }
 
   @Override
   public void startBuild(String definition) {
-    building = new Copy(Generation.empty(++generations, definition), new HashMap<>());
+    store.startBuild(definition);
   }
 
   @Override
   public boolean commit(Generation expected, Generation next, List<Row> changes) {
     perhapsFail();
-    Copy copy = expected.published() ? published : building;
-    boolean goesBack =
-        next.published() && published != null && next.index() < published.generation().index();
-    if (copy == null || !expected.standsWith(copy.generation()) || goesBack) {
+    boolean replaces = store.published() != null && !expected.published() && next.published();
+    if (!store.commit(expected, next, changes)) {
       world.hit(Probe.MIRROR_FENCED, "mirror");
       return false;
     }
-    for (Row change : changes) {
-      copy.rows().compute(change.key(), (_, stored) -> change.appliedTo(stored, table));
-    }
-    if (!expected.published()) {
-      if (next.published() && published != null) {
-        world.hit(Probe.VIEW_REBUILT, "mirror");
-      }
-      building = next.published() ? null : new Copy(next, copy.rows());
+    if (replaces) {
+      world.hit(Probe.VIEW_REBUILT, "mirror");
     }
     if (next.published()) {
-      published = new Copy(next, copy.rows());
-      checker.onPublished(next.index(), copy.rows().values());
+      checker.onPublished(next.index(), store.publishedRows());
     }
     perhapsFail();
     return true;
@@ -82,7 +65,7 @@ final class MemoryViewStore implements ViewStore {
 
   @Override
   public boolean deleteRetired() {
-    return false;
+    return store.deleteRetired();
   }
 
   private void perhapsFail() {

@@ -1,0 +1,80 @@
+package quarry.meta.files;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+
+/**
+ * Durable file operations. Every sync goes through the two overridable methods, so that a test can
+ * fail one, or know exactly what a power cut would keep. Thread-safe.
+ */
+public class DurableFiles {
+  /** Writes a file's contents, and returns whatever the caller wants to know about them. */
+  @FunctionalInterface
+  public interface Contents<T> {
+    T writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Makes a file's contents and length durable (fdatasync). */
+  public void sync(Path file, FileChannel channel) throws IOException {
+    channel.force(false);
+  }
+
+  /** Makes the creations, renames and deletions in a folder durable. */
+  public void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Makes a closed file durable. */
+  public final void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      sync(file, channel);
+    }
+  }
+
+  /** Creates a folder and any missing parents, durably. */
+  public final void createFolder(Path folder) throws IOException {
+    Path parent = parentOf(folder);
+    if (!Files.isDirectory(parent)) {
+      createFolder(parent);
+    }
+    Files.createDirectories(folder);
+    syncFolder(parent);
+  }
+
+  /**
+   * Replaces a file's contents, so that a crash leaves either the old or the new.
+   *
+   * @param temporary overwritten and then renamed, so it must be the caller's alone
+   */
+  public final <T> T replace(Path file, Path temporary, Contents<T> contents) throws IOException {
+    T result;
+    try (OutputStream out = Files.newOutputStream(temporary)) {
+      result = contents.writeTo(out);
+    }
+    syncFile(temporary);
+    rename(temporary, file);
+    return result;
+  }
+
+  /** Renames atomically and durably. */
+  public final void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    syncFolder(parentOf(to));
+    if (!parentOf(from).equals(parentOf(to))) {
+      syncFolder(parentOf(from));
+    }
+  }
+
+  static Path parentOf(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().normalize().getParent());
+  }
+}

@@ -1,0 +1,74 @@
+package quarry.meta.launcher;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import quarry.meta.client.QuarryClient;
+
+/** The options that say which cluster a command talks to. */
+public class ClusterOptions {
+  @Option(
+      names = {"-s", "--seeds", "--addresses"},
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Any nodes of the cluster. Default, except for load and fault tests:"
+              + " $QUARRY_META_SEEDS, or 127.0.0.1:7100.")
+  private @Nullable List<String> addresses;
+
+  @Option(names = "--dir", paramLabel = "D", description = "The local cluster that 'up' runs in D.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      defaultValue = "${env:QUARRY_META_CREDENTIALS}",
+      description = "For a cluster with TLS. Default: $QUARRY_META_CREDENTIALS.")
+  private @Nullable Path credentials;
+
+  /** For commands that fill a cluster with test data, which must never reach one by default. */
+  public final void requireNamed(CommandLine command) {
+    if ((dir == null) == (addresses == null)) {
+      throw new ParameterException(command, "give either --dir or --seeds");
+    }
+  }
+
+  public final List<String> seeds() throws IOException {
+    if (dir != null && addresses != null) {
+      throw new IllegalArgumentException("give either --dir or --seeds, not both");
+    }
+    if (dir != null) {
+      return ClusterFile.read(dir).addresses();
+    }
+    return addresses != null
+        ? addresses
+        : List.of(System.getenv().getOrDefault("QUARRY_META_SEEDS", "127.0.0.1:7100").split(","));
+  }
+
+  /** None for a local cluster, whatever the environment says. */
+  public final @Nullable Path credentials() {
+    return dir == null ? credentials : null;
+  }
+
+  public final QuarryClient.Builder builder() throws IOException {
+    QuarryClient.Builder builder = QuarryClient.builder(seeds());
+    Path folder = credentials();
+    return folder == null ? builder : builder.credentials(folder);
+  }
+
+  /** Ledgerview's database, if the cluster is local and has one. */
+  public final @Nullable String localDatabase() throws IOException {
+    ClusterFile.Ledgerview local = dir == null ? null : ClusterFile.read(dir).ledgerview();
+    return local == null ? null : local.database();
+  }
+
+  /** The ids and pids of the cluster's processes, if it is local. */
+  public final Map<String, Long> processes() throws IOException {
+    return dir == null ? Map.of() : ClusterFile.read(dir).pids();
+  }
+}
