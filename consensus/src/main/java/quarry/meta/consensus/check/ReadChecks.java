@@ -94,6 +94,8 @@ public final class ReadChecks {
   /** Says whom to ask from now on. */
   public void route(@Nullable Peer newParent, CheckRoute newRoute) {
     if (newRoute != route || (route != CheckRoute.VOTERS && !Objects.equals(newParent, parent))) {
+      // Not as an idle check, which would wait its turn at every level all over again.
+      pacer.request();
       pacer.retryAtOnce();
     }
     parent = newParent;

@@ -19,6 +19,9 @@ final class Child {
   /** Has been asked to find another parent, and no longer counts against the limit. */
   boolean displaced;
 
+  /** The parent's rank as last reported to it, or zero while it waits to be outranked. */
+  long toldRank;
+
   /** The child first, then all below it, as last reported. */
   List<NodeInfo> subtree;
 
@@ -28,6 +31,16 @@ final class Child {
     this.feed = feed;
     this.lastFollow = follow;
     this.subtree = List.of(presumed);
+  }
+
+  /** Until then it has a place, but hears nothing. */
+  boolean isAccepted() {
+    return toldRank > 0;
+  }
+
+  /** Whether the parent has now reached the rank that this child is waiting for. */
+  boolean awaits(long rank) {
+    return toldRank <= lastFollow.getRank() && lastFollow.getRank() < rank;
   }
 
   boolean holdsPlace() {

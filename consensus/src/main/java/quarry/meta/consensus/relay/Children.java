@@ -44,6 +44,7 @@ final class Children {
   /** From a voter down to this node, or empty while this node is cut off. */
   private List<String> path = List.of();
 
+  private long rank;
   private boolean handingOver;
   private long relayedBytes;
 
@@ -59,7 +60,7 @@ final class Children {
   }
 
   List<Peer> peers() {
-    return children.values().stream().map(child -> child.peer).toList();
+    return children.values().stream().filter(Child::isAccepted).map(child -> child.peer).toList();
   }
 
   boolean isEmpty() {
@@ -68,6 +69,15 @@ final class Children {
 
   long relayedBytes() {
     return relayedBytes;
+  }
+
+  /** The lowest rank that is above every child's. */
+  long neededRank() {
+    long needed = 0;
+    for (Child child : children.values()) {
+      needed = Math.max(needed, child.lastFollow.getRank() + 1);
+    }
+    return needed;
   }
 
   /** Every listener below this node. */
@@ -140,16 +150,19 @@ final class Children {
    * Feeds every child, and tells them at once when the way to the voters or the role changes.
    * Returns when entries that are being held back are due.
    */
-  long poll(long now, List<String> currentPath) {
+  long poll(long now, List<String> currentPath, long currentRank) {
     long deadline = Long.MAX_VALUE;
     boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
     restartPoint.poll(now);
     path = currentPath;
+    rank = currentRank;
     handingOver = node.isSparedLeader();
     for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
       Child child = all.next();
-      FeedRefusal.Reason obstacle =
-          canFeed() ? child.feed.pump(now) : FeedRefusal.Reason.UNSUITABLE;
+      if (child.awaits(rank)) {
+        sendFeeding(child);
+      }
+      FeedRefusal.Reason obstacle = feed(child, now);
       if (obstacle != null) {
         all.remove();
         refuse(child.peer, child.feed.subscription(), obstacle);
@@ -158,11 +171,19 @@ final class Children {
       } else if (changed) {
         sendFeeding(child);
       }
-      if (obstacle == null) {
+      if (obstacle == null && child.isAccepted()) {
         deadline = Math.min(deadline, child.feed.deadline());
       }
     }
     return deadline;
+  }
+
+  /** Returns why the child cannot be kept, or null. */
+  private FeedRefusal.@Nullable Reason feed(Child child, long now) {
+    if (!canFeed()) {
+      return FeedRefusal.Reason.UNSUITABLE;
+    }
+    return child.isAccepted() ? child.feed.pump(now) : null;
   }
 
   /** A spooling listener's log is all committed, but a spooling voter's may not be. */
@@ -234,11 +255,16 @@ final class Children {
   }
 
   private void sendFeeding(Child child) {
+    if (!child.isAccepted() && !child.awaits(rank)) {
+      return;
+    }
+    child.toldRank = rank;
     Feeding.Builder feeding =
         Feeding.newBuilder()
             .setFollowSentNanos(child.lastFollow.getSentNanos())
             .setSentBytes(child.feed.sentBytes())
             .addAllPath(path)
+            .setRank(rank)
             .setCommitIndex(node.progress().commitIndex())
             .setMergesChecks(children.size() > MAX_DIRECT_ASKERS)
             .setMove(child.displaced || handingOver)

@@ -67,6 +67,14 @@ final class ParentLink {
     return newest.getCommitIndex();
   }
 
+  long rank() {
+    return newest.getRank();
+  }
+
+  void pingAtOnce() {
+    nextPingNanos = node.now();
+  }
+
   boolean mergesChecks() {
     return newest.getMergesChecks();
   }
@@ -130,7 +138,7 @@ final class ParentLink {
     subscription = node.host().random().nextLong();
     receivedBytes = 0;
     acknowledgedBytes = 0;
-    nextPingNanos = node.now();
+    pingAtOnce();
   }
 
   /** Pings if it is time to, or if a batch is to be acknowledged. Returns the next ping's time. */

@@ -152,8 +152,9 @@ public final class RelayTree {
 
   /** Returns when to poll again. */
   public long poll(long now) {
+    long rank = node.progress().isVoter() ? Rank.OF_VOTER : uplink.raiseRank(children.neededRank());
     long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
-    long childrenAt = children.poll(now, path());
+    long childrenAt = children.poll(now, path(), rank);
     return Math.min(Math.min(uplinkAt, childrenAt), directory.poll(now, parent()));
   }
 

@@ -23,8 +23,7 @@ import quarry.meta.consensus.wire.Unfollow;
  * The child's side of the tree. It keeps a parent that is slow, or that has asked it to move, until
  * another has accepted it.
  *
- * <p>A node refuses any asker on its own path from the voters. Two moves at the same moment can
- * still close a loop; the paths then passed down reveal it, and the first to see itself leaves.
+ * <p>It takes and keeps only a parent of a higher {@link Rank}, so no moves can close a loop.
  */
 final class Uplink {
   private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
@@ -57,6 +56,7 @@ final class Uplink {
   private final ParentJudge judge;
   private final ParentSearch search;
   private final Rebalancer rebalancer;
+  private final Rank rank = new Rank();
   private @Nullable ParentLink parent;
   private Motive motive = Motive.NONE;
   private long lastPollNanos;
@@ -90,6 +90,17 @@ final class Uplink {
     return parentChanges;
   }
 
+  /** Returns this node's rank. If that is less than is needed, the parent is asked for room. */
+  long raiseRank(long needed) {
+    long asked = rank.wanted();
+    ParentLink link = parent;
+    rank.raise(needed, link == null ? 0 : link.rank());
+    if (link != null && rank.wanted() > Math.max(asked, rank.own())) {
+      link.pingAtOnce();
+    }
+    return rank.own();
+  }
+
   /** The log has been restarted at another position. */
   void onLogRestarted() {
     intake.forget();
@@ -107,14 +118,15 @@ final class Uplink {
   }
 
   void onFeeding(Peer from, boolean fromVoter, long subscription, Feeding feeding) {
-    if (search.isTrial(subscription) && !feeding.getPathList().contains(node.id())) {
+    boolean outranks = feeding.getRank() > rank.own();
+    if (search.isTrial(subscription) && outranks) {
       adopt(new ParentLink(node, from, fromVoter, subscription));
     }
     ParentLink link = parent;
     if (link == null || !link.peer().id().equals(from.id())) {
       unfollow(from, subscription);
-    } else if (feeding.getPathList().contains(node.id())) {
-      LOG.info("{} finds itself above its parent {}, and leaves it", node.id(), from.id());
+    } else if (!outranks) {
+      // The parent has restarted, and its new rank was enough only for an older ping.
       leaveParent();
     } else if (link.subscription() == subscription) {
       node.voters().learn(feeding.getVoters());
@@ -200,6 +212,7 @@ final class Uplink {
   private Follow.Builder follow() {
     return Follow.newBuilder()
         .setLast(node.log().last())
+        .setRank(rank.wanted())
         .setSubtreeSize(subtreeSize.getAsInt())
         .setPaceMicros((int) MICROSECONDS.convert(node.settings().pace()));
   }

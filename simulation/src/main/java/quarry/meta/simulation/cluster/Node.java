@@ -24,6 +24,7 @@ import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.simulation.check.NoRelayLoop;
 import quarry.meta.simulation.disk.Drive;
 import quarry.meta.simulation.disk.SimLog;
 import quarry.meta.simulation.disk.SimSnapshots;
@@ -182,6 +183,9 @@ public final class Node {
         () -> {
           reads.onHeardFromPeer();
           replica.onMessage(from.peer(), from.isVoter(), message);
+          if (message.getRelay().hasFeeding()) {
+            NoRelayLoop.check(machine.id(), cluster::statusOf);
+          }
         });
   }
 
