@@ -68,6 +68,7 @@ class FixtureTest {
             voter,
             LogOptions.forRetention(0, 0, voter),
             16 << 20,
+            0,
             temp.resolve("marks"));
     var host = new ReplicaStorage.Host(Runnable::run, store -> {}, Throwable::printStackTrace);
     try (ReplicaStorage storage = new ReplicaStorage(options, host)) {

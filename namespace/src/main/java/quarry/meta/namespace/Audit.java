@@ -3,9 +3,9 @@ package quarry.meta.namespace;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.Position;
 import quarry.meta.namespace.state.View;
-import quarry.meta.namespace.state.Views;
 import quarry.meta.namespace.store.Cursor;
 
 /**
@@ -31,10 +31,10 @@ public final class Audit implements AutoCloseable {
   private long rows;
   private Verdict verdict = Verdict.RUNNING;
 
-  Audit(Views views, Pins pins) {
+  Audit(AppliedState state, Pins pins) {
     this.pins = pins;
-    try (View view = views.acquire()) {
-      this.position = view == null ? views.position() : view.position();
+    try (View view = state.acquireLasting()) {
+      this.position = view == null ? state.views().position() : view.position();
       this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
     }
   }

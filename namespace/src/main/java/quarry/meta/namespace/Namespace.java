@@ -127,7 +127,7 @@ public final class Namespace implements AutoCloseable {
 
   /** Starts an audit at {@link #appliedIndex}. */
   public Audit startAudit() {
-    return new Audit(state.views(), pins);
+    return new Audit(state, pins);
   }
 
   /**

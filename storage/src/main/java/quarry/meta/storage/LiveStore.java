@@ -13,7 +13,7 @@ import quarry.meta.storage.snapshot.StateFolder;
 /** The RocksDB store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements LiveState, AutoCloseable {
   private final StateFolder folder;
-  private final long memoryBytes;
+  private final StorageOptions options;
   private final Consumer<RocksStore> onInstalled;
   private final long openedAt;
   private volatile RocksStore store;
@@ -33,9 +33,9 @@ final class LiveStore implements LiveState, AutoCloseable {
   LiveStore(Disk disk, Path root, StorageOptions options, Consumer<RocksStore> onInstalled)
       throws IOException {
     this.folder = new StateFolder(disk, root);
-    this.memoryBytes = options.storeMemoryBytes();
+    this.options = options;
     this.onInstalled = onInstalled;
-    this.store = RocksStore.open(folder.live(), memoryBytes);
+    this.store = open(folder.live());
     try {
       this.openedAt = Basis.parseFrom(Namespace.basisOf(store)).getPosition().getIndex();
     } catch (StoreException e) {
@@ -75,7 +75,7 @@ final class LiveStore implements LiveState, AutoCloseable {
   @Override
   public void switchTo(Path next) throws IOException {
     RocksStore old = store;
-    store = RocksStore.open(next, memoryBytes);
+    store = open(next);
     onInstalled.accept(store);
     old.close();
   }
@@ -83,5 +83,9 @@ final class LiveStore implements LiveState, AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private RocksStore open(Path path) throws IOException {
+    return RocksStore.open(path, options.storeMemoryBytes(), options.storeBatchBytes());
   }
 }

@@ -7,6 +7,7 @@ import quarry.meta.storage.log.LogOptions;
  * Whose data folder to open, and with what sizes.
  *
  * @param storeMemoryBytes RocksDB's budget for its cache and write buffers
+ * @param storeBatchBytes see {@code RocksStore.open}
  * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
  */
 public record StorageOptions(
@@ -16,6 +17,7 @@ public record StorageOptions(
     boolean voter,
     LogOptions log,
     long storeMemoryBytes,
+    long storeBatchBytes,
     Path markFolder) {
 
   /** The usual place for start marks: this user's folder on tmpfs. */

@@ -31,7 +31,7 @@ class ReplicaStorageTest {
 
   private StorageOptions options(String cluster, String node) {
     return new StorageOptions(
-        data(), cluster, node, true, Logs.TINY, 16 << 20, temp.resolve("marks"));
+        data(), cluster, node, true, Logs.TINY, 16 << 20, 0, temp.resolve("marks"));
   }
 
   private ReplicaStorage open(Disk disk) throws IOException {

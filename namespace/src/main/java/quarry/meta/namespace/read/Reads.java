@@ -43,13 +43,17 @@ public final class Reads {
 
   public Reply read(Request request) {
     long pinId = pinId(request);
-    View view = pinId == 0 ? state.views().acquire() : pins.acquire(pinId);
+    View view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
     if (view == null) {
       return pinId == 0 ? CLOSED : PIN_LOST;
     }
     try (view) {
       return read(view, request);
     }
+  }
+
+  private @Nullable View newestView(Request request) {
+    return request.hasOpenPin() ? state.acquireLasting() : state.views().acquire();
   }
 
   private Reply read(View view, Request request) {

@@ -30,7 +30,9 @@ public final class AppliedState {
 
   private final SessionJournal journal;
 
-  /** Held to change or publish state. Readers never take it; a new leader and the warm-up do. */
+  /**
+   * Held to change or publish state. Reads never take it; pins, a new leader and the warm-up do.
+   */
   private final Object applyLock = new Object();
 
   /** The sessions and totals from which a new leader starts to decide. */
@@ -128,6 +130,18 @@ public final class AppliedState {
         publish(views.position());
       }
       return true;
+    }
+  }
+
+  /**
+   * As {@link Views#acquire}, for a view that may stay open for hours. It waits for the apply step,
+   * so the caller must hold no other view.
+   */
+  public @Nullable View acquireLasting() {
+    synchronized (applyLock) {
+      return views.isClosed()
+          ? null
+          : views.adopt(new View(views.position(), store.lastingView(), resident.view()));
     }
   }
 

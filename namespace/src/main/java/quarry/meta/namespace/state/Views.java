@@ -50,6 +50,13 @@ public final class Views {
     retire(previous);
   }
 
+  /** Sees to it that a view is freed once it has been closed. */
+  View adopt(View view) {
+    retired.add(view);
+    freeUnused();
+    return view;
+  }
+
   /** Refuses new readers, and waits for those at work. */
   void close() {
     closed = true;
@@ -62,8 +69,7 @@ public final class Views {
 
   private void retire(View view) {
     view.close();
-    retired.add(view);
-    freeUnused();
+    adopt(view);
   }
 
   private void freeUnused() {

@@ -15,6 +15,14 @@ public interface OrderedStore extends AutoCloseable {
   /** Returns the rows as they are now. Never overlaps a write. */
   StoreView view();
 
+  /**
+   * As {@link #view}, for one that may stay open for hours. It holds on to no memory, but costs
+   * more to make, and its first read may wait for the disk.
+   */
+  default StoreView lastingView() {
+    return view();
+  }
+
   /** Returns the value that would survive a crash. Any thread. */
   byte @Nullable [] getFlushed(byte[] key);
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import quarry.meta.consensus.StateMachine;
@@ -18,8 +20,8 @@ import quarry.meta.server.state.LiveState.Generation;
  * waiting, and whatever is waiting goes in one step. Nothing is applied after a failure.
  */
 public final class ApplyThread implements StateMachine, AutoCloseable {
-  /** The log is trimmed behind the flushed index, so this only delays trimming. */
-  private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** The log is trimmed behind the flushed index, so polling only delays trimming. */
+  private static final long POLL_MS = 200;
 
   private record Step(List<Entry> entries, Basis after, Runnable done) {}
 
@@ -28,6 +30,9 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
   private final Thread thread = Thread.ofPlatform().name("apply").daemon().unstarted(this::run);
+  private final ScheduledExecutorService flushWatch =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("flush-watch").daemon().factory());
   private volatile boolean flushWanted;
   private volatile boolean closed;
 
@@ -36,6 +41,8 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     this.core = core;
     this.onFailure = onFailure;
     thread.start();
+    var _ =
+        flushWatch.scheduleWithFixedDelay(this::pollFlush, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -59,16 +66,11 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   }
 
   private void run() {
-    long polledNanos = System.nanoTime();
     try {
       while (!closed) {
-        Step first = steps.poll(FLUSH_POLL_NANOS, TimeUnit.NANOSECONDS);
+        Step first = steps.poll(POLL_MS, TimeUnit.MILLISECONDS);
         if (first != null) {
           applyFrom(first);
-        }
-        if (System.nanoTime() - polledNanos >= FLUSH_POLL_NANOS) {
-          polledNanos = System.nanoTime();
-          pollFlush(state.generation());
         }
       }
     } catch (InterruptedException | RuntimeException | Error e) {
@@ -93,6 +95,16 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     core.execute(() -> batch.forEach(step -> step.done().run()));
   }
 
+  /** May wait for the disk, so it is not for the thread that reads wait for. */
+  private void pollFlush() {
+    try {
+      pollFlush(state.generation());
+    } catch (RuntimeException | Error e) {
+      flushWatch.shutdown();
+      onFailure.accept(e);
+    }
+  }
+
   private void pollFlush(Generation generation) {
     if (flushWanted) {
       flushWanted = false;
@@ -106,6 +118,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    flushWatch.close();
     try {
       thread.join();
     } catch (InterruptedException e) {

@@ -1,70 +1,94 @@
 package quarry.meta.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 
-/** The newest entries, in bounded memory. The very newest always stays. Not thread-safe. */
+/**
+ * The newest entries, in bounded memory. Only the very newest are objects, and the last one always
+ * stays. Older ones move to an {@link EntryRing}, because a young collection would copy each of
+ * them twice. Not thread-safe.
+ */
 final class LogTail {
   /** Roughly what the objects around a payload cost. */
   private static final int OVERHEAD_BYTES_PER_ENTRY = 160;
 
-  private final Map<Long, Entry> entries = new HashMap<>();
-  private final long maxBytes;
-  private long first;
-  private long bytes;
+  /** Covers what is being replicated and applied, except at the peak, where a copy matters less. */
+  private static final int MAX_OBJECT_BYTES = 256 << 10;
 
-  LogTail(long maxBytes) {
-    this.maxBytes = maxBytes;
+  private final int maxObjectBytes;
+  private final EntryRing older;
+
+  /** The entries from {@code firstObject} to below {@code end}, each at its index's remainder. */
+  private final @Nullable Entry[] objects;
+
+  private long firstObject;
+  private long end;
+  private long objectBytes;
+
+  LogTail(int maxBytes) {
+    maxObjectBytes = Math.min(maxBytes / 2, MAX_OBJECT_BYTES);
+    objects = new Entry[maxObjectBytes / OVERHEAD_BYTES_PER_ENTRY + 2];
+    older = new EntryRing(maxBytes - maxObjectBytes);
   }
 
   static int memoryOf(Entry entry) {
     return entry.getSerializedSize() + OVERHEAD_BYTES_PER_ENTRY;
   }
 
+  /** Takes the entry that follows the last one, or any entry if there is none. */
   void add(Entry entry) {
-    if (entries.isEmpty()) {
-      first = entry.getIndex();
+    if (firstObject == end) {
+      firstObject = entry.getIndex();
     }
-    entries.put(entry.getIndex(), entry);
-    bytes += memoryOf(entry);
-    while (bytes > maxBytes && entries.size() > 1) {
-      remove(first++);
+    objects[slot(entry.getIndex())] = entry;
+    end = entry.getIndex() + 1;
+    objectBytes += memoryOf(entry);
+    while (objectBytes > maxObjectBytes && end - firstObject > 1) {
+      older.add(removeObject(firstObject++));
     }
   }
 
   void dropAfter(long index) {
-    while (!entries.isEmpty() && first + entries.size() - 1 > index) {
-      remove(first + entries.size() - 1);
+    while (end > firstObject && end - 1 > index) {
+      removeObject(--end);
     }
+    older.dropAfter(index);
   }
 
   void clear() {
-    entries.clear();
-    bytes = 0;
+    dropAfter(-1);
   }
 
   /** As {@code Log.recent}. */
   @Nullable List<Entry> get(long from, long to, int limitBytes) {
     List<Entry> found = new ArrayList<>();
     long total = 0;
-    Entry entry = entries.get(from);
-    while (entry != null) {
+    for (long index = from; found.isEmpty() || index <= to; index++) {
+      Entry entry = index >= firstObject && index < end ? objects[slot(index)] : older.get(index);
+      if (entry == null) {
+        break;
+      }
       total += entry.getSerializedSize();
-      if (!found.isEmpty() && (total > limitBytes || entry.getIndex() > to)) {
+      if (!found.isEmpty() && total > limitBytes) {
         break;
       }
       found.add(entry);
-      entry = entries.get(entry.getIndex() + 1);
     }
     return found.isEmpty() ? null : found;
   }
 
-  private void remove(long index) {
-    bytes -= memoryOf(Objects.requireNonNull(entries.remove(index)));
+  private Entry removeObject(long index) {
+    Entry entry = requireNonNull(objects[slot(index)]);
+    objects[slot(index)] = null;
+    objectBytes -= memoryOf(entry);
+    return entry;
+  }
+
+  private int slot(long index) {
+    return (int) (index % objects.length);
   }
 }

@@ -3,8 +3,6 @@ package quarry.meta.storage.rocks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Cursor;
@@ -12,11 +10,12 @@ import quarry.meta.namespace.store.Row;
 
 /** Walks a {@link RowBuffer} laid over older rows, which it replaces or hides. */
 final class OverlayCursor implements Cursor {
-  private final RowBuffer buffer;
-  private final long lastWrite;
+  private final SortedRows buffer;
   private final Cursor below;
   private final byte[] to;
-  private Iterator<RowBuffer.Version> versions = Collections.emptyIterator();
+
+  /** The position in the buffer after that of {@link #buffered}. */
+  private int position;
 
   /** Where the first move goes; null once it has been made. */
   private byte @Nullable [] from;
@@ -29,9 +28,8 @@ final class OverlayCursor implements Cursor {
   /** The current row if that is the buffer's, and null if it is {@link #below}'s. */
   private @Nullable Row current;
 
-  OverlayCursor(RowBuffer buffer, long lastWrite, Cursor below, byte[] from, byte[] to) {
+  OverlayCursor(SortedRows buffer, Cursor below, byte[] from, byte[] to) {
     this.buffer = buffer;
-    this.lastWrite = lastWrite;
     this.below = below;
     this.from = from;
     this.to = to;
@@ -56,7 +54,7 @@ final class OverlayCursor implements Cursor {
       belowHasRow = below.seek(target);
     }
     if (first || (buffered != null && Keys.isBelow(buffered.key(), target))) {
-      versions = buffer.from(target);
+      position = buffer.ceiling(target);
       advanceBuffer();
     }
     return choose();
@@ -109,12 +107,8 @@ final class OverlayCursor implements Cursor {
 
   private void advanceBuffer() {
     buffered = null;
-    while (buffered == null && versions.hasNext()) {
-      RowBuffer.Version newest = versions.next();
-      if (!Keys.isBelow(newest.row().key(), to)) {
-        return;
-      }
-      buffered = newest.asOf(lastWrite);
+    while (buffered == null && position < buffer.size() && buffer.isBelow(position, to)) {
+      buffered = buffer.get(position++);
     }
   }
 

@@ -20,8 +20,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -44,7 +42,7 @@ public final class RocksStore implements OrderedStore {
   public static final long MAX_MEMORY_BYTES = 96 << 20;
 
   /** Idle cursors hold on to old files, so they are dropped every few seconds under load. */
-  private static final int BATCHES_PER_CURSOR_SWEEP = 16;
+  private static final int BYTES_PER_CURSOR_SWEEP = 16 << 20;
 
   static {
     RocksDB.loadLibrary();
@@ -60,13 +58,12 @@ public final class RocksStore implements OrderedStore {
   private final RocksDB db;
   private final CursorPool cursors;
   private final GapFinder gapFinder;
-  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
-  private final WriteBatch batch = new WriteBatch();
+  private final BatchWriter writer;
   private final WriteBehind recent;
-  private long batches;
+  private long bytesSinceSweep;
 
   /** The last flush that was asked for. */
   private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
@@ -74,12 +71,14 @@ public final class RocksStore implements OrderedStore {
   /** Guarded by this, which keeps a close from overlapping a checkpoint. */
   private boolean closed;
 
-  private RocksStore(Options options, RocksDB db) {
+  private RocksStore(Options options, RocksDB db, long batchBytes) {
     this.options = options;
     this.db = db;
     this.cursors = new CursorPool(db);
     this.gapFinder = new GapFinder(db);
-    this.recent = new WriteBehind(new RocksView(db, cursors, Gaps.NONE), this::writeBatch);
+    this.writer = new BatchWriter(db, options);
+    this.recent =
+        new WriteBehind(new RocksView(db, cursors, Gaps.NONE), batchBytes, this::writeBatch);
   }
 
   /**
@@ -89,21 +88,23 @@ public final class RocksStore implements OrderedStore {
    */
   public static RocksStore create(Path folder, long memoryBytes) throws IOException {
     Files.createDirectories(folder);
-    return start(folder, memoryBytes, Mode.CREATE);
+    return start(folder, memoryBytes, 0, Mode.CREATE);
   }
 
   /**
    * Opens a store or a checkpoint. Never creates one.
    *
+   * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much
+   *     may be in use. More makes writes cheaper, and 0 makes cursors cheapest
    * @throws DamagedDataException if its files are missing or corrupt
    */
-  public static RocksStore open(Path folder, long memoryBytes) throws IOException {
-    return start(folder, memoryBytes, Mode.OPEN);
+  public static RocksStore open(Path folder, long memoryBytes, long batchBytes) throws IOException {
+    return start(folder, memoryBytes, batchBytes, Mode.OPEN);
   }
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
   public static byte[] readBasis(Path folder) throws IOException {
-    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, Mode.READ_ONLY)) {
+    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, 0, Mode.READ_ONLY)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
       throw asIoException(e);
@@ -112,7 +113,7 @@ public final class RocksStore implements OrderedStore {
 
   /** Reads every block of a checkpoint or a closed store against its checksum. */
   public static void verify(Path folder) throws IOException {
-    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, Mode.READ_ONLY)) {
+    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, 0, Mode.READ_ONLY)) {
       store.db.verifyChecksum();
     } catch (RocksDBException e) {
       throw asIoException(failure("verify " + folder, e));
@@ -158,6 +159,11 @@ public final class RocksStore implements OrderedStore {
   }
 
   @Override
+  public StoreView lastingView() {
+    return recent.lastingView();
+  }
+
+  @Override
   public byte @Nullable [] getFlushed(byte[] key) {
     try {
       return db.get(flushedOnly, key);
@@ -194,28 +200,19 @@ public final class RocksStore implements OrderedStore {
       closed = true;
       recent.close();
       cursors.clear();
-      List.of(db, batch, unlogged, flushedOnly, inBackground).forEach(RocksObject::close);
+      writer.close();
+      List.of(db, flushedOnly, inBackground).forEach(RocksObject::close);
       options.close();
     }
   }
 
   /** On the {@link WriteBehind} thread. */
-  private StoreView writeBatch(List<Row> sorted) {
-    try {
-      batch.clear();
-      for (Row row : sorted) {
-        if (row.value() == null) {
-          batch.delete(row.key());
-        } else {
-          batch.put(row.key(), row.value());
-        }
-      }
-      db.write(unlogged, batch);
-    } catch (RocksDBException e) {
-      throw failure("write", e);
-    }
+  private StoreView writeBatch(List<Row> sorted, long bytes) {
+    writer.write(sorted, bytes);
     gapFinder.written(sorted);
-    if (++batches % BATCHES_PER_CURSOR_SWEEP == 0) {
+    bytesSinceSweep += bytes;
+    if (bytesSinceSweep >= BYTES_PER_CURSOR_SWEEP) {
+      bytesSinceSweep = 0;
       cursors.clear();
     }
     return new RocksView(db, cursors, gapFinder.gaps());
@@ -239,7 +236,8 @@ public final class RocksStore implements OrderedStore {
         "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
   }
 
-  private static RocksStore start(Path folder, long memoryBytes, Mode mode) throws IOException {
+  private static RocksStore start(Path folder, long memoryBytes, long batchBytes, Mode mode)
+      throws IOException {
     if (mode != Mode.CREATE && !Files.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
@@ -251,7 +249,8 @@ public final class RocksStore implements OrderedStore {
           options,
           mode == Mode.READ_ONLY
               ? RocksDB.openReadOnly(options, path)
-              : RocksDB.open(options, path));
+              : RocksDB.open(options, path),
+          batchBytes);
     } catch (RocksDBException e) {
       options.close();
       StoreException failure = failure("open " + folder, e);

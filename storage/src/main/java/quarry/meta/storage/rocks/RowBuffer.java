@@ -1,57 +1,181 @@
 package quarry.meta.storage.rocks;
 
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Row;
 
 /**
- * Recent rows in key order, with the versions that older views need. One thread adds; any thread
- * reads.
+ * Recent rows, with the versions that older views need. Adding one is an append and a probe of a
+ * hash table. Keys are put in order only when a cursor or RocksDB needs that, by the thread that
+ * needs it. One thread at a time adds and takes snapshots; any thread reads a snapshot.
  */
 final class RowBuffer {
-  /** What a row costs beside its bytes. */
-  private static final int ROW_OVERHEAD_BYTES = 96;
+  /** Enough for the smallest batch of typical rows. */
+  private static final int FIRST_KEYS = 8192;
 
-  /** A row as of one write, and what it replaced in this buffer. */
-  record Version(Row row, long write, @Nullable Version older) {
-    /** Returns the row that a view made after {@code lastWrite} sees, if it sees any. */
-    @Nullable Row asOf(long lastWrite) {
-      Version version = this;
-      while (version != null && version.write > lastWrite) {
-        version = version.older;
-      }
-      return version == null ? null : version.row;
+  /** Sorting more than this takes longer than a reader should wait. */
+  private static final int MAX_KEYS_SORTED_AT_ONCE = 16_384;
+
+  /** Picking a range out of all keys this many times costs about as much as sorting them. */
+  private static final int MAX_SCANS = 32;
+
+  private static final long HASH_MASK = -1L << Integer.SIZE;
+
+  private final RowArena arena;
+  private final AtomicInteger users = new AtomicInteger(1);
+  private final AtomicInteger scans = new AtomicInteger();
+
+  /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
+  private AtomicLongArray slots = new AtomicLongArray(2 * FIRST_KEYS);
+
+  /** Addresses, oldest first. */
+  private int[] keys = new int[FIRST_KEYS];
+
+  private int count;
+
+  /** Some number of the oldest keys, in key order. Threads that race here only repeat work. */
+  private volatile int[] order = {};
+
+  private volatile boolean listed;
+
+  RowBuffer(Chunks chunks) {
+    arena = new RowArena(chunks);
+  }
+
+  void add(List<Row> rows) {
+    for (Row row : rows) {
+      arena.addVersion(findOrAdd(row.key()), row.value());
     }
   }
 
-  private final ConcurrentSkipListMap<byte[], Version> rows =
-      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-  private long bytes;
-
-  void add(Row row, long write) {
-    rows.compute(row.key(), (_, older) -> new Version(row, write, older));
-    bytes += ROW_OVERHEAD_BYTES + row.key().length + (row.value() == null ? 0 : row.value().length);
-  }
-
   long bytes() {
-    return bytes;
+    return arena.bytes();
   }
 
-  @Nullable Row get(byte[] key, long lastWrite) {
-    Version newest = rows.get(key);
-    return newest == null ? null : newest.asOf(lastWrite);
+  /** Returns whether a cursor has read it. */
+  boolean isListed() {
+    return listed;
   }
 
-  /** Returns the rows, deletes included, from {@code from} on. */
-  Iterator<Version> from(byte[] from) {
-    return rows.tailMap(from).values().iterator();
+  /** Returns the rows as they are now. The caller must close it. */
+  Snapshot snapshot() {
+    users.incrementAndGet();
+    return new Snapshot();
   }
 
-  /** Returns each key's newest row, in key order. */
-  List<Row> newest() {
-    return rows.values().stream().map(Version::row).toList();
+  /** Frees the memory once every snapshot has been closed. Its maker calls this once. */
+  void release() {
+    if (users.decrementAndGet() == 0) {
+      arena.free();
+    }
+  }
+
+  private int findOrAdd(byte[] key) {
+    if (count == keys.length) {
+      grow();
+    }
+    long hash = RowKey.hash(key, key.length);
+    int address = find(slots, key, hash, arena.end());
+    if (address == RowArena.NONE) {
+      address = arena.addKey(key);
+      keys[count++] = address;
+      insert(slots, (hash & HASH_MASK) | (address + 1));
+    }
+    return address;
+  }
+
+  /** Returns the address of a key that was added below {@code end}, or {@link RowArena#NONE}. */
+  private int find(AtomicLongArray table, byte[] key, long hash, int end) {
+    int mask = table.length() - 1;
+    long slot;
+    for (int i = home(hash) & mask; (slot = table.getOpaque(i)) != 0; i = (i + 1) & mask) {
+      int address = (int) slot - 1;
+      if (home(slot) == home(hash) && address < end && arena.compare(address, key) == 0) {
+        return address;
+      }
+    }
+    return RowArena.NONE;
+  }
+
+  /** Snapshots keep the old arrays, which hold everything that they can see. */
+  private void grow() {
+    keys = Arrays.copyOf(keys, 2 * keys.length);
+    AtomicLongArray larger = new AtomicLongArray(2 * keys.length);
+    for (int i = 0; i < slots.length(); i++) {
+      if (slots.getPlain(i) != 0) {
+        insert(larger, slots.getPlain(i));
+      }
+    }
+    slots = larger;
+  }
+
+  private static void insert(AtomicLongArray table, long slot) {
+    int mask = table.length() - 1;
+    int i = home(slot) & mask;
+    while (table.getPlain(i) != 0) {
+      i = (i + 1) & mask;
+    }
+    table.setOpaque(i, slot);
+  }
+
+  private static int home(long hashOrSlot) {
+    return (int) (hashOrSlot >>> Integer.SIZE);
+  }
+
+  /** The buffer at one moment. */
+  final class Snapshot implements AutoCloseable {
+    private final AtomicLongArray table = slots;
+    private final int[] added = keys;
+    private final int addedCount = count;
+    private final int end = arena.end();
+
+    /**
+     * Returns the row, which may be a delete, or null if the buffer has none.
+     *
+     * @param hash the key's {@link RowKey#hash}
+     */
+    @Nullable Row get(byte[] key, long hash) {
+      int address = find(table, key, hash, end);
+      return address == RowArena.NONE
+          ? null
+          : new Row(key, arena.copy(arena.versionBelow(address, end)));
+    }
+
+    /** Returns at least the rows from {@code from} and below {@code to}. */
+    SortedRows range(byte[] from, byte[] to) {
+      if (!listed) {
+        listed = true;
+      }
+      if (addedCount - order.length <= MAX_KEYS_SORTED_AT_ONCE
+          || scans.incrementAndGet() > MAX_SCANS) {
+        return all();
+      }
+      int[] within =
+          Arrays.stream(added, 0, addedCount)
+              .filter(key -> arena.compare(key, from) >= 0 && arena.compare(key, to) < 0)
+              .toArray();
+      return new SortedRows(arena, KeySort.sort(arena, within), end);
+    }
+
+    SortedRows all() {
+      int[] sorted = order;
+      if (sorted.length < addedCount) {
+        int[] newer = KeySort.sort(arena, Arrays.copyOfRange(added, sorted.length, addedCount));
+        sorted = KeySort.merge(arena, sorted, newer);
+        if (sorted.length > order.length) {
+          order = sorted;
+        }
+      }
+      return new SortedRows(arena, sorted, end);
+    }
+
+    @Override
+    public void close() {
+      release();
+    }
   }
 }

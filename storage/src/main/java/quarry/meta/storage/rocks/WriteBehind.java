@@ -9,83 +9,99 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 
 /**
- * Gathers writes on the heap, and hands them to RocksDB in large sorted batches on a thread of its
- * own. Every default read waits for the apply step, and this takes RocksDB out of that step. Large
- * batches also cost it half as much per row. Views see the gathered rows at once, and a batch is
- * made of whole writes, so a crash still loses only whole writes from the end.
+ * Gathers writes in {@link RowBuffer}s, and hands them to RocksDB in sorted batches on a thread of
+ * its own. Every default read waits for the apply step, and this takes RocksDB out of that step.
+ * Views see the gathered rows at once, and a batch is made of whole writes, so a crash still loses
+ * only whole writes from the end.
  */
 final class WriteBehind implements AutoCloseable {
-  /** About 4,000 rows: few enough to search quickly, and to add little to a collector's pause. */
-  private static final long BATCH_BYTES = 1 << 20;
+  /** About 6,000 rows: few enough for cursors to keep in order as they arrive. */
+  static final long SMALL_BATCH_BYTES = 1 << 20;
 
-  /** A writer that gets further ahead of RocksDB than this waits. */
-  private static final int MAX_BATCHES_QUEUED = 3;
+  /** A writer with a full batch waits while more than this has yet to reach RocksDB. */
+  private static final long MAX_QUEUED_BYTES = 4 * SMALL_BATCH_BYTES;
+
+  /** Where batches go. Called on the writing thread. */
+  interface Sink {
+    /** Writes distinct rows in key order, all or none, and returns a view that includes them. */
+    StoreView write(List<Row> sorted, long bytes);
+  }
 
   /** A buffer on its way to RocksDB, and the view that will include it. */
-  private record Batch(RowBuffer rows, CompletableFuture<StoreView> written) {}
+  private record Batch(RowBuffer rows, Base written) {}
 
-  private final Function<List<Row>, StoreView> sink;
+  private final Sink sink;
+  private final long batchBytes;
+  private final Chunks chunks;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-write").daemon().factory());
 
   // Guarded by this. From oldest to newest, rows are in `base`, `queued` and `active`.
   private Base base;
   private final Deque<Batch> queued = new ArrayDeque<>();
-  private RowBuffer active = new RowBuffer();
-  private long writes;
+  private long queuedBytes;
+  private RowBuffer active;
 
   /**
    * @param written the rows that RocksDB has now
-   * @param sink writes sorted rows, and returns a view that includes them
+   * @param batchBytes how much to gather while no cursor reads it
    */
-  WriteBehind(StoreView written, Function<List<Row>, StoreView> sink) {
-    this.base = new Base(written);
+  WriteBehind(StoreView written, long batchBytes, Sink sink) {
+    this.base = new Base(CompletableFuture.completedFuture(written));
+    this.batchBytes = Math.max(batchBytes, SMALL_BATCH_BYTES);
     this.sink = sink;
+    this.chunks = new Chunks(batchBytes);
+    this.active = new RowBuffer(chunks);
   }
 
   /** Also throws what an earlier batch failed with. */
   synchronized void write(List<Row> rows) {
-    while (!queued.isEmpty()
-        && (queued.getFirst().written.isDone() || queued.size() >= MAX_BATCHES_QUEUED)) {
+    while (!queued.isEmpty() && queued.getFirst().written.rows.isDone()) {
       retireOldest();
     }
-    writes++;
-    for (Row row : rows) {
-      active.add(row, writes);
-    }
-    if (active.bytes() >= BATCH_BYTES) {
+    active.add(rows);
+    boolean keepSmall = active.isListed() && queuedBytes <= MAX_QUEUED_BYTES;
+    if (active.bytes() >= (keepSmall ? SMALL_BATCH_BYTES : batchBytes)) {
+      while (queuedBytes > MAX_QUEUED_BYTES) {
+        retireOldest();
+      }
       sendAll();
     }
   }
 
   synchronized StoreView view() {
-    List<RowBuffer> buffers = new ArrayList<>(queued.size() + 1);
-    queued.forEach(batch -> buffers.add(batch.rows));
-    buffers.add(active);
-    base.users.incrementAndGet();
-    return new View(base, buffers, writes);
+    List<RowBuffer.Snapshot> buffers = new ArrayList<>(queued.size() + 1);
+    queued.forEach(batch -> buffers.add(batch.rows.snapshot()));
+    buffers.add(active.snapshot());
+    return new View(base.retain(), buffers);
+  }
+
+  /** Returns a view that holds no buffer. Reading it waits until RocksDB has its rows. */
+  synchronized StoreView lastingView() {
+    sendAll();
+    return new View(newestBase().retain(), List.of());
   }
 
   /** Sends what has been gathered. The result completes when RocksDB has every earlier write. */
   synchronized CompletableFuture<?> sendAll() {
-    CompletableFuture<?> previous =
-        queued.isEmpty() ? CompletableFuture.completedFuture(base) : queued.getLast().written;
-    if (active.bytes() == 0) {
-      return previous;
+    long bytes = active.bytes();
+    if (bytes > 0) {
+      RowBuffer.Snapshot rows = active.snapshot();
+      // Chained, so that nothing is written after a failure.
+      Base written = new Base(newestBase().rows.thenApplyAsync(_ -> send(rows, bytes), writer));
+      queued.add(new Batch(active, written));
+      queuedBytes += bytes;
+      active = new RowBuffer(chunks);
     }
-    RowBuffer rows = active;
-    active = new RowBuffer();
-    // Chained, so that nothing is written after a failure.
-    queued.add(new Batch(rows, previous.thenApplyAsync(_ -> sink.apply(rows.newest()), writer)));
-    return queued.getLast().written;
+    return newestBase().rows;
   }
 
   /** Runs a task on the writing thread, once RocksDB has every earlier write. */
@@ -107,56 +123,78 @@ final class WriteBehind implements AutoCloseable {
   public synchronized void close() {
     sendAll().handle((_, _) -> true).join();
     writer.close();
-    while (!queued.isEmpty() && !queued.getFirst().written.isCompletedExceptionally()) {
+    while (!queued.isEmpty() && !queued.getFirst().written.rows.isCompletedExceptionally()) {
       retireOldest();
     }
     base.release();
   }
 
-  private void retireOldest() {
-    Base next = new Base(await(queued.getFirst().written));
-    queued.removeFirst();
-    base.release();
-    base = next;
+  private StoreView send(RowBuffer.Snapshot rows, long bytes) {
+    try (rows) {
+      return sink.write(rows.all().asList(), bytes);
+    }
   }
 
-  /** A view of RocksDB, which is closed when its last user lets go. */
-  private record Base(StoreView rows, AtomicInteger users) {
-    Base(StoreView rows) {
+  private Base newestBase() {
+    return queued.isEmpty() ? base : queued.getLast().written;
+  }
+
+  private void retireOldest() {
+    await(queued.getFirst().written.rows);
+    Batch oldest = queued.removeFirst();
+    queuedBytes -= oldest.rows.bytes();
+    oldest.rows.release();
+    base.release();
+    base = oldest.written;
+  }
+
+  /**
+   * A view of RocksDB, now or to come, which is closed when its last user lets go. The first user
+   * does so only once it has come.
+   */
+  private record Base(CompletableFuture<StoreView> rows, AtomicInteger users) {
+    Base(CompletableFuture<StoreView> rows) {
       this(rows, new AtomicInteger(1));
+    }
+
+    Base retain() {
+      users.incrementAndGet();
+      return this;
     }
 
     void release() {
       if (users.decrementAndGet() == 0) {
-        rows.close();
+        await(rows).close();
       }
     }
   }
 
   /** The buffers, oldest first, laid over the base. */
-  private record View(Base base, List<RowBuffer> buffers, long lastWrite) implements StoreView {
+  private record View(Base base, List<RowBuffer.Snapshot> buffers) implements StoreView {
     @Override
     public byte @Nullable [] get(byte[] key) {
+      long hash = RowKey.hash(key, key.length);
       for (int i = buffers.size() - 1; i >= 0; i--) {
-        Row row = buffers.get(i).get(key, lastWrite);
+        Row row = buffers.get(i).get(key, hash);
         if (row != null) {
           return row.value();
         }
       }
-      return base.rows.get(key);
+      return await(base.rows).get(key);
     }
 
     @Override
     public Cursor cursor(byte[] from, byte[] to) {
-      Cursor cursor = base.rows.cursor(from, to);
-      for (RowBuffer buffer : buffers) {
-        cursor = new OverlayCursor(buffer, lastWrite, cursor, from, to);
+      Cursor cursor = await(base.rows).cursor(from, to);
+      for (RowBuffer.Snapshot buffer : buffers) {
+        cursor = new OverlayCursor(buffer.range(from, to), cursor, from, to);
       }
       return cursor;
     }
 
     @Override
     public void close() {
+      buffers.forEach(RowBuffer.Snapshot::close);
       base.release();
     }
   }

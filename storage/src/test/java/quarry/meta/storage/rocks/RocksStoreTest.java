@@ -107,7 +107,7 @@ class RocksStoreTest {
 
     assertThat(RocksStore.readBasis(checkpoint)).containsExactly(7);
     assertThat(files(checkpoint)).isEqualTo(files);
-    try (Namespace copy = namespace(RocksStore.open(checkpoint, MEMORY))) {
+    try (Namespace copy = namespace(RocksStore.open(checkpoint, MEMORY, 0))) {
       assertThat(copy.appliedIndex()).isEqualTo(7);
     }
     assertThatThrownBy(() -> store.checkpoint(folder.resolve("late")))
@@ -116,10 +116,10 @@ class RocksStoreTest {
 
   @Test
   void aMissingStoreOrTableIsDamage() throws IOException {
-    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY))
+    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY, 0))
         .isInstanceOf(DamagedDataException.class);
     Files.delete(writeOneTable());
-    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY))
+    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY, 0))
         .isInstanceOf(DamagedDataException.class);
   }
 
@@ -130,7 +130,7 @@ class RocksStoreTest {
     bytes[20] ^= 1;
     Files.write(table, bytes);
 
-    try (RocksStore store = RocksStore.open(folder, MEMORY);
+    try (RocksStore store = RocksStore.open(folder, MEMORY, 0);
         StoreView view = store.view();
         Cursor cursor = view.cursor(new byte[0], new byte[] {9})) {
       for (Runnable read : List.<Runnable>of(() -> view.get(new byte[] {1}), cursor::next)) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.store.Cursor;
@@ -27,7 +26,8 @@ class WriteBehindTest {
     CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
     List<StoreView> views = new ArrayList<>();
     try (WriteBehind buffer =
-        new WriteBehind(below.view(), rows -> mayWrite.thenApply(_ -> writeBelow(rows)).join())) {
+        new WriteBehind(
+            below.view(), 0, (rows, _) -> mayWrite.thenApply(_ -> writeBelow(rows)).join())) {
       for (int i = 0; i < 6; i++) {
         buffer.write(List.of(new Row(KEY, valueAt(i))));
         views.add(buffer.view());
@@ -53,14 +53,14 @@ class WriteBehindTest {
   void nothingIsWrittenAfterAFailedBatchAndTheNextWriteReportsIt() {
     StoreException full = new StoreException("the disk is full", false, new IOException());
     AtomicBoolean failed = new AtomicBoolean();
-    Function<List<Row>, StoreView> failOnce =
-        rows -> {
+    WriteBehind.Sink failOnce =
+        (rows, _) -> {
           if (!failed.getAndSet(true)) {
             throw full;
           }
           return writeBelow(rows);
         };
-    try (WriteBehind buffer = new WriteBehind(below.view(), failOnce)) {
+    try (WriteBehind buffer = new WriteBehind(below.view(), 0, failOnce)) {
       buffer.write(List.of(new Row(KEY, valueAt(0))));
       assertThatThrownBy(() -> WriteBehind.await(buffer.sendAll())).isSameAs(full);
       assertThatThrownBy(() -> buffer.write(List.of(new Row(KEY, valueAt(1))))).isSameAs(full);

@@ -1,0 +1,44 @@
+package quarry.meta.storage.rocks;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Equal arrays that {@link RowBuffer}s use over and over, so that no collection has to copy recent
+ * rows. It keeps as many as were ever in use at once. Any thread may take and give back.
+ */
+final class Chunks {
+  private static final int MIN_BYTES = 256 << 10;
+  private static final int MAX_BYTES = 8 << 20;
+
+  /** A buffer wastes half a chunk on average. */
+  private static final int CHUNKS_PER_BUFFER = 16;
+
+  /** With its header, a large chunk then fills whole regions of the heap. */
+  private static final int HEADER_BYTES = 64;
+
+  /** How many bits an offset into a chunk needs. */
+  final int offsetBits;
+
+  private final int chunkBytes;
+  private final Deque<byte[]> idle = new ArrayDeque<>();
+
+  Chunks(long bufferBytes) {
+    int wanted = Math.clamp(bufferBytes / CHUNKS_PER_BUFFER, MIN_BYTES, MAX_BYTES);
+    offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(wanted - 1);
+    chunkBytes = (1 << offsetBits) - HEADER_BYTES;
+  }
+
+  /** Returns a chunk with any content or, if that would be too short, an array of this length. */
+  synchronized byte[] take(int leastBytes) {
+    return leastBytes > chunkBytes || idle.isEmpty()
+        ? new byte[Math.max(leastBytes, chunkBytes)]
+        : idle.pop();
+  }
+
+  synchronized void giveBack(byte[] chunk) {
+    if (chunk.length == chunkBytes) {
+      idle.push(chunk);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package quarry.meta.storage.rocks;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a {@link RowBuffer}: keys, each with a chain of versions from the newest back. Both
+ * are named by addresses, which rise in the order of writing. One thread adds; any thread reads
+ * what was published to it.
+ *
+ * <pre>
+ * a key        its newest version, its length, its bytes
+ * a version    the one before it or NONE, its length or DELETED, its bytes
+ * </pre>
+ */
+final class RowArena {
+  static final int NONE = -1;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final int LENGTH = Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int DELETED = -1;
+
+  private final Chunks pool;
+  private final int offsetBits;
+  private final byte[][] chunks;
+  private int chunkCount;
+  private byte[] current = {};
+  private int used;
+  private long bytes;
+
+  /** Above every address that has been given out. */
+  private int end;
+
+  RowArena(Chunks pool) {
+    this.pool = pool;
+    this.offsetBits = pool.offsetBits;
+    this.chunks = new byte[Integer.MAX_VALUE >>> offsetBits][];
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  int end() {
+    return end;
+  }
+
+  int addKey(byte[] key) {
+    return append(NONE, key);
+  }
+
+  /** Adds a value, or a delete if it is null. */
+  void addVersion(int key, byte @Nullable [] value) {
+    int version = append(link(key), value);
+    // A reader of an older view may follow the link at once. It is aligned, so it cannot tear.
+    VarHandle.releaseFence();
+    INT.set(chunk(key), offset(key), version);
+  }
+
+  /** Returns a key's newest version below an {@link #end}, or {@link #NONE}. */
+  int versionBelow(int key, int viewEnd) {
+    int version = link(key);
+    VarHandle.acquireFence();
+    while (version >= viewEnd) {
+      version = link(version);
+    }
+    return version;
+  }
+
+  /** Returns a copy of a key or a version; null for a delete. */
+  byte @Nullable [] copy(int address) {
+    int start = start(address);
+    int length = length(address);
+    return length == DELETED ? null : Arrays.copyOfRange(chunk(address), start, start + length);
+  }
+
+  int compare(int key, byte[] other) {
+    int start = start(key);
+    return Arrays.compareUnsigned(chunk(key), start, start + length(key), other, 0, other.length);
+  }
+
+  int compare(int key, int other) {
+    int start = start(key);
+    int otherStart = start(other);
+    return Arrays.compareUnsigned(
+        chunk(key),
+        start,
+        start + length(key),
+        chunk(other),
+        otherStart,
+        otherStart + length(other));
+  }
+
+  /** Returns the array that holds a key or a version. */
+  byte[] chunk(int address) {
+    return chunks[address >>> offsetBits];
+  }
+
+  /** Returns where its bytes start in {@link #chunk}. */
+  int start(int address) {
+    return offset(address) + HEADER_BYTES;
+  }
+
+  /** Negative for a delete. */
+  int length(int address) {
+    return (int) INT.get(chunk(address), offset(address) + LENGTH);
+  }
+
+  /** Gives the memory back. Nobody may be reading. */
+  void free() {
+    for (int i = 0; i < chunkCount; i++) {
+      pool.giveBack(chunks[i]);
+    }
+    Arrays.fill(chunks, 0, chunkCount, new byte[0]);
+  }
+
+  private int append(int link, byte @Nullable [] content) {
+    int length = content == null ? 0 : content.length;
+    int size = HEADER_BYTES + Math.ceilDiv(length, Integer.BYTES) * Integer.BYTES;
+    if (size > current.length - used) {
+      if (chunkCount == chunks.length) {
+        throw new IllegalStateException("one write holds more rows than can be buffered");
+      }
+      current = pool.take(size);
+      chunks[chunkCount++] = current;
+      used = 0;
+    }
+    INT.set(current, used, link);
+    INT.set(current, used + LENGTH, content == null ? DELETED : length);
+    if (content != null) {
+      System.arraycopy(content, 0, current, used + HEADER_BYTES, length);
+    }
+    int address = (chunkCount - 1) << offsetBits | used;
+    used += size;
+    bytes += size;
+    end = address + 1;
+    return address;
+  }
+
+  private int link(int address) {
+    return (int) INT.get(chunk(address), offset(address));
+  }
+
+  private int offset(int address) {
+    return address & ((1 << offsetBits) - 1);
+  }
+}
