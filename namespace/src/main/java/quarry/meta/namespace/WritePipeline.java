@@ -2,6 +2,7 @@ package quarry.meta.namespace;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.Epoch;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
@@ -52,10 +53,15 @@ public final class WritePipeline {
    * @param done called exactly once; a NOT_LEADER reply has no body
    */
   public void submit(Request request, Consumer<Reply> done) {
+    submit(new Attempt(request, done));
+  }
+
+  /** The same, for a write that another thread has prepared. */
+  public void submit(Attempt attempt) {
     if (epoch == null) {
-      done.accept(WriteReplies.NOT_LEADER);
+      attempt.done().accept(WriteReplies.NOT_LEADER);
     } else {
-      epoch.submit(request, done);
+      epoch.submit(attempt);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
@@ -171,9 +172,9 @@ final class TestNode implements PipelineHost {
   }
 
   @Override
-  public void propose(long proposalEpoch, ByteString payload, LongConsumer onCommitted) {
+  public void propose(long proposalEpoch, Payload payload, LongConsumer onCommitted) {
     assertThat(proposalEpoch).isEqualTo(epoch);
-    proposals.add(new Proposal(payload, onCommitted));
+    proposals.add(new Proposal(payload.encode(), onCommitted));
   }
 
   @Override

@@ -17,8 +17,8 @@ final class Sizing {
   /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
   private static final long VOTER_STORE_BYTES = 48 << 20;
 
-  /** A voter that crashes replays up to twice this much, which takes a second or two. */
-  private static final long MAX_VOTER_BATCH_BYTES = 128 << 20;
+  /** A node that crashes replays up to twice this much, which takes a second or two. */
+  private static final long MAX_BATCH_BYTES = 128 << 20;
 
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
@@ -45,13 +45,15 @@ final class Sizing {
         isVoter(),
         LogOptions.forRetention(tuning.logRetentionBytes(), tailBytes, isVoter()),
         isVoter() ? Math.min(tuning.memoryBytes(), VOTER_STORE_BYTES) : tuning.memoryBytes(),
-        isVoter() ? voterBatchBytes() : 0,
+        storeBatchBytes(),
         StorageOptions.defaultMarkFolder());
   }
 
-  /** Voters see the same writes, so with equal batches they would all write them at one moment. */
-  private long voterBatchBytes() {
-    long most = Math.min(heapBytes / 16, MAX_VOTER_BATCH_BYTES);
+  /**
+   * Replicas see the same writes, so with equal batches they would all write them at one moment.
+   */
+  private long storeBatchBytes() {
+    long most = Math.min(heapBytes / (isVoter() ? 16 : 32), MAX_BATCH_BYTES);
     return most - ThreadLocalRandom.current().nextLong(most / 4);
   }
 

@@ -30,6 +30,11 @@ final class Ring {
   /** One cache line of slots. */
   private static final int WAYS = 8;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** A typical row, and less than any ring. */
+  private static final int TOUCHED_BYTES = 4 * CACHE_LINE_BYTES;
+
   private final int capacity;
   private final int sets;
   private final byte[] ring;
@@ -89,7 +94,32 @@ final class Ring {
     return true;
   }
 
+  /** Loads a key's slots, and returns nothing of meaning. Needs no lock. */
+  long touchSlots(RowKey key) {
+    return slots[firstSlot(key)] + slots[firstSlot(key) + WAYS - 1];
+  }
+
+  /** Likewise for the start of its entry. */
+  long touchEntry(RowKey key) {
+    int first = firstSlot(key);
+    long sum = 0;
+    for (int slot = first; slot < first + WAYS; slot++) {
+      long position = slots[slot] ^ tag(key);
+      if (position >>> POSITION_BITS == 0) {
+        int entry = Math.clamp(offset(position), 0, capacity - TOUCHED_BYTES);
+        for (int at = 0; at < TOUCHED_BYTES; at += CACHE_LINE_BYTES) {
+          sum += ring[entry + at];
+        }
+      }
+    }
+    return sum;
+  }
+
   private int find(RowKey key) {
+    if (head == 2L * capacity) {
+      // Followers and resident listeners never fill it, and are spared a wait for memory.
+      return -1;
+    }
     int first = firstSlot(key);
     for (int slot = first; slot < first + WAYS; slot++) {
       long position = slots[slot] ^ tag(key);

@@ -23,6 +23,10 @@ public final class RowCache {
   private final Shards shards;
   private final long maxObjects;
 
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   public RowCache(long maxBytes, long objects) {
     shards = new Shards(maxBytes, BYTES_PER_SLOT, objects * WANTED_BYTES_PER_OBJECT);
     maxObjects = maxBytes / WANTED_BYTES_PER_OBJECT;
@@ -42,6 +46,18 @@ public final class RowCache {
     synchronized (shard) {
       return shard.ring.get(key, 0, index);
     }
+  }
+
+  /** Brings the entries of many keys into the processor's cache together, which is faster. */
+  public void prefetch(List<RowKey> keys) {
+    long sum = 0;
+    for (RowKey key : keys) {
+      sum += shards.of(key).ring.touchSlots(key);
+    }
+    for (RowKey key : keys) {
+      sum += shards.of(key).ring.touchEntry(key);
+    }
+    touched = sum;
   }
 
   /** Returns the value in a result of {@link #get}, or null if the row is known to be absent. */

@@ -68,6 +68,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, position);
   }
 
+  /** Copies the next bytes to the end of an array. */
+  void fill(byte[] target, int from) {
+    System.arraycopy(bytes, skip(target.length - from), target, from, target.length - from);
+  }
+
   /** Reads a leading format number, and refuses any but {@code known}. */
   public void expectFormat(String what, int known) {
     int format = u8();

@@ -1,6 +1,7 @@
 package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
+import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -20,38 +21,61 @@ final class Compression {
 
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
+  /** Takes all but the largest entries. */
+  private static final int MAX_SCRATCH_BYTES = 512 << 10;
+
+  private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
+
   private Compression() {}
 
   static ByteString pack(ByteWriter plain) {
     if (plain.size() < MIN_BYTES) {
       return plain.finish();
     }
-    byte[] block = LZ4.fastCompressor().compress(plain.toArray());
-    if (block.length >= plain.size() || plain.size() > (long) block.length * MAX_RATIO) {
+    LZ4Compressor compressor = LZ4.fastCompressor();
+    byte[] block = scratch(compressor.maxCompressedLength(plain.size()));
+    int length = compressor.compress(plain.room(0), 0, plain.size(), block, 0);
+    if (length >= plain.size() || plain.size() > (long) length * MAX_RATIO) {
       return plain.finish();
     }
-    return new ByteWriter(block.length + 16).u8(FORMAT).varint(plain.size()).raw(block).finish();
+    return new ByteWriter(length + 16)
+        .u8(FORMAT)
+        .varint(plain.size())
+        .raw(block, 0, length)
+        .finish();
   }
 
-  static byte[] unpack(ByteString encoded) {
+  /** The result is valid until this thread next packs or unpacks. */
+  static ByteReader unpack(ByteString encoded) {
     byte[] bytes = encoded.toByteArray();
     ByteReader in = new ByteReader(bytes);
     if (in.u8() != FORMAT) {
-      return bytes;
+      return new ByteReader(bytes);
     }
     long length = in.varint();
     if (length < 0 || length > Math.min(Integer.MAX_VALUE, (long) in.remaining() * MAX_RATIO)) {
       throw new MalformedException("a compressed entry claims an impossible length");
     }
-    byte[] plain = new byte[(int) length];
+    byte[] plain = scratch((int) length);
     try {
-      if (LZ4.safeDecompressor().decompress(bytes, in.position(), in.remaining(), plain, 0)
+      if (LZ4.safeDecompressor()
+              .decompress(bytes, in.position(), in.remaining(), plain, 0, (int) length)
           == length) {
-        return plain;
+        return new ByteReader(plain, (int) length);
       }
     } catch (LZ4Exception e) {
       throw new MalformedException("a compressed entry is damaged: " + e.getMessage());
     }
     throw new MalformedException("a compressed entry is shorter than it claims");
+  }
+
+  private static byte[] scratch(int bytes) {
+    if (bytes > MAX_SCRATCH_BYTES) {
+      return new byte[bytes];
+    }
+    if (SCRATCH.get().length < bytes) {
+      SCRATCH.set(new byte[Math.min(2 * bytes, MAX_SCRATCH_BYTES)]);
+    }
+    return SCRATCH.get();
   }
 }

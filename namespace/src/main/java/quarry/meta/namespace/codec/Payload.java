@@ -14,7 +14,7 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
   private static final int FORMAT = 1;
 
   public ByteString encode() {
-    ByteWriter out = new ByteWriter(64 + 160 * effects.size() + 16 * events.size());
+    ByteWriter out = new ByteWriter(likelyBytes());
     totals.write(out.u8(FORMAT));
     out.varint(effects.size());
     byte[] previous = {};
@@ -32,8 +32,7 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
   }
 
   public static Payload decode(ByteString encoded) {
-    byte[] bytes = Compression.unpack(encoded);
-    ByteReader in = new ByteReader(bytes);
+    ByteReader in = Compression.unpack(encoded);
     in.expectFormat("a log entry", FORMAT);
     Totals totals = Totals.read(in);
     int count = in.count();
@@ -46,11 +45,23 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
         throw new MalformedException("a key does not fit the one before it");
       }
       byte[] key = Arrays.copyOf(previous, (int) shared + rest);
-      System.arraycopy(bytes, in.skip(rest), key, (int) shared, rest);
+      in.fill(key, (int) shared);
       effects.add(new Effect(new RowKey(key), readValue(in), readValue(in)));
       previous = key;
     }
     return new Payload(totals, effects, SessionEvent.readAll(in, totals.timeMs()));
+  }
+
+  private int likelyBytes() {
+    int bytes = 64 + 24 * events.size();
+    for (Effect effect : effects) {
+      bytes += 8 + effect.key().bytes().length + length(effect.before()) + length(effect.after());
+    }
+    return bytes;
+  }
+
+  private static int length(byte @Nullable [] value) {
+    return value == null ? 0 : value.length;
   }
 
   /** No value is empty, so a length of 0 can mean absent. */

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.codec;
 
+import static com.google.protobuf.CodedOutputStream.computeBytesSize;
+import static com.google.protobuf.CodedOutputStream.computeUInt64SizeNoTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -65,7 +67,11 @@ public final class Records {
     if (classNumber == OTHER_CLASS) {
       out.varint(record.getStorageClassBytes().size()).raw(record.getStorageClassBytes());
     }
-    if (hasAttributes) {
+    if (hasAttributes && record.getUserMetadataCount() == 0) {
+      ByteString location = record.getLocation();
+      out.varint(computeBytesSize(ObjectRecord.LOCATION_FIELD_NUMBER, location));
+      out.fieldHeader(ObjectRecord.LOCATION_FIELD_NUMBER, location.size()).raw(location);
+    } else if (hasAttributes) {
       byte[] attributes = attributes(record);
       out.varint(attributes.length).raw(attributes);
     }
@@ -117,6 +123,21 @@ public final class Records {
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedException("a stored record is invalid: " + e.getMessage());
     }
+  }
+
+  /** Returns a copy of an object's record with another version and time. */
+  public static byte[] restamp(byte[] stored, long version, long modifiedMs) {
+    ByteReader in = new ByteReader(stored);
+    int flags = in.u8();
+    in.varint();
+    in.varint();
+    int length =
+        1 + computeUInt64SizeNoTag(version) + computeUInt64SizeNoTag(modifiedMs) + in.remaining();
+    byte[] stamped = new byte[length];
+    stamped[0] = (byte) flags;
+    int at = ByteWriter.putVarint(stamped, ByteWriter.putVarint(stamped, 1, version), modifiedMs);
+    System.arraycopy(stored, in.position(), stamped, at, in.remaining());
+    return stamped;
   }
 
   public static byte[] withoutBody(byte[] stored) {

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,24 +9,35 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.Cursor;
+import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
 /**
- * One write request, with the rows that its decision depends on. A reading thread fills those in,
- * and then hands it back to the pipeline's thread.
+ * One write request, with the rows that its decision depends on. Any thread may make it, which does
+ * all the work that depends on the request alone. A reading thread fills the rows in, and then
+ * hands it back to the pipeline's thread.
  */
-final class Attempt {
+public final class Attempt {
+  /** Reading this many old records would hold up the writes behind them. */
+  private static final int MIN_BULK_KEYS = 32;
+
   final Request request;
-  final Consumer<Reply> done;
+  private final int bytes;
+  private final Write.KindCase kind;
+  private Consumer<Reply> done;
 
   /** The bucket's key, then the objects' in the order that the request names them. */
   final RowKey[] keys;
+
+  /** For each key that is put: its record, with no version or time yet. */
+  private final byte[] @Nullable [] records;
 
   /** As {@link RowCache#get} returns them, until they are {@link #resolved}. */
   private final byte[] @Nullable [] values;
@@ -32,14 +45,52 @@ final class Attempt {
   private final boolean[] resolved;
 
   /** For deleting a bucket: its first objects. */
-  final List<RowKey> firstObjects = new ArrayList<>(0);
+  List<RowKey> firstObjects = List.of();
 
-  Attempt(Request request, Consumer<Reply> done) {
+  /** Takes a validated write. */
+  public Attempt(Request request, Consumer<Reply> done) {
     this.request = request;
     this.done = done;
+    this.bytes = request.getSerializedSize();
+    this.kind = request.getWrite().getKindCase();
     this.keys = keysOf(request.getWrite());
+    this.records = recordsOf(request.getWrite(), keys.length);
     this.values = new byte[keys.length][];
     this.resolved = new boolean[keys.length];
+  }
+
+  /** Returns where its reply goes. */
+  public Consumer<Reply> done() {
+    return done;
+  }
+
+  /** Adds something to do after the reply. Call it before the write is submitted. */
+  public void whenAnswered(Runnable action) {
+    done = done.andThen(_ -> action.run());
+  }
+
+  /** Returns the size of the request. */
+  public int bytes() {
+    return bytes;
+  }
+
+  /** Returns whether it is a batch so large that other writes may pass it. */
+  public boolean isBulk() {
+    return weight() >= MIN_BULK_KEYS;
+  }
+
+  /** Returns whether it puts, deletes or renames one object, outside a batch. */
+  public boolean isSingle() {
+    return keys.length > 1 && kind != Write.KindCase.BATCH;
+  }
+
+  Write.KindCase kind() {
+    return kind;
+  }
+
+  /** Returns the record to put at {@code keys[position]}. */
+  byte[] record(int position, long version, long modifiedMs) {
+    return Records.restamp(requireNonNull(records[position]), version, modifiedMs);
   }
 
   /** Returns what the store held for {@code keys[position]}. */
@@ -48,14 +99,18 @@ final class Attempt {
   }
 
   /** Returns how many rows it may change; at least 1, so that every request has a weight. */
-  int weight() {
+  public int weight() {
     return Math.max(1, keys.length - 1);
   }
 
-  /** Reads what the cache knows at {@code index}, and returns whether that was everything. */
-  boolean readCached(RowCache cache, long index) {
-    boolean complete = !request.getWrite().hasDeleteBucket();
-    for (int i = 0; i < keys.length; i++) {
+  /**
+   * Reads what the cache knows at {@code index}, and returns whether that was everything.
+   *
+   * @param previous has just done so at the same index, and is likely to name the same bucket
+   */
+  boolean readCached(RowCache cache, long index, @Nullable Attempt previous) {
+    boolean complete = kind != Write.KindCase.DELETE_BUCKET;
+    for (int i = takeBucketFrom(previous) ? 1 : 0; i < keys.length; i++) {
       byte[] cached = cache.get(keys[i], index);
       resolved[i] = cached != null;
       values[i] = cached == null ? null : RowCache.valueOf(cached);
@@ -75,7 +130,8 @@ final class Attempt {
         values[i] = state.load(view, keys[i]);
       }
     }
-    if (request.getWrite().hasDeleteBucket()) {
+    if (kind == Write.KindCase.DELETE_BUCKET) {
+      firstObjects = new ArrayList<>();
       // With one more than can be deleted meanwhile, a bucket cannot wrongly look empty.
       byte[] prefix = objectPrefix();
       try (Cursor cursor = view.rows().cursor(prefix, Keys.afterPrefix(prefix, prefix.length))) {
@@ -88,6 +144,27 @@ final class Attempt {
 
   byte[] objectPrefix() {
     return Keys.object(request.getWrite().getBucketBytes(), ByteString.EMPTY);
+  }
+
+  private boolean takeBucketFrom(@Nullable Attempt other) {
+    if (other == null || keys.length == 0 || other.keys.length == 0) {
+      return false;
+    }
+    resolved[0] = other.resolved[0] && other.keys[0].equals(keys[0]);
+    values[0] = resolved[0] ? other.values[0] : null;
+    return resolved[0];
+  }
+
+  private static byte[] @Nullable [] recordsOf(Write write, int keyCount) {
+    byte[] @Nullable [] records = new byte[keyCount][];
+    if (write.hasPut()) {
+      records[1] = Records.encode(write.getPut().getRecord(), 0, 0);
+    }
+    for (int i = 0; i < write.getBatch().getOpsCount(); i++) {
+      BatchOp op = write.getBatch().getOps(i);
+      records[1 + i] = op.hasPut() ? Records.encode(op.getPut().getRecord(), 0, 0) : null;
+    }
+    return records;
   }
 
   private static RowKey[] keysOf(Write write) {

@@ -93,7 +93,7 @@ final class Decision {
     }
     long version = draft.nextSerial();
     set(FIRST_OBJECT, null);
-    set(target, Records.encode(Records.decode(source), version, draft.timeMs()));
+    set(target, Records.restamp(source, version, draft.timeMs()));
     return done(version, draft.timeMs());
   }
 
@@ -140,7 +140,7 @@ final class Decision {
   }
 
   private void write(int position, Put put, long version) {
-    set(position, Records.encode(put.getRecord(), version, modifiedMs(put)));
+    set(position, attempt.record(position, version, modifiedMs(put)));
   }
 
   private long modifiedMs(Put put) {

@@ -89,10 +89,10 @@ final class Draft {
 
   /** Gives the answer once this entry commits. It belongs to this entry or to an earlier one. */
   void answerOnCommit(Attempt attempt, Answer answer) {
-    waiters.add(new Waiter(attempt.done, attempt.request.getWrite().getKindCase(), answer));
+    waiters.add(new Waiter(attempt.done(), attempt.kind(), answer));
     bytes += OVERHEAD_BYTES;
     heldKeys += attempt.weight();
-    heldBytes += attempt.request.getSerializedSize();
+    heldBytes += attempt.bytes();
   }
 
   Payload toPayload() {

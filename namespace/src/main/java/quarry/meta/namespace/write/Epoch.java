@@ -1,20 +1,20 @@
 package quarry.meta.namespace.write;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.function.Consumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Answer;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * One spell of leadership, on the pipeline's thread. A write is read, decided in arrival order,
- * proposed, committed, and retired once applied. Nothing here outlives the epoch.
+ * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
+ * {@link Rounds}, proposed, committed, and retired once applied. Nothing here outlives the epoch.
  */
 public final class Epoch {
   private final long number;
@@ -24,13 +24,15 @@ public final class Epoch {
   private final LeaderSessions sessions;
   private final PendingRows pending = new PendingRows();
 
-  /** Undecided, oldest first. The last one may be {@link #gathering}. */
-  private final Deque<Round> rounds = new ArrayDeque<>();
+  private final Rounds rounds = new Rounds();
 
   /** Proposed and not yet retired, oldest first. */
   private final Deque<Draft> proposed = new ArrayDeque<>();
 
-  private @Nullable Round gathering;
+  /** Ordinary writes for the next round. */
+  private List<Attempt> gathered = new ArrayList<>();
+
+  private int gatheredKeys;
   private @Nullable Draft open;
   private Totals totals;
   private int uncommitted;
@@ -47,33 +49,30 @@ public final class Epoch {
     this.sessions = new LeaderSessions(handover.sessions(), limits, host.nanoTime());
   }
 
-  public void submit(Request request, Consumer<Reply> done) {
+  public void submit(Attempt attempt) {
     if (isFull()) {
       retireApplied();
     }
     if (isFull()) {
-      done.accept(WriteReplies.OVERLOADED);
+      attempt.done().accept(WriteReplies.OVERLOADED);
       return;
     }
-    Attempt attempt = new Attempt(request, done);
     heldKeys += attempt.weight();
-    heldBytes += request.getSerializedSize();
-    Round round = gathering;
-    if (round == null) {
-      round = new Round(appliedIndex());
-      gathering = round;
-      rounds.add(round);
+    heldBytes += attempt.bytes();
+    if (attempt.isBulk()) {
+      start(List.of(attempt));
+      return;
     }
-    round.add(attempt, state);
-    if (round.isFull()) {
-      startReads();
+    gathered.add(attempt);
+    gatheredKeys += attempt.weight();
+    if (gatheredKeys >= Round.MAX_KEYS) {
+      startGathered();
     }
   }
 
   public void poll() {
-    startReads();
-    while (!rounds.isEmpty() && rounds.getFirst().isFinished()) {
-      Round round = rounds.removeFirst();
+    startGathered();
+    for (Round round = rounds.takeReady(); round != null; round = rounds.takeReady()) {
       for (Attempt attempt : round.attempts) {
         if (round.hasFailed()) {
           refuseUnread(attempt);
@@ -94,17 +93,24 @@ public final class Epoch {
     if (open != null) {
       open.abandon(WriteReplies.NOT_LEADER);
     }
-    for (Round round : rounds) {
-      round.attempts.forEach(attempt -> attempt.done.accept(WriteReplies.NOT_LEADER));
+    for (Round round = rounds.takeAny(); round != null; round = rounds.takeAny()) {
+      gathered.addAll(round.attempts);
+    }
+    gathered.forEach(attempt -> attempt.done().accept(WriteReplies.NOT_LEADER));
+  }
+
+  private void startGathered() {
+    if (!gathered.isEmpty()) {
+      start(gathered);
+      gathered = new ArrayList<>(gathered.size());
+      gatheredKeys = 0;
     }
   }
 
-  private void startReads() {
-    Round round = gathering;
-    if (round != null) {
-      gathering = null;
-      round.start(state, host, heldKeys);
-    }
+  private void start(List<Attempt> attempts) {
+    Round round = new Round(attempts, appliedIndex());
+    rounds.add(round);
+    round.start(state, host, heldKeys);
   }
 
   private void decide(Attempt attempt) {
@@ -134,8 +140,8 @@ public final class Epoch {
 
   private void refuseUnread(Attempt attempt) {
     heldKeys -= attempt.weight();
-    heldBytes -= attempt.request.getSerializedSize();
-    attempt.done.accept(WriteReplies.UNREADABLE);
+    heldBytes -= attempt.bytes();
+    attempt.done().accept(WriteReplies.UNREADABLE);
   }
 
   private Draft openDraft() {
@@ -158,7 +164,7 @@ public final class Epoch {
     uncommitted++;
     host.propose(
         number,
-        payload.encode(),
+        payload,
         index -> {
           uncommitted--;
           draft.committed(index);
@@ -167,12 +173,12 @@ public final class Epoch {
 
   /** Forgets the entries that every undecided write, and every later one, reads from the store. */
   private void retireApplied() {
-    long floorIndex = rounds.isEmpty() ? appliedIndex() : rounds.getFirst().floorIndex;
+    long floorIndex = rounds.floorIndex(appliedIndex());
     while (!proposed.isEmpty()
         && proposed.getFirst().index() != 0
         && proposed.getFirst().index() <= floorIndex) {
       Draft draft = proposed.removeFirst();
-      draft.effects().forEach(pending::retire);
+      pending.retire(draft.effects().size());
       heldKeys -= draft.heldKeys();
       heldBytes -= draft.heldBytes();
     }

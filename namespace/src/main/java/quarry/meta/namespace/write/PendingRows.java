@@ -1,8 +1,10 @@
 package quarry.meta.namespace.write;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -12,29 +14,101 @@ import quarry.meta.namespace.codec.RowKey;
  * The newest decided value of each row whose change some undecided write may not have read. A
  * change stays here until it is applied and every read that began before that has been decided.
  * Otherwise two puts with {@code ifAbsent} could both succeed.
+ *
+ * <p>Effects retire in the order that they came. So they lie in a list that is consumed from the
+ * front, retiring one does not touch the hash table, and both are rebuilt when the list is used up.
  */
 final class PendingRows {
-  private final Map<RowKey, Effect> latest = new HashMap<>();
+  private static final int MIN_EFFECTS = 1024;
+
+  /**
+   * After a rebuild the list has room for up to this many times what it holds, and over half that.
+   */
+  private static final int HEADROOM = 4;
+
+  private static final long HASH_MASK = -1L << Integer.SIZE;
+
+  // Those from `first` to below `end` are pending, oldest first.
+  private @Nullable Effect[] effects = new Effect[MIN_EFFECTS];
+  private long[] hashes = new long[MIN_EFFECTS];
+  private int first;
+  private int end;
+
+  /** At most half full. A slot is 0, or half of a key's hash above its newest position plus 1. */
+  private long[] slots = new long[2 * MIN_EFFECTS];
 
   /** Returns the row's value for the next decision, given what was read from the store. */
   byte @Nullable [] current(RowKey key, byte @Nullable [] stored) {
-    Effect effect = latest.get(key);
+    Effect effect = latest(key);
     return effect == null ? stored : effect.after();
   }
 
   /** Returns whether any row has the prefix, given enough of those in the store. */
   boolean anyRow(byte[] prefix, List<RowKey> stored) {
-    return stored.stream().anyMatch(key -> !latest.containsKey(key))
-        || latest.values().stream().anyMatch(effect -> isLiveUnder(prefix, effect));
+    return stored.stream().anyMatch(key -> latest(key) == null)
+        || LongStream.of(slots)
+            .filter(slot -> position(slot) >= first)
+            .anyMatch(slot -> isLiveUnder(prefix, effectAt(position(slot))));
   }
 
   void add(Effect effect) {
-    latest.put(effect.key(), effect);
+    if (end == effects.length) {
+      rebuild();
+    }
+    effects[end] = effect;
+    hashes[end] = effect.key().hash();
+    index(end++);
   }
 
-  /** Forgets an effect, unless a later one has replaced it. Effects retire in order. */
-  void retire(Effect effect) {
-    latest.remove(effect.key(), effect);
+  /** Forgets the oldest effects. */
+  void retire(int count) {
+    Arrays.fill(effects, first, first + count, null);
+    first += count;
+  }
+
+  private @Nullable Effect latest(RowKey key) {
+    long slot = slots[find(key.hash(), key)];
+    return slot == 0 ? null : effectAt(position(slot));
+  }
+
+  private void index(int position) {
+    long hash = hashes[position];
+    slots[find(hash, effectAt(position).key())] = (hash & HASH_MASK) | (position + 1);
+  }
+
+  /** Returns the slot of a key's pending effect, or else an empty one. */
+  private int find(long hash, RowKey key) {
+    int mask = slots.length - 1;
+    for (int i = (int) hash & mask; ; i = (i + 1) & mask) {
+      long slot = slots[i];
+      if (slot == 0
+          || (((slot ^ hash) & HASH_MASK) == 0
+              && position(slot) >= first
+              && effectAt(position(slot)).key().equals(key))) {
+        return i;
+      }
+    }
+  }
+
+  private void rebuild() {
+    int count = end - first;
+    int length = Math.max(MIN_EFFECTS, Integer.highestOneBit(count * HEADROOM));
+    effects = Arrays.copyOfRange(effects, first, first + length);
+    hashes = Arrays.copyOfRange(hashes, first, first + length);
+    slots = new long[2 * length];
+    first = 0;
+    for (end = 0; end < count; end++) {
+      index(end);
+    }
+  }
+
+  private Effect effectAt(int position) {
+    return requireNonNull(effects[position]);
+  }
+
+  /** Negative for an empty slot. */
+  private static int position(long slot) {
+    return (int) slot - 1;
   }
 
   private static boolean isLiveUnder(byte[] prefix, Effect effect) {

@@ -1,7 +1,7 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import java.util.function.LongConsumer;
+import quarry.meta.namespace.codec.Payload;
 
 /** What the write pipeline needs from the node. Called on the pipeline's thread unless stated. */
 public interface PipelineHost {
@@ -12,13 +12,13 @@ public interface PipelineHost {
   void runOnPipeline(Runnable task);
 
   /**
-   * Appends a payload to the log, unless the node has stopped leading since {@code epoch} began.
-   * Each payload builds on the one before, so after one is dropped the epoch's later ones must be
-   * dropped too.
+   * Encodes a payload, on any thread, and appends it to the log, unless the node has stopped
+   * leading since {@code epoch} began. Each payload builds on the one before, so after one is
+   * dropped the epoch's later ones must be dropped too.
    *
    * @param onCommitted takes the entry's index; called later, in order, on the pipeline's thread
    */
-  void propose(long epoch, ByteString payload, LongConsumer onCommitted);
+  void propose(long epoch, Payload payload, LongConsumer onCommitted);
 
   /** Stamps records. Nothing else depends on it. */
   long wallMillis();

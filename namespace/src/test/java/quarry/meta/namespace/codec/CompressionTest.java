@@ -15,14 +15,14 @@ class CompressionTest {
     ByteString packed = pack(plain);
 
     assertThat(packed.size()).isLessThan(plain.length / 2);
-    assertThat(Compression.unpack(packed)).isEqualTo(plain);
+    assertThat(unpack(packed)).isEqualTo(plain);
   }
 
   @Test
   void bytesThatWouldGrowOrShrinkTooFarStayPlain() {
     for (byte[] plain : List.of(repeating(4_000), repeating(1))) {
       assertThat(pack(plain).toByteArray()).isEqualTo(plain);
-      assertThat(Compression.unpack(pack(plain))).isEqualTo(plain);
+      assertThat(unpack(pack(plain))).isEqualTo(plain);
     }
   }
 
@@ -33,6 +33,11 @@ class CompressionTest {
       ByteString cut = packed.substring(0, length);
       assertThatThrownBy(() -> Compression.unpack(cut)).isInstanceOf(MalformedException.class);
     }
+  }
+
+  private static byte[] unpack(ByteString packed) {
+    ByteReader plain = Compression.unpack(packed);
+    return plain.raw(plain.remaining());
   }
 
   private static ByteString pack(byte[] plain) {

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.WritePipeline;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Replies;
@@ -26,9 +28,6 @@ import quarry.meta.server.state.LiveState;
  * delays a heartbeat or a read check. Safe on any thread. A node that never leads starts no thread.
  */
 public final class WritePath implements AutoCloseable {
-  /** Requests on their way to the pipeline, which has its own limits. */
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
-
   /**
    * Every entry costs every node a sync, packets and wake-ups, however few writes it holds. So
    * after deciding some writes, the leader gathers the next for this long per write. Above about
@@ -37,6 +36,9 @@ public final class WritePath implements AutoCloseable {
   private static final long PAUSE_PER_WRITE_NANOS = TimeUnit.MICROSECONDS.toNanos(80);
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
+  private static final int WRITES_PER_POLL = 1024;
 
   private static final Reply NOT_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
@@ -55,14 +57,16 @@ public final class WritePath implements AutoCloseable {
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
           new DefaultThreadFactory("write-read", true));
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final ExecutorService encoder =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
+  private final WriteInbox inbox;
   private final AtomicLong unfinishedReads = new AtomicLong();
   private volatile boolean leading;
 
   // These belong to the decider's thread.
   private @Nullable WritePipeline pipeline;
 
-  private long gathered;
+  private final BulkPace bulk = new BulkPace(System.nanoTime());
   private long pauseEndNanos = System.nanoTime();
 
   public WritePath(LiveState state, PolledLoop core, Consumer<Throwable> onFailure) {
@@ -71,6 +75,8 @@ public final class WritePath implements AutoCloseable {
     this.onFailure = onFailure;
     this.decider =
         new PolledLoop(new DefaultEventLoop(new DefaultThreadFactory("decide", true)), onFailure);
+    // Every input is followed by a poll.
+    this.inbox = new WriteInbox(() -> decider.execute(() -> {}));
   }
 
   /** Called on the core thread. */
@@ -93,28 +99,15 @@ public final class WritePath implements AutoCloseable {
 
   /** Whether writes are waiting to be decided. */
   public boolean isBusy() {
-    return queuedBytes.get() > 0 || unfinishedReads.get() > 0;
+    return !inbox.isEmpty() || unfinishedReads.get() > 0;
   }
 
   /** A NOT_LEADER reply has no body yet. */
   void write(Request request, Consumer<Reply> done) {
-    int bytes = request.getSerializedSize();
     if (!leading) {
       done.accept(NOT_LEADER);
-    } else if (queuedBytes.addAndGet(bytes) > MAX_QUEUED_BYTES) {
-      queuedBytes.addAndGet(-bytes);
+    } else if (!inbox.offer(new Attempt(request, done))) {
       done.accept(OVERLOADED);
-    } else {
-      decider.execute(
-          () -> {
-            queuedBytes.addAndGet(-bytes);
-            if (pipeline == null) {
-              done.accept(NOT_LEADER);
-            } else {
-              gathered++;
-              pipeline.submit(request, done);
-            }
-          });
     }
   }
 
@@ -123,12 +116,47 @@ public final class WritePath implements AutoCloseable {
     if (now - pauseEndNanos < 0) {
       return pauseEndNanos;
     }
+    int gathered = 0;
+    for (Attempt attempt : inbox.takeAll()) {
+      admit(attempt, now);
+      if (!attempt.isBulk() && ++gathered % WRITES_PER_POLL == 0) {
+        pollPipeline();
+      }
+    }
     pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
-    gathered = 0;
+    for (Attempt batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
+      int keys = batch.weight();
+      inbox.release(batch);
+      batch.whenAnswered(() -> decider.execute(() -> bulk.onAnswered(keys)));
+      submit(batch);
+    }
+    pollPipeline();
+    return bulk.deadlineOr(now, now + TimeUnit.HOURS.toNanos(1));
+  }
+
+  private void admit(Attempt attempt, long nowNanos) {
+    if (attempt.isBulk()) {
+      bulk.add(attempt);
+      return;
+    }
+    if (attempt.isSingle()) {
+      bulk.onSingleWrite(nowNanos);
+    }
+    submit(attempt);
+  }
+
+  private void submit(Attempt attempt) {
+    if (pipeline == null) {
+      attempt.done().accept(NOT_LEADER);
+    } else {
+      pipeline.submit(attempt);
+    }
+  }
+
+  private void pollPipeline() {
     if (pipeline != null) {
       pipeline.poll();
     }
-    return now + TimeUnit.HOURS.toNanos(1);
   }
 
   private void endEpoch() {
@@ -136,6 +164,11 @@ public final class WritePath implements AutoCloseable {
       pipeline.stepDown();
       pipeline = null;
     }
+    bulk.drain(
+        batch -> {
+          inbox.release(batch);
+          batch.done().accept(NOT_LEADER);
+        });
   }
 
   @Override
@@ -144,6 +177,7 @@ public final class WritePath implements AutoCloseable {
     decider.halt();
     decider.eventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     readers.shutdownNow();
+    encoder.shutdownNow();
   }
 
   private final class Host implements PipelineHost {
@@ -156,20 +190,32 @@ public final class WritePath implements AutoCloseable {
     @Override
     public void runRead(Runnable task) {
       unfinishedReads.incrementAndGet();
+      runOn(
+          readers,
+          () -> {
+            try {
+              task.run();
+            } finally {
+              unfinishedReads.decrementAndGet();
+            }
+          });
+    }
+
+    private void runOn(ExecutorService threads, Runnable task) {
       try {
-        readers.execute(() -> readOrFail(task));
+        threads.execute(() -> runOrFail(task));
       } catch (RejectedExecutionException closed) {
         decider.halt();
       }
     }
 
-    private void readOrFail(Runnable task) {
+    private void runOrFail(Runnable task) {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
+        // A payload that is dropped must not be followed by another.
+        encoder.shutdownNow();
         onFailure.accept(e);
-      } finally {
-        unfinishedReads.decrementAndGet();
       }
     }
 
@@ -179,9 +225,14 @@ public final class WritePath implements AutoCloseable {
     }
 
     @Override
-    public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+    public void propose(long epoch, Payload payload, LongConsumer onCommitted) {
       LongConsumer handBack = index -> decider.execute(() -> onCommitted.accept(index));
-      core.execute(() -> proposer.propose(epoch, payload, handBack));
+      runOn(
+          encoder,
+          () -> {
+            ByteString encoded = payload.encode();
+            core.execute(() -> proposer.propose(epoch, encoded, handBack));
+          });
     }
 
     @Override

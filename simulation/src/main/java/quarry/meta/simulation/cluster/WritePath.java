@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.WritePipeline;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -108,7 +109,8 @@ final class WritePath implements PipelineHost {
   }
 
   @Override
-  public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+  public void propose(long epoch, Payload decided, LongConsumer onCommitted) {
+    ByteString payload = decided.encode();
     toCore.submit(
         () ->
             node.voter()

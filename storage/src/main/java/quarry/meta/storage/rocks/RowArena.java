@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class RowArena {
   static final int NONE = -1;
 
+  /** About as many loads as a processor can have waiting for memory. */
+  static final int FETCHED_TOGETHER = 32;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final int LENGTH = Integer.BYTES;
@@ -35,6 +40,10 @@ final class RowArena {
 
   /** Above every address that has been given out. */
   private int end;
+
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   RowArena(Chunks pool) {
     this.pool = pool;
@@ -70,6 +79,17 @@ final class RowArena {
       version = link(version);
     }
     return version;
+  }
+
+  /** Starts to load a typical key or version into the processor's cache. */
+  void prefetch(int address) {
+    byte[] chunk = chunk(address);
+    int at = offset(address);
+    int last = chunk.length - 1;
+    touched +=
+        chunk[at]
+            + chunk[Math.min(at + CACHE_LINE_BYTES, last)]
+            + chunk[Math.min(at + 2 * CACHE_LINE_BYTES, last)];
   }
 
   /** Returns a copy of a key or a version; null for a delete. */

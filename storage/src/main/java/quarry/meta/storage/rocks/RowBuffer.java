@@ -15,7 +15,7 @@ import quarry.meta.namespace.store.Row;
  */
 final class RowBuffer {
   /** Enough for the smallest batch of typical rows. */
-  private static final int FIRST_KEYS = 8192;
+  private static final int MIN_KEYS = 8192;
 
   /** Sorting more than this takes longer than a reader should wait. */
   private static final int MAX_KEYS_SORTED_AT_ONCE = 16_384;
@@ -30,10 +30,10 @@ final class RowBuffer {
   private final AtomicInteger scans = new AtomicInteger();
 
   /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
-  private AtomicLongArray slots = new AtomicLongArray(2 * FIRST_KEYS);
+  private AtomicLongArray slots;
 
   /** Addresses, oldest first. */
-  private int[] keys = new int[FIRST_KEYS];
+  private int[] keys;
 
   private int count;
 
@@ -42,13 +42,24 @@ final class RowBuffer {
 
   private volatile boolean listed;
 
+  // For the group that is being added.
+  private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
+  private final long[] homeSlots = new long[RowArena.FETCHED_TOGETHER];
+
   RowBuffer(Chunks chunks) {
+    this(chunks, 0);
+  }
+
+  /** Makes room for some keys at once, since growing holds up a write for milliseconds. */
+  RowBuffer(Chunks chunks, int expectedKeys) {
     arena = new RowArena(chunks);
+    keys = new int[Math.max(MIN_KEYS, 2 * Integer.highestOneBit(expectedKeys))];
+    slots = new AtomicLongArray(2 * keys.length);
   }
 
   void add(List<Row> rows) {
-    for (Row row : rows) {
-      arena.addVersion(findOrAdd(row.key()), row.value());
+    for (int from = 0; from < rows.size(); from += RowArena.FETCHED_TOGETHER) {
+      addGroup(rows.subList(from, Math.min(rows.size(), from + RowArena.FETCHED_TOGETHER)));
     }
   }
 
@@ -74,11 +85,30 @@ final class RowBuffer {
     }
   }
 
-  private int findOrAdd(byte[] key) {
+  /** Asks for the whole group's slots, and then its known keys, before it waits for any. */
+  private void addGroup(List<Row> rows) {
+    int size = rows.size();
+    for (int i = 0; i < size; i++) {
+      hashes[i] = RowKey.hash(rows.get(i).key(), rows.get(i).key().length);
+    }
+    int mask = slots.length() - 1;
+    for (int i = 0; i < size; i++) {
+      homeSlots[i] = slots.getPlain(home(hashes[i]) & mask);
+    }
+    for (int i = 0; i < size; i++) {
+      if (homeSlots[i] != 0 && home(homeSlots[i]) == home(hashes[i])) {
+        arena.prefetch((int) homeSlots[i] - 1);
+      }
+    }
+    for (int i = 0; i < size; i++) {
+      arena.addVersion(findOrAdd(rows.get(i).key(), hashes[i]), rows.get(i).value());
+    }
+  }
+
+  private int findOrAdd(byte[] key, long hash) {
     if (count == keys.length) {
       grow();
     }
-    long hash = RowKey.hash(key, key.length);
     int address = find(slots, key, hash, arena.end());
     if (address == RowArena.NONE) {
       address = arena.addKey(key);

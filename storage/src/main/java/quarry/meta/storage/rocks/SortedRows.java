@@ -54,6 +54,9 @@ final class SortedRows {
     return new AbstractList<>() {
       @Override
       public Row get(int position) {
+        if (position % RowArena.FETCHED_TOGETHER == 0) {
+          prefetch(position, Math.min(keys.length, position + RowArena.FETCHED_TOGETHER));
+        }
         return requireNonNull(SortedRows.this.get(position));
       }
 
@@ -62,5 +65,15 @@ final class SortedRows {
         return keys.length;
       }
     };
+  }
+
+  /** Neighbours in key order lie far apart in memory. */
+  private void prefetch(int from, int to) {
+    for (int i = from; i < to; i++) {
+      arena.prefetch(keys[i]);
+    }
+    for (int i = from; i < to; i++) {
+      arena.prefetch(arena.versionBelow(keys[i], end));
+    }
   }
 }

@@ -4,11 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Cursor;
@@ -43,6 +45,9 @@ final class WriteBehind implements AutoCloseable {
   private final Chunks chunks;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-write").daemon().factory());
+
+  /** An empty buffer with room for as many keys as the last batch had. */
+  private final AtomicReference<@Nullable RowBuffer> spare = new AtomicReference<>();
 
   // Guarded by this. From oldest to newest, rows are in `base`, `queued` and `active`.
   private Base base;
@@ -99,7 +104,7 @@ final class WriteBehind implements AutoCloseable {
       Base written = new Base(newestBase().rows.thenApplyAsync(_ -> send(rows, bytes), writer));
       queued.add(new Batch(active, written));
       queuedBytes += bytes;
-      active = new RowBuffer(chunks);
+      active = Objects.requireNonNullElseGet(spare.getAndSet(null), () -> new RowBuffer(chunks));
     }
     return newestBase().rows;
   }
@@ -131,7 +136,9 @@ final class WriteBehind implements AutoCloseable {
 
   private StoreView send(RowBuffer.Snapshot rows, long bytes) {
     try (rows) {
-      return sink.write(rows.all().asList(), bytes);
+      List<Row> sorted = rows.all().asList();
+      spare.set(new RowBuffer(chunks, sorted.size()));
+      return sink.write(sorted, bytes);
     }
   }
 

@@ -1,0 +1,100 @@
+package quarry.meta.server.request;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.write.Attempt;
+
+/**
+ * Holds large batches back at the leader, and lets them in at an even pace. Default reads wait
+ * until their listener has applied everything, and a listener has less CPU to spare than a voter.
+ * The pace does not depend on any listener, so none can hold up writes. Not thread-safe.
+ */
+final class BulkPace {
+  /**
+   * How fast keys go in.
+   *
+   * @param keysInFlight no batch goes in while this many keys are unanswered, so that the threads
+   *     which read old records have time for other writes
+   */
+  record Pace(long keysPerSecond, int keysInFlight) {}
+
+  /** With nothing else to do, a two-core listener keeps up with this. */
+  static final Pace ALONE = new Pace(400_000, 32_000);
+
+  /** Costs a listener about a third of a core. */
+  static final Pace SHARED = new Pace(100_000, 4_000);
+
+  /** This many single writes in a second show that jobs are running. */
+  static final int BUSY_WRITES = 100;
+
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Time that a late poll has lost is made up, as far as this. */
+  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private final Deque<Attempt> held = new ArrayDeque<>();
+  private int keysInFlight;
+  private long nextNanos;
+  private long sharedUntilNanos;
+  private long countedSinceNanos;
+  private int counted;
+
+  BulkPace(long nowNanos) {
+    nextNanos = nowNanos;
+    sharedUntilNanos = nowNanos;
+    countedSinceNanos = nowNanos;
+  }
+
+  void add(Attempt batch) {
+    held.add(batch);
+  }
+
+  void onSingleWrite(long nowNanos) {
+    if (nowNanos - countedSinceNanos > SECOND_NANOS) {
+      countedSinceNanos = nowNanos;
+      counted = 0;
+    }
+    if (++counted >= BUSY_WRITES) {
+      sharedUntilNanos = nowNanos + 2 * SECOND_NANOS;
+    }
+  }
+
+  /** Returns a batch that may go in now, if there is one. Call {@link #onAnswered} for it later. */
+  @Nullable Attempt take(long nowNanos) {
+    if (!isWaitingForTime(nowNanos) || nowNanos - nextNanos < 0) {
+      return null;
+    }
+    Attempt next = held.remove();
+    keysInFlight += next.weight();
+    long lateNanos = Math.min(nowNanos - nextNanos, CATCH_UP_NANOS);
+    nextNanos = nowNanos - lateNanos + next.weight() * SECOND_NANOS / pace(nowNanos).keysPerSecond;
+    return next;
+  }
+
+  void onAnswered(int keys) {
+    keysInFlight -= keys;
+  }
+
+  /** Returns when to call {@link #take} again even if nothing has happened, or else a default. */
+  long deadlineOr(long nowNanos, long otherwise) {
+    return isWaitingForTime(nowNanos) ? nextNanos : otherwise;
+  }
+
+  /** Removes every batch that is held. */
+  void drain(Consumer<Attempt> to) {
+    while (!held.isEmpty()) {
+      to.accept(held.remove());
+    }
+  }
+
+  private boolean isWaitingForTime(long nowNanos) {
+    return !held.isEmpty() && keysInFlight < pace(nowNanos).keysInFlight;
+  }
+
+  private Pace pace(long nowNanos) {
+    return nowNanos - sharedUntilNanos < 0 ? SHARED : ALONE;
+  }
+}

@@ -1,0 +1,91 @@
+package quarry.meta.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.write.Attempt;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+class BulkPaceTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final int KEYS = 1000;
+  private static final Attempt BATCH =
+      write(
+          Write.newBuilder()
+              .setBatch(
+                  Batch.newBuilder()
+                      .addAllOps(Collections.nCopies(KEYS, BatchOp.getDefaultInstance()))));
+
+  private final BulkPace pace = new BulkPace(0);
+  private long nowNanos;
+
+  @Test
+  void batchesSlowDownWhileJobsWriteAndOnlyThen() {
+    assertThat(keysInASecond(0)).isCloseTo(BulkPace.ALONE.keysPerSecond(), withinPercentage(2));
+    assertThat(keysInASecond(BulkPace.BUSY_WRITES / 2))
+        .isCloseTo(BulkPace.ALONE.keysPerSecond(), withinPercentage(2));
+    keysInASecond(1000);
+    assertThat(keysInASecond(1000)).isCloseTo(BulkPace.SHARED.keysPerSecond(), withinPercentage(2));
+    keysInASecond(0);
+    keysInASecond(0);
+    assertThat(keysInASecond(0)).isCloseTo(BulkPace.ALONE.keysPerSecond(), withinPercentage(2));
+  }
+
+  @Test
+  void aFullWindowWaitsForAnAnswerAndNotForATimer() {
+    for (int keys = 0; keys < BulkPace.ALONE.keysInFlight(); keys += KEYS) {
+      pace.add(BATCH);
+      nowNanos = pace.deadlineOr(nowNanos, -1);
+      assertThat(pace.take(nowNanos)).isNotNull();
+    }
+    pace.add(BATCH);
+    nowNanos += 1000 * MILLISECOND;
+    assertThat(pace.take(nowNanos)).isNull();
+    assertThat(pace.deadlineOr(nowNanos, -1)).isEqualTo(-1);
+
+    pace.onAnswered(KEYS);
+
+    assertThat(pace.take(nowNanos)).isNotNull();
+  }
+
+  @Test
+  void batchesThatWaitTakeNoRoomFromOtherWrites() {
+    WriteInbox inbox = new WriteInbox(() -> {});
+    int admitted = 0;
+    while (inbox.offer(BATCH)) {
+      admitted++;
+    }
+    assertThat(inbox.takeAll()).hasSize(admitted);
+    assertThat(inbox.offer(BATCH)).isFalse();
+    assertThat(inbox.offer(write(Write.newBuilder()))).isTrue();
+
+    inbox.release(BATCH);
+
+    assertThat(inbox.offer(BATCH)).isTrue();
+  }
+
+  private long keysInASecond(int singleWrites) {
+    long keys = 0;
+    for (int ms = 0; ms < 1000; ms++) {
+      nowNanos += MILLISECOND;
+      if (ms < singleWrites) {
+        pace.onSingleWrite(nowNanos);
+      }
+      pace.add(BATCH);
+      while (pace.take(nowNanos) != null) {
+        pace.onAnswered(KEYS);
+        keys += KEYS;
+      }
+    }
+    return keys;
+  }
+
+  private static Attempt write(Write.Builder write) {
+    return new Attempt(Request.newBuilder().setWrite(write).build(), _ -> {});
+  }
+}
