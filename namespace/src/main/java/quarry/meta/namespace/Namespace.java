@@ -122,7 +122,12 @@ public final class Namespace implements AutoCloseable {
 
   /** As {@link #read} if the answer is in memory, and otherwise null. Never waits for the disk. */
   public @Nullable Reply readCached(Request request) {
-    return quickReads.read(request);
+    return readCached(List.of(request))[0];
+  }
+
+  /** Answers each of a few requests as {@link #readCached(Request)} would, in much less time. */
+  public @Nullable Reply[] readCached(List<Request> requests) {
+    return quickReads.read(requests);
   }
 
   /** Starts an audit at {@link #appliedIndex}. */

@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
@@ -34,15 +35,40 @@ public final class QuickReads {
     this.tokens = tokens;
   }
 
-  /** Returns null if the request needs {@link Reads}. */
-  public @Nullable Reply read(Request request) {
+  /** Returns a reply to each request, or null for one that needs {@link Reads}. */
+  public @Nullable Reply[] read(List<Request> requests) {
+    @Nullable Reply[] replies = new Reply[requests.size()];
     View view = state.views().peek();
     if (view == null) {
-      return null;
+      return replies;
     }
+    byte[][] keys = new byte[replies.length][];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = firstKey(requests.get(i));
+    }
+    ResidentView resident = view.resident();
+    int[] leaves = resident == null ? new int[keys.length] : resident.locate(keys);
+    for (int i = 0; i < keys.length; i++) {
+      replies[i] = read(view, requests.get(i), keys[i], leaves[i]);
+    }
+    return replies;
+  }
+
+  /** Returns the row that a request needs, or one that is likely to lie near its first. */
+  private static byte[] firstKey(Request request) {
+    if (request.hasStat()) {
+      return Keys.object(request.getStat().getBucketBytes(), request.getStat().getKey());
+    }
+    ListObjects list = request.getListObjects();
+    return Keys.object(
+        list.getBucketBytes(),
+        list.getStartAfter().isEmpty() ? list.getPrefix() : list.getStartAfter());
+  }
+
+  private @Nullable Reply read(View view, Request request, byte[] key, int leaf) {
     try {
       return switch (request.getOperationCase()) {
-        case STAT -> stat(view, request.getStat());
+        case STAT -> stat(view, request.getStat(), key, leaf);
         case LIST_OBJECTS -> list(view, request.getListObjects());
         case READ_INDEX -> Replies.ok(view.index());
         default -> null;
@@ -52,18 +78,20 @@ public final class QuickReads {
     }
   }
 
-  private @Nullable Reply stat(View view, Stat request) {
-    ByteString bucket = request.getBucketBytes();
-    byte[] key = Keys.object(bucket, request.getKey());
-    StoreView resident = residentRows(view);
+  private @Nullable Reply stat(View view, Stat request, byte[] key, int leaf) {
+    ResidentView resident = view.resident();
+    byte[] record;
     if (resident != null) {
-      return ReadReplies.stat(view.index(), resident.get(key), () -> bucketExists(view, bucket));
+      record = resident.get(leaf, key, NoDisk.INSTANCE);
+    } else {
+      byte[] cached = state.rowCache().get(new RowKey(key), view.index());
+      if (cached == null) {
+        return null;
+      }
+      record = RowCache.valueOf(cached);
     }
-    byte[] cached = state.rowCache().get(new RowKey(key), view.index());
-    return cached == null
-        ? null
-        : ReadReplies.stat(
-            view.index(), RowCache.valueOf(cached), () -> bucketExists(view, bucket));
+    return ReadReplies.stat(
+        view.index(), record, () -> bucketExists(view, request.getBucketBytes()));
   }
 
   private @Nullable Reply list(View view, ListObjects request) {

@@ -1,25 +1,20 @@
 package quarry.meta.namespace.resident;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static quarry.meta.namespace.resident.PageFormat.PAGE_BYTES;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 
 /** Numbered pages of native memory. One thread at a time allocates and writes; any thread reads. */
 final class Pages {
-  /**
-   * Holds the longest entry. With its stamp a page is 33 cache lines, which spreads them over sets.
-   */
-  static final int PAGE_BYTES = 33 * 64 - Long.BYTES;
+  private static final int LINE_BYTES = 64;
 
-  private static final int STRIDE = PAGE_BYTES + Long.BYTES;
-
-  /** One huge page, where the system gives them. */
-  private static final int CHUNK_BYTES = 2 << 20;
-
-  private static final int PAGES_PER_CHUNK = CHUNK_BYTES / STRIDE;
-
-  private static final int SPARE_CHUNKS = 2;
+  /** Memory is first touched this many pages at a time, which is about one huge page. */
+  private static final int PAGES_PER_STEP = 1000;
 
   /** The memory budget is used up. The tree is then half changed, and must be dropped. */
   static final class FullException extends Exception {
@@ -27,95 +22,111 @@ final class Pages {
   }
 
   private final Arena arena = Arena.ofShared();
-  private final MemorySegment[] chunks;
-  private int allocated;
+  private final int capacity;
 
-  /** How many chunks exist. Raised under this object's monitor. */
+  /** Any access throws {@link IllegalStateException} once the pages are closed. */
+  final MemorySegment memory;
+
+  private volatile int allocated;
+
+  /** How many pages have memory behind them. Raised under this object's monitor. */
   private volatile int reserved;
 
-  /** How many chunks are in use. */
-  private volatile int used;
-
-  /** Free pages form a list through their first bytes. Negative if there are none. */
+  /** Free pages form a list through their headers. Negative if there are none. */
   private int firstFree = -1;
 
   Pages(long maxBytes) {
-    int maxChunks = Integer.MAX_VALUE / PAGES_PER_CHUNK;
-    chunks = new MemorySegment[Math.clamp(maxBytes / CHUNK_BYTES, 1, maxChunks)];
+    int wanted = Math.clamp(maxBytes / PAGE_BYTES, PAGES_PER_STEP, Integer.MAX_VALUE / 2);
+    MemorySegment block =
+        NativeMemory.allocate(offset(wanted) + PageFormat.MAX_REACH + LINE_BYTES, arena);
+    capacity = block.byteSize() == 0 ? 0 : wanted;
+    memory = block.asSlice(-block.address() & (LINE_BYTES - 1));
+  }
+
+  static long offset(int page) {
+    return (long) page * PAGE_BYTES;
   }
 
   int allocate() throws FullException {
-    if (firstFree >= 0) {
-      int page = firstFree;
-      firstFree = chunk(page).get(ValueLayout.JAVA_INT, offset(page) + Long.BYTES);
+    int page = firstFree;
+    if (page >= 0) {
+      firstFree = memory.get(JAVA_INT_UNALIGNED, offset(page) + PageFormat.BODIES);
       return page;
     }
-    if (allocated == chunks.length * PAGES_PER_CHUNK) {
+    page = allocated;
+    if (page == capacity) {
       throw new FullException();
     }
-    if (allocated % PAGES_PER_CHUNK == 0) {
-      used = allocated / PAGES_PER_CHUNK + 1;
-      while (reserved < used) {
-        reserve();
-      }
+    allocated = page + 1;
+    if (page == reserved) {
+      reserve();
     }
-    return allocated++;
+    return page;
   }
 
-  /** Gets one more chunk ahead of need, since fresh memory can take milliseconds. Any thread. */
+  /** Gets some memory ahead of need, since fresh memory can take milliseconds. Any thread. */
   synchronized void reserve() {
-    int next = reserved;
-    if (arena.scope().isAlive() && next < Math.min(chunks.length, used + SPARE_CHUNKS)) {
-      chunks[next] = arena.allocate(CHUNK_BYTES, CHUNK_BYTES);
-      reserved = next + 1;
+    int from = reserved;
+    if (arena.scope().isAlive() && from < allocated + 2 * PAGES_PER_STEP) {
+      int to = Math.min(capacity, from + PAGES_PER_STEP);
+      memory.asSlice(offset(from), offset(to - from)).fill((byte) 0);
+      reserved = to;
     }
   }
 
   void free(int page, long generation) {
-    stamp(page, generation).set(ValueLayout.JAVA_INT, offset(page) + Long.BYTES, firstFree);
+    stamp(page, generation);
+    memory.set(JAVA_INT_UNALIGNED, offset(page) + PageFormat.BODIES, firstFree);
     firstFree = page;
   }
 
-  void write(int page, long generation, byte[] content, int length) {
-    MemorySegment.copy(
-        content,
-        0,
-        stamp(page, generation),
-        ValueLayout.JAVA_BYTE,
-        offset(page) + Long.BYTES,
-        length);
+  /** Replaces all of a page but its stamp with the same bytes of {@code content}. */
+  void write(int page, long generation, byte[] content) {
+    stamp(page, generation);
+    int from = PageFormat.COUNT;
+    MemorySegment.copy(content, from, memory, JAVA_BYTE, offset(page) + from, PAGE_BYTES - from);
   }
 
-  /** Copies a page. Returns false if it has changed since {@code generation}, or is gone. */
-  boolean read(int page, long generation, byte[] target) {
-    MemorySegment chunk = chunk(page);
-    try {
-      MemorySegment.copy(
-          chunk, ValueLayout.JAVA_BYTE, offset(page) + Long.BYTES, target, 0, PAGE_BYTES);
-      VarHandle.loadLoadFence();
-      return chunk.get(ValueLayout.JAVA_LONG, offset(page)) <= generation;
-    } catch (IllegalStateException closed) {
-      return false;
+  /** Copies a page. A reader must then ask whether it {@link #isUnchanged}. */
+  void read(int page, byte[] target) {
+    MemorySegment.copy(memory, JAVA_BYTE, offset(page), target, 0, PAGE_BYTES);
+  }
+
+  /** Must come before any change to a page, so that readers of earlier generations notice. */
+  void stamp(int page, long generation) {
+    memory.set(JAVA_LONG_UNALIGNED, offset(page) + PageFormat.STAMP, generation);
+    VarHandle.storeStoreFence();
+  }
+
+  /** Whether all that was read from a page so far is as it was in {@code generation}. */
+  boolean isUnchanged(int page, long generation) {
+    VarHandle.loadLoadFence();
+    return memory.get(JAVA_LONG_UNALIGNED, offset(page) + PageFormat.STAMP) <= generation;
+  }
+
+  /**
+   * Has the processor fetch pages, all at the same time; a negative number is harmless. Java has no
+   * prefetch, so this reads them, and tests their sum lest the reads be optimized away.
+   */
+  void fetch(int[] numbers) {
+    int sum = 0;
+    // The first lines first, since finding a page takes longer than reading on in it.
+    for (int page : numbers) {
+      sum += memory.get(JAVA_BYTE, offset(Math.max(0, page)));
+    }
+    for (int page : numbers) {
+      long base = offset(Math.max(0, page));
+      for (int line = LINE_BYTES; line < PAGE_BYTES; line += LINE_BYTES) {
+        sum += memory.get(JAVA_BYTE, base + line);
+      }
+    }
+    if (sum == Integer.MIN_VALUE) {
+      throw new AssertionError("so few bytes cannot add up to this");
     }
   }
 
   /** Frees the memory. Safe while others read. */
   synchronized void close() {
     arena.close();
-  }
-
-  private MemorySegment stamp(int page, long generation) {
-    MemorySegment chunk = chunk(page);
-    chunk.set(ValueLayout.JAVA_LONG, offset(page), generation);
-    VarHandle.storeStoreFence();
-    return chunk;
-  }
-
-  private MemorySegment chunk(int page) {
-    return chunks[page / PAGES_PER_CHUNK];
-  }
-
-  private static long offset(int page) {
-    return (long) (page % PAGES_PER_CHUNK) * STRIDE;
   }
 }

@@ -10,9 +10,11 @@ final class ResidentCursor implements Cursor {
   private final ResidentView view;
   private final StoreView stored;
   private final byte[] to;
+  private final PageSearch search;
   private final PageReader leaf = PageReader.borrow();
   private byte[] value = new byte[128];
   private int leavesLeft;
+  private int leafNumber;
 
   /** Where the first move goes; null once it has been made. */
   private byte @Nullable [] from;
@@ -24,6 +26,7 @@ final class ResidentCursor implements Cursor {
 
   ResidentCursor(ResidentView view, StoreView stored, int maxLeaves, byte[] from, byte[] to) {
     this.view = view;
+    this.search = new PageSearch(view.pages);
     this.stored = stored;
     this.leavesLeft = maxLeaves;
     this.from = from;
@@ -49,10 +52,9 @@ final class ResidentCursor implements Cursor {
       return successor.seek(target);
     }
     for (; Keys.isBelow(target, to); target = leafEnd) {
-      if (!Keys.isBelow(target, leafEnd) && !loadLeaf(target)) {
+      if (!moveTo(target)) {
         return handOver(target);
       }
-      leaf.seek(target);
       if (!leaf.atEnd()) {
         return arrive();
       }
@@ -76,7 +78,7 @@ final class ResidentCursor implements Cursor {
       return successor.valueBuffer();
     }
     if (value.length < leaf.valueLength()) {
-      value = new byte[Entries.MAX_VALUE_BYTES];
+      value = new byte[PageFormat.MAX_VALUE_BYTES];
     }
     System.arraycopy(leaf.page, leaf.valueOffset(), value, 0, leaf.valueLength());
     return value;
@@ -95,15 +97,40 @@ final class ResidentCursor implements Cursor {
     }
   }
 
-  private boolean loadLeaf(byte[] target) {
-    leafEnd = to;
-    return leavesLeft-- > 0 && view.descend(target, leaf, this::narrowLeafEnd);
+  /** Places the reader in the target's leaf, or returns false if memory cannot be used. */
+  private boolean moveTo(byte[] target) {
+    try {
+      boolean inNewLeaf = !Keys.isBelow(target, leafEnd);
+      if (inNewLeaf && (leavesLeft-- <= 0 || !descend(target))) {
+        return false;
+      }
+      if (inNewLeaf) {
+        view.pages.read(leafNumber, leaf.page);
+      }
+      search.seek(leafNumber, target);
+      if (!view.pages.isUnchanged(leafNumber, view.generation)) {
+        return false;
+      }
+    } catch (IllegalStateException closed) {
+      return false;
+    }
+    leaf.moveTo(search, target);
+    return true;
   }
 
-  private void narrowLeafEnd(PageReader branch) {
-    if (branch.compareKey(leafEnd) < 0) {
-      leafEnd = branch.copyKey();
+  private boolean descend(byte[] target) {
+    leafNumber = view.root;
+    leafEnd = to;
+    for (int level = view.height; level > 0; level--) {
+      int branch = leafNumber;
+      leafNumber = search.childFor(branch, target);
+      byte[] next = search.index < search.count ? search.copyKey(target) : to;
+      if (!view.pages.isUnchanged(branch, view.generation)) {
+        return false;
+      }
+      leafEnd = Keys.isBelow(next, leafEnd) ? next : leafEnd;
     }
+    return true;
   }
 
   private boolean arrive() {

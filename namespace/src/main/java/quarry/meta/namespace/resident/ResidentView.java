@@ -1,18 +1,22 @@
 package quarry.meta.namespace.resident;
 
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** The tree at one generation. Any thread may read it, and nothing has to be released. */
 public final class ResidentView {
+  /** About as many pages as a core can fetch at once and then keep in its first cache. */
+  public static final int KEYS_AT_ONCE = 16;
 
-  private final Pages pages;
-  private final long generation;
-  private final int root;
-  private final int height;
+  /** In place of a page number, where a page on the way has changed or the memory is gone. */
+  static final int UNKNOWN = -1;
+
+  final Pages pages;
+  final long generation;
+  final int root;
+  final int height;
 
   ResidentView(Pages pages, long generation, int root, int height) {
     this.pages = pages;
@@ -32,7 +36,7 @@ public final class ResidentView {
     return new StoreView() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return ResidentView.this.get(key, stored);
+        return ResidentView.this.get(locate(key)[0], key, stored);
       }
 
       @Override
@@ -46,41 +50,43 @@ public final class ResidentView {
   }
 
   /**
-   * Loads the leaf in which {@code key} belongs, or returns false if that cannot be known.
-   *
-   * @param onBranch sees each branch on the way, placed at the entry after the child taken
+   * Returns the leaf of each key, for {@link #get}, and brings it into the processor's cache. Most
+   * of a lookup is waiting for memory, so the keys go down a level together and share the wait.
    */
-  boolean descend(byte[] key, PageReader reader, Consumer<PageReader> onBranch) {
-    int page = root;
-    for (int level = height; level > 0; level--) {
-      if (!reader.load(pages, page, generation)) {
-        return false;
-      }
-      page = reader.childFor(key);
-      onBranch.accept(reader);
-    }
-    return reader.load(pages, page, generation);
-  }
-
-  private byte @Nullable [] get(byte[] key, StoreView stored) {
-    PageReader reader = PageReader.borrow();
+  public int[] locate(byte[]... keys) {
+    int[] found = new int[keys.length];
+    Arrays.fill(found, root);
+    PageSearch search = new PageSearch(pages);
     try {
-      return get(key, stored, reader);
-    } finally {
-      reader.giveBack();
+      for (int level = height; level > 0; level--) {
+        for (int i = 0; i < keys.length; i++) {
+          if (found[i] != UNKNOWN) {
+            int child = search.childFor(found[i], keys[i]);
+            found[i] = pages.isUnchanged(found[i], generation) ? child : UNKNOWN;
+          }
+        }
+        pages.fetch(found);
+      }
+    } catch (IllegalStateException closed) {
+      Arrays.fill(found, UNKNOWN);
     }
+    return found;
   }
 
-  private byte @Nullable [] get(byte[] key, StoreView stored, PageReader reader) {
-    if (!descend(key, reader, _ -> {})) {
-      return stored.get(key);
+  /** Returns a row from the leaf that {@link #locate} gave, or else from {@code stored}. */
+  public byte @Nullable [] get(int leaf, byte[] key, StoreView stored) {
+    if (leaf != UNKNOWN) {
+      try {
+        PageSearch search = new PageSearch(pages);
+        search.seek(leaf, key);
+        byte[] value = search.exact ? search.copyValue() : null;
+        if (pages.isUnchanged(leaf, generation) && (value == null || value.length > 0)) {
+          return value;
+        }
+      } catch (IllegalStateException closed) {
+        // The store still has the row.
+      }
     }
-    if (!reader.seek(key)) {
-      return null;
-    }
-    int start = reader.valueOffset();
-    return reader.valueLength() == 0
-        ? stored.get(key)
-        : Arrays.copyOfRange(reader.page, start, start + reader.valueLength());
+    return stored.get(key);
   }
 }

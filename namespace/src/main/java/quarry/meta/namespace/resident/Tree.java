@@ -2,6 +2,7 @@ package quarry.meta.namespace.resident;
 
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 
 /**
@@ -9,17 +10,15 @@ import quarry.meta.namespace.store.Row;
  * sparse ones are not merged.
  */
 final class Tree {
-  /** Pages filled in bulk keep room for a few more rows. */
-  private static final int BULK_FILL = PageWriter.FULL * 7 / 8;
-
-  private static final int HALF_FILL = PageWriter.FULL * 5 / 8;
+  private static final int HALF_FILL = PageWriter.FULL * 11 / 16;
   private static final byte[] EMPTY = {};
 
   private final Pages pages;
   private final PageWriter writer;
+  private final LeafEditor editor;
+  private final PageSearch search;
 
-  /** One for each level, leaves first. */
-  private final List<PageReader> readers = new ArrayList<>(List.of(new PageReader()));
+  private final PageReader reader = new PageReader();
 
   private long generation;
   private int root;
@@ -28,6 +27,8 @@ final class Tree {
   Tree(Pages pages) throws Pages.FullException {
     this.pages = pages;
     this.writer = new PageWriter(pages);
+    this.editor = new LeafEditor(pages);
+    this.search = new PageSearch(pages);
     newRoot(0);
   }
 
@@ -38,49 +39,82 @@ final class Tree {
   /** Applies rows with ascending, distinct keys, as one new generation. */
   void update(List<Row> rows) throws Pages.FullException {
     generation++;
+    List<Row> left = rows.size() > 1 && liesInOneLeaf(rows) ? rows : editLeaves(rows);
+    if (!left.isEmpty()) {
+      rewriteAll(left);
+    }
+  }
+
+  /** Such rows are being loaded in order, and are cheaper to write as whole pages. */
+  private boolean liesInOneLeaf(List<Row> rows) {
+    int[] ends = view().locate(rows.getFirst().key(), rows.getLast().key());
+    return ends[0] == ends[1];
+  }
+
+  /** Makes the changes that fit into their leaves as they are, and returns the others. */
+  private List<Row> editLeaves(List<Row> rows) {
+    ResidentView view = view();
+    List<Row> left = new ArrayList<>(0);
+    for (int from = 0; from < rows.size(); from += ResidentView.KEYS_AT_ONCE) {
+      byte[][] keys = new byte[Math.min(ResidentView.KEYS_AT_ONCE, rows.size() - from)][];
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = rows.get(from + i).key();
+      }
+      int[] leaves = view.locate(keys);
+      for (int i = 0; i < keys.length; i++) {
+        if (!editor.apply(leaves[i], rows.get(from + i), generation)) {
+          left.add(rows.get(from + i));
+        }
+      }
+    }
+    return left;
+  }
+
+  private void rewriteAll(List<Row> rows) throws Pages.FullException {
     List<Row> splits = new ArrayList<>();
     if (!update(root, height, rows, splits)) {
       newRoot(0);
     }
     while (!splits.isEmpty()) {
       List<Row> children = splits;
-      children.addFirst(Entries.pointer(EMPTY, root));
+      children.addFirst(PageFormat.pointer(EMPTY, root));
       splits = new ArrayList<>();
       newRoot(height + 1);
-      rewrite(load(root, height), root, true, children, splits);
+      rewrite(root, height, children, splits);
     }
   }
 
   /** Returns false if the page became empty and was freed. Adds pointers to any that split off. */
   private boolean update(int number, int level, List<Row> rows, List<Row> forParent)
       throws Pages.FullException {
-    PageReader page = load(number, level);
-    List<Row> changes = level == 0 ? rows : updateChildren(page, level, rows);
-    return changes.isEmpty() || rewrite(page, number, level > 0, changes, forParent);
+    List<Row> changes = level == 0 ? rows : updateChildren(number, level, rows);
+    return changes.isEmpty() || rewrite(number, level, changes, forParent);
   }
 
   /** Returns the changes that follow for the branch itself. */
-  private List<Row> updateChildren(PageReader branch, int level, List<Row> rows)
+  private List<Row> updateChildren(int branch, int level, List<Row> rows)
       throws Pages.FullException {
     List<Row> changes = new ArrayList<>(0);
     int to = 0;
     while (to < rows.size()) {
       int from = to++;
-      int child = branch.childFor(rows.get(from).key());
-      while (to < rows.size() && branch.compareKey(rows.get(to).key()) > 0) {
+      byte[] first = rows.get(from).key();
+      int child = search.childFor(branch, first);
+      byte[] end = search.index < search.count ? search.copyKey(first) : null;
+      while (to < rows.size() && (end == null || Keys.isBelow(rows.get(to).key(), end))) {
         to++;
       }
       if (!update(child, level - 1, rows.subList(from, to), changes)) {
-        changes.add(new Row(branch.keyOf(child), null));
+        changes.add(new Row(load(branch).keyOf(child), null));
       }
     }
     return changes;
   }
 
-  private boolean rewrite(
-      PageReader old, int number, boolean isBranch, List<Row> changes, List<Row> forParent)
+  private boolean rewrite(int number, int level, List<Row> changes, List<Row> forParent)
       throws Pages.FullException {
-    writer.start(number, isBranch, generation, fillBytes(old, changes), forParent);
+    PageReader old = load(number);
+    writer.start(number, level > 0, generation, fillBytes(number, old, changes), forParent);
     old.first();
     for (Row change : changes) {
       while (old.compareKey(change.key()) < 0) {
@@ -91,7 +125,7 @@ final class Tree {
       }
       byte[] value = change.value();
       if (value != null) {
-        writer.add(change.key(), change.key().length, value, 0, Entries.storedLength(value));
+        writer.add(change.key(), change.key().length, value, 0, PageFormat.storedLength(value));
       }
     }
     while (!old.atEnd()) {
@@ -106,15 +140,30 @@ final class Tree {
   }
 
   /** Many rows at once, or rows at a page's end, are likely to be followed by more in order. */
-  private static int fillBytes(PageReader old, List<Row> changes) {
+  private int fillBytes(int number, PageReader old, List<Row> changes) {
     int growth = 0;
     for (int i = 0; i < changes.size() && growth <= PageWriter.FULL; i++) {
-      growth += old.growthFrom(changes.get(i));
+      growth += growthFrom(number, changes.get(i));
     }
     if (growth <= 0 || old.usedBytes() + growth <= PageWriter.FULL) {
       return PageWriter.FULL;
     }
-    return growth > PageWriter.FULL / 2 || old.atEnd() ? BULK_FILL : HALF_FILL;
+    return growth > PageWriter.FULL / 2 || search.index == search.count
+        ? PageWriter.FULL
+        : HALF_FILL;
+  }
+
+  /** Seeks to a change, and returns about how many bytes it would add. */
+  private int growthFrom(int number, Row change) {
+    search.seek(number, change.key());
+    int oldLength = search.exact ? PageFormat.valueLength(search.slot(search.index)) : 0;
+    byte[] value = change.value();
+    if (value == null) {
+      return -oldLength;
+    }
+    int keyBytes =
+        search.exact ? 0 : PageFormat.SLOT_BYTES + change.key().length - search.sharedBefore;
+    return keyBytes + PageFormat.storedLength(value) - oldLength;
   }
 
   private void copyEntry(PageReader old) throws Pages.FullException {
@@ -127,16 +176,10 @@ final class Tree {
     height = level;
     writer.start(root, level > 0, generation, PageWriter.FULL, List.of());
     writer.finish();
-    if (level == readers.size()) {
-      readers.add(new PageReader());
-    }
   }
 
-  private PageReader load(int number, int level) {
-    PageReader reader = readers.get(level);
-    if (!reader.load(pages, number, generation)) {
-      throw new IllegalStateException("the resident rows are closed");
-    }
+  private PageReader load(int number) {
+    pages.read(number, reader.page);
     return reader;
   }
 }

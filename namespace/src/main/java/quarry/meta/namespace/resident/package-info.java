@@ -4,7 +4,7 @@
  * dozens. It is derived from the store and never saved.
  *
  * <p>The apply thread changes pages in place, and first stamps each with a new generation. A reader
- * belongs to one generation. It copies a page and then checks the stamp: if that is newer, it turns
+ * belongs to one generation. It reads a page and then checks the stamp: if that is newer, it turns
  * to the store's snapshot. So readers take no locks, old pages are never kept, and a long-lived
  * view holds nothing back.
  */

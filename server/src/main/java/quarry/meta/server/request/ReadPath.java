@@ -1,10 +1,13 @@
 package quarry.meta.server.request;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.namespace.resident.ResidentView;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -24,6 +27,7 @@ final class ReadPath {
   /** For reads whose index is fixed by a pin or a cursor. The node's lag limit still applies. */
   private static final long ANY_STALENESS = Long.MAX_VALUE;
 
+  private final EventExecutor loop;
   private final ReadGate gate;
   private final LiveState state;
   private final ParkedReads parked;
@@ -32,8 +36,13 @@ final class ReadPath {
   private final Consumer<Read> toScans;
   private final Consumer<Read> toChanges;
   private final Consumer<Read> serve = this::serve;
+  private final Runnable answerTask = this::answerFromMemory;
+
+  /** Reads that may be answered now, gathered so that their waits for memory overlap. */
+  private List<Read> ready = new ArrayList<>();
 
   ReadPath(EventExecutor loop, Dispatcher.Parts parts) {
+    this.loop = loop;
     this.gate = parts.gate();
     this.state = parts.state();
     RequestCounters counters = parts.counters();
@@ -58,31 +67,62 @@ final class ReadPath {
   }
 
   private void serve(Read read) {
-    Share share = read.done() instanceof Share.Caller caller ? caller.share() : null;
     switch (read.request().getOperationCase()) {
-      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> {
-        if (!answerFromCache(read)) {
-          pass(read, share == null ? null : share.stats, toStats);
+      case STAT, LIST_OBJECTS -> {
+        ready.add(read);
+        if (ready.size() >= ResidentView.KEYS_AT_ONCE) {
+          answerFromMemory();
+        } else if (ready.size() == 1) {
+          loop.execute(answerTask);
         }
       }
       case READ_INDEX -> read.done().accept(Replies.ok(state.appliedIndex()));
-      case READ_CHANGES -> pass(read, share == null ? null : share.changes, toChanges);
-      case SCAN -> pass(read, share == null ? null : share.scans, toScans);
-      default -> {
-        // Even cached pages could fill the memory, if the client leaves them unread.
-        if ((share != null && !share.isWritable()) || !answerFromCache(read)) {
-          pass(read, share == null ? null : share.lists, toLists);
-        }
+      default -> passToWorkers(read);
+    }
+  }
+
+  private void answerFromMemory() {
+    if (ready.isEmpty()) {
+      return;
+    }
+    List<Read> reads = new ArrayList<>(ready.size());
+    List<Request> requests = new ArrayList<>(ready.size());
+    List<Read> gathered = ready;
+    ready = new ArrayList<>(ResidentView.KEYS_AT_ONCE);
+    for (Read read : gathered) {
+      // Even pages from memory could fill the heap, if the client leaves them unread.
+      Share share = read.request().hasStat() ? null : shareOf(read);
+      if (share != null && !share.isWritable()) {
+        passToWorkers(read);
+      } else {
+        reads.add(read);
+        requests.add(read.request());
+      }
+    }
+    @Nullable Reply[] replies = state.readCached(requests);
+    for (int i = 0; i < replies.length; i++) {
+      Reply reply = replies[i];
+      if (reply == null) {
+        passToWorkers(reads.get(i));
+      } else {
+        reads.get(i).done().accept(reply);
       }
     }
   }
 
-  private boolean answerFromCache(Read read) {
-    Reply cached = state.readCached(read.request());
-    if (cached != null) {
-      read.done().accept(cached);
+  private void passToWorkers(Read read) {
+    Share share = shareOf(read);
+    switch (read.request().getOperationCase()) {
+      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN ->
+          pass(read, share == null ? null : share.stats, toStats);
+      case READ_CHANGES -> pass(read, share == null ? null : share.changes, toChanges);
+      case SCAN -> pass(read, share == null ? null : share.scans, toScans);
+      default -> pass(read, share == null ? null : share.lists, toLists);
     }
-    return cached != null;
+  }
+
+  private static @Nullable Share shareOf(Read read) {
+    return read.done() instanceof Share.Caller caller ? caller.share() : null;
   }
 
   private static void pass(Read read, Share.@Nullable Window window, Consumer<Read> workers) {

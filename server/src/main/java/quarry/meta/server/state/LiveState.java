@@ -2,6 +2,7 @@ package quarry.meta.server.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Basis;
@@ -72,8 +73,9 @@ public final class LiveState implements AutoCloseable {
     }
   }
 
-  public @Nullable Reply readCached(Request request) {
-    return stopped ? STOPPED : namespace().readCached(request);
+  /** Never waits. A null stands for each request that needs {@link #read}. */
+  public @Nullable Reply[] readCached(List<Request> requests) {
+    return stopped ? new Reply[requests.size()] : namespace().readCached(requests);
   }
 
   /** Refuses every later read. */
