@@ -36,7 +36,8 @@ public final class Namespace implements AutoCloseable {
 
   /** Takes ownership of the store. */
   public Namespace(OrderedStore store, NamespaceOptions options) {
-    this.state = new AppliedState(store, options.cacheBytes(), options.residentBytes());
+    this.state =
+        new AppliedState(store, options.cacheBytes(), options.residentBytes(), options.cellRows());
     this.pins = new Pins(options.nanoClock(), options.random());
     Tokens tokens = new Tokens(options.clusterId());
     this.reads = new Reads(state, pins, tokens);
@@ -71,12 +72,13 @@ public final class Namespace implements AutoCloseable {
   }
 
   /**
-   * Copies some more rows into memory, and returns false if there was nothing to do. One background
-   * thread calls it, again at once after true and a few times a second otherwise. It affects only
-   * speed.
+   * Counts rows where deletes are dense, and copies some more into memory. Returns false if there
+   * was nothing to do. One background thread calls it, again at once after true and after a short
+   * pause otherwise. It affects only speed.
    */
   public boolean warmUp() {
-    return state.buildResident();
+    boolean counted = state.countRows();
+    return state.buildResident() || counted;
   }
 
   /** Returns whether reads are served from a complete copy in memory. */

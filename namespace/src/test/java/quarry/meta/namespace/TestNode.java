@@ -49,7 +49,7 @@ final class TestNode implements PipelineHost {
     this.limits = limits;
     options =
         new NamespaceOptions(
-            "cluster", cacheBytes, residentBytes, () -> nanos, new Random(1)::nextLong);
+            "cluster", cacheBytes, residentBytes, () -> nanos, new Random(1)::nextLong, 1);
     namespace = new Namespace(store, options);
     pipeline = new WritePipeline(namespace, this, limits);
     pipeline.lead(epoch);

@@ -4,8 +4,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.commons.rng.sampling.ArraySampler;
 import quarry.meta.bench.check.WrongAnswer;
 import quarry.meta.bench.report.Op;
 import quarry.meta.protocol.Limits;
@@ -15,8 +17,10 @@ import quarry.meta.protocol.wire.Reply;
  * A job commit: a million keys under one prefix are deleted, and the prefix is listed at once and
  * then repeatedly. The keys are written during the warm-up, and deleted when timing starts. The
  * subject's maximum is the worst list behind the deletes.
+ *
+ * @param shuffled whether the deletes come in random order, instead of listing order
  */
-record MassDelete(Traffic traffic) implements Subject {
+record MassDelete(Traffic traffic, boolean shuffled) implements Subject {
   private static final int DELETED_BATCHES = 1000;
   private static final int LISTED_KEYS = 100;
   private static final Duration LIST_PAUSE = Duration.ofMillis(20);
@@ -30,9 +34,13 @@ record MassDelete(Traffic traffic) implements Subject {
       writer.send(keys.putBatch(batch));
     }
     writer.finish();
+    int[] order = IntStream.range(0, DELETED_BATCHES * Limits.BATCH_KEYS).toArray();
+    if (shuffled) {
+      ArraySampler.shuffle(new SplittableRandom()::nextLong, order);
+    }
     Thread.sleep(Duration.ofNanos(traffic.schedule.startNanos() - System.nanoTime()));
     for (int batch = 0; batch < DELETED_BATCHES; batch++) {
-      writer.send(keys.deleteBatch(batch));
+      writer.send(keys.deleteBatch(batch, key -> order[key]));
     }
     long deleted = writer.finish();
     if (System.nanoTime() - traffic.schedule.endNanos() >= 0) {

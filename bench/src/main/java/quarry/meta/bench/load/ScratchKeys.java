@@ -1,6 +1,7 @@
 package quarry.meta.bench.load;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import quarry.meta.bench.data.Records;
 import quarry.meta.bench.data.Text;
@@ -21,7 +22,11 @@ record ScratchKeys(String prefix) {
   }
 
   Request deleteBatch(int batch) {
-    List<String> names = keys(batch).mapToObj(this::name).toList();
+    return deleteBatch(batch, key -> key);
+  }
+
+  Request deleteBatch(int batch, IntUnaryOperator order) {
+    List<String> names = keys(batch).map(order).mapToObj(this::name).toList();
     return Requests.deleteAll(Subject.SCRATCH_BUCKET, names);
   }
 

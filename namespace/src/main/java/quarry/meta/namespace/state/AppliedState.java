@@ -12,6 +12,8 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.gaps.Census;
+import quarry.meta.namespace.gaps.Stretch;
 import quarry.meta.namespace.resident.ResidentRows;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -26,6 +28,7 @@ public final class AppliedState {
   private final RowCache rowCache;
   private final PageCache pageCache;
   private final ResidentRows resident;
+  private final Census census;
   private final Views views;
 
   private final SessionJournal journal;
@@ -38,8 +41,9 @@ public final class AppliedState {
   /** The sessions and totals from which a new leader starts to decide. */
   public record Handover(Totals totals, SessionTable sessions) {}
 
-  public AppliedState(OrderedStore store, long cacheBytes, long residentBytes) {
+  public AppliedState(OrderedStore store, long cacheBytes, long residentBytes, int cellRows) {
     this.store = store;
+    this.census = new Census(cellRows);
 
     StoreView rows = store.view();
     try {
@@ -49,7 +53,7 @@ public final class AppliedState {
       this.pageCache = new PageCache(pageBytes, position.totals().objects());
       this.resident = new ResidentRows(residentBytes, rowCache.maxObjects());
       this.journal = new SessionJournal(rows, position.journalRows());
-      this.views = new Views(new View(position, rows, null));
+      this.views = new Views(new View(position, rows, census.gaps(), null));
     } catch (RuntimeException e) {
       rows.close();
       store.close();
@@ -103,6 +107,7 @@ public final class AppliedState {
       store.write(batch);
       rowCache.apply(effects, lastIndex, totals.objects());
       pageCache.apply(effects, lastIndex, totals.objects());
+      census.apply(effects, lastIndex);
       resident.apply(effects, totals.objects());
       publish(position);
     }
@@ -141,8 +146,29 @@ public final class AppliedState {
     synchronized (applyLock) {
       return views.isClosed()
           ? null
-          : views.adopt(new View(views.position(), store.lastingView(), resident.view()));
+          : views.adopt(
+              new View(views.position(), store.lastingView(), census.gaps(), resident.view()));
     }
+  }
+
+  /** Counts one stretch for the {@link Census}, and returns false if none was due. */
+  public boolean countRows() {
+    Stretch stretch;
+    View acquired;
+    synchronized (applyLock) {
+      stretch = views.isClosed() ? null : census.begin();
+      if (stretch == null) {
+        return false;
+      }
+      acquired = requireNonNull(views.acquire());
+    }
+    try (View view = acquired) {
+      stretch.count(view.rows());
+    }
+    synchronized (applyLock) {
+      census.finish(views.position().index());
+    }
+    return true;
   }
 
   public Handover handover() {
@@ -163,7 +189,7 @@ public final class AppliedState {
   }
 
   private void publish(Position position) {
-    views.publish(new View(position, store.view(), resident.view()));
+    views.publish(new View(position, store.view(), census.gaps(), resident.view()));
   }
 
   private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {

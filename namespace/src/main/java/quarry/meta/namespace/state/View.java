@@ -2,6 +2,7 @@ package quarry.meta.namespace.state;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.gaps.Gaps;
 import quarry.meta.namespace.resident.ResidentView;
 import quarry.meta.namespace.store.StoreView;
 
@@ -16,11 +17,12 @@ public final class View implements AutoCloseable {
   private final StoreView rows;
   private final AtomicInteger references = new AtomicInteger(1);
 
-  View(Position position, StoreView stored, @Nullable ResidentView resident) {
+  View(Position position, StoreView stored, Gaps gaps, @Nullable ResidentView resident) {
     this.position = position;
     this.stored = stored;
     this.resident = resident;
-    this.rows = resident == null ? stored : resident.over(stored, Integer.MAX_VALUE);
+    StoreView jumping = gaps.over(stored, position.index());
+    this.rows = resident == null ? jumping : resident.over(jumping, Integer.MAX_VALUE);
   }
 
   public long index() {

@@ -4,10 +4,10 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Copies a listener's rows into memory, on a thread that no read or apply waits for. */
+/** Does the namespace's background work, on a thread that no read or apply waits for. */
 public final class WarmUp implements AutoCloseable {
-  /** How often to look for work, such as a new checkpoint or a namespace that has grown. */
-  private static final long IDLE_MS = 100;
+  /** How often to look for work. A mass delete gets a few thousand keys ahead in this time. */
+  private static final long IDLE_MS = 20;
 
   private final CountDownLatch closed = new CountDownLatch(1);
 

@@ -69,7 +69,12 @@ public final class Node {
     long residentBytes = cacheBytes % 8 == 0 ? 2 << 20 : 0;
     NamespaceOptions options =
         new NamespaceOptions(
-            Cluster.ID, cacheBytes, residentBytes, machine.clock()::nanos, random::nextLong);
+            Cluster.ID,
+            cacheBytes,
+            residentBytes,
+            machine.clock()::nanos,
+            random::nextLong,
+            1 + (int) (cacheBytes % 3));
     state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
     snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
     configuredVoters = cluster.voters().stream().map(Machine::peer).toList();

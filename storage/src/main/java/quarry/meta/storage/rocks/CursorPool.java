@@ -23,12 +23,12 @@ final class CursorPool {
     this.db = db;
   }
 
-  Cursor take(Snapshot snapshot, Gaps gaps, byte[] from, byte[] to) {
+  Cursor take(Snapshot snapshot, byte[] from, byte[] to) {
     RocksCursor cursor = poll();
     if (cursor == null) {
       cursor = new RocksCursor(db, this);
     }
-    cursor.start(snapshot, gaps, from, to);
+    cursor.start(snapshot, from, to);
     return cursor;
   }
 

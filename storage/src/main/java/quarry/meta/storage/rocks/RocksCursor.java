@@ -36,10 +36,6 @@ final class RocksCursor implements Cursor {
   private byte @Nullable [] from;
 
   private byte[] to = {};
-  private Gaps gaps = Gaps.NONE;
-
-  /** The gap at whose start the iterator will stop, if that comes before the range's end. */
-  private Gaps.@Nullable Gap gapAhead;
 
   private final byte[] key = new byte[MAX_BOUND_BYTES];
   private byte[] value = new byte[256];
@@ -56,10 +52,12 @@ final class RocksCursor implements Cursor {
     iterator = db.newIterator(options);
   }
 
-  void start(Snapshot snapshot, Gaps gaps, byte[] from, byte[] to) {
-    this.gaps = gaps;
+  void start(Snapshot snapshot, byte[] from, byte[] to) {
     this.from = from;
     this.to = to;
+    int length = Math.min(to.length, MAX_BOUND_BYTES);
+    boundBytes.put(0, to, 0, length);
+    bound.setLength(length);
     seeksBeforeStepping = 0;
     try {
       iterator.refresh(snapshot);
@@ -75,7 +73,7 @@ final class RocksCursor implements Cursor {
       return seek(from);
     }
     iterator.next();
-    return arrive() || (gapAhead != null && jumpTo(gapAhead.end()));
+    return arrive();
   }
 
   @Override
@@ -92,7 +90,11 @@ final class RocksCursor implements Cursor {
       seeksBeforeStepping = SEEKS_AFTER_FAILED_STEPS;
     }
     from = null;
-    return jumpTo(target);
+    if (!Keys.isBelow(target, to)) {
+      return false;
+    }
+    iterator.seek(target);
+    return arrive();
   }
 
   @Override
@@ -126,26 +128,6 @@ final class RocksCursor implements Cursor {
     iterator.close();
     options.close();
     bound.close();
-  }
-
-  /** Seeks in one stretch between gaps after another, until one has a row. */
-  private boolean jumpTo(byte[] target) {
-    while (Keys.isBelow(target, to)) {
-      Gaps.Gap gap = gaps.atOrAfter(target);
-      gapAhead = gap != null && Keys.isBelow(gap.start(), to) ? gap : null;
-      byte[] limit = gapAhead == null ? to : gapAhead.start();
-      if (Keys.isBelow(target, limit)) {
-        int length = Math.min(limit.length, MAX_BOUND_BYTES);
-        boundBytes.put(0, limit, 0, length);
-        bound.setLength(length);
-        iterator.seek(target);
-        if (arrive()) {
-          return true;
-        }
-      }
-      target = gapAhead == null ? to : gapAhead.end();
-    }
-    return false;
   }
 
   private void fetchValue() {

@@ -70,8 +70,7 @@ final class RocksSettings {
     Properties tables = new Properties();
     // Batches are sorted, so each insert can start from where the one before it ended.
     tables.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
-    // Deletes in random order leave no gaps to jump over, so RocksDB has to be rid of them soon.
-
+    // The namespace remembers its gaps only for a while, so RocksDB has to be rid of deletes soon.
     tables.setProperty("memtable_op_scan_flush_trigger", Integer.toString(DENSE_DELETES));
     try (DBOptions database = new DBOptions();
         ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables);

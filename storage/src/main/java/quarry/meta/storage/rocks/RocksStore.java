@@ -57,7 +57,6 @@ public final class RocksStore implements OrderedStore {
   private final Options options;
   private final RocksDB db;
   private final CursorPool cursors;
-  private final GapFinder gapFinder;
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
@@ -75,10 +74,8 @@ public final class RocksStore implements OrderedStore {
     this.options = options;
     this.db = db;
     this.cursors = new CursorPool(db);
-    this.gapFinder = new GapFinder(db);
     this.writer = new BatchWriter(db, options);
-    this.recent =
-        new WriteBehind(new RocksView(db, cursors, Gaps.NONE), batchBytes, this::writeBatch);
+    this.recent = new WriteBehind(new RocksView(db, cursors), batchBytes, this::writeBatch);
   }
 
   /**
@@ -209,13 +206,12 @@ public final class RocksStore implements OrderedStore {
   /** On the {@link WriteBehind} thread. */
   private StoreView writeBatch(List<Row> sorted, long bytes) {
     writer.write(sorted, bytes);
-    gapFinder.written(sorted);
     bytesSinceSweep += bytes;
     if (bytesSinceSweep >= BYTES_PER_CURSOR_SWEEP) {
       bytesSinceSweep = 0;
       cursors.clear();
     }
-    return new RocksView(db, cursors, gapFinder.gaps());
+    return new RocksView(db, cursors);
   }
 
   private void startFlush() {

@@ -12,12 +12,10 @@ import quarry.meta.namespace.store.StoreView;
 final class RocksView implements StoreView {
   private final RocksDB db;
   private final CursorPool cursors;
-  private final Gaps gaps;
   private final Snapshot snapshot;
   private final ReadOptions options;
 
-  RocksView(RocksDB db, CursorPool cursors, Gaps gaps) {
-    this.gaps = gaps;
+  RocksView(RocksDB db, CursorPool cursors) {
     this.db = db;
     this.cursors = cursors;
     this.snapshot = db.getSnapshot();
@@ -35,7 +33,7 @@ final class RocksView implements StoreView {
 
   @Override
   public Cursor cursor(byte[] from, byte[] to) {
-    return cursors.take(snapshot, gaps, from, to);
+    return cursors.take(snapshot, from, to);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package quarry.meta.storage.rocks;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,15 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.codec.Keys;
@@ -66,29 +61,6 @@ class RocksStoreTest {
       store.write(List.of(new Row(key, key)));
       store.flush();
       assertThat(store.getFlushed(key)).isEqualTo(key);
-    }
-  }
-
-  @Test
-  void deletesInNearlyListingOrderMergeIntoOneGap() throws RocksDBException {
-    List<byte[]> keys =
-        IntStream.range(0, 20_001).mapToObj(i -> Keys.numbered((byte) 1, i)).toList();
-    List<byte[]> order = new ArrayList<>(keys.subList(0, 20_000));
-    IntStream.range(0, 200)
-        .forEach(i -> Collections.shuffle(order.subList(100 * i, 100 * i + 100), new Random(i)));
-    try (RocksDB db = RocksDB.open(folder.toString())) {
-      for (byte[] key : keys) {
-        db.put(key, key);
-      }
-      GapFinder finder = new GapFinder(db);
-      for (byte[] key : order) {
-        db.delete(key);
-        finder.written(List.of(new Row(key, null)));
-      }
-
-      Gaps.Gap gap = requireNonNull(finder.gaps().atOrAfter(keys.get(300)));
-      assertThat(Keys.isBelow(gap.start(), keys.get(300))).isTrue();
-      assertThat(gap.end()).isEqualTo(keys.getLast());
     }
   }
 
@@ -180,7 +152,7 @@ class RocksStoreTest {
     return rows;
   }
 
-  /** Deletes neighbours, which is what makes gaps. */
+  /** Deletes neighbours, as a job does. */
   private static List<Row> deleteRun(StoreView view, Random random) {
     List<Row> rows = new ArrayList<>();
     try (Cursor cursor = view.cursor(randomKey(random), new byte[] {-1})) {
