@@ -25,7 +25,7 @@ final class TuningOptions {
       converter = SizeConverter.class,
       description =
           "Memory outside the heap. A listener holds all records there if they fit, at about 95"
-              + " bytes a key. Default: 5/8 of what the heap leaves, up to 16 GiB.")
+              + " bytes a key. Default: 5/8 of what the JVM leaves, up to 16 GiB.")
   private long memory;
 
   @Option(

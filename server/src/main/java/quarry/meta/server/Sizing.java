@@ -20,6 +20,9 @@ final class Sizing {
   /** A node that crashes replays up to twice this much, which takes a second or two. */
   private static final long MAX_BATCH_BYTES = 128 << 20;
 
+  /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
+  private static final long RUNTIME_BYTES = 192 << 20;
+
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
 
@@ -81,10 +84,10 @@ final class Sizing {
         new SecureRandom()::nextLong);
   }
 
-  /** Most of what the heap leaves, up to what about 170 million keys need. */
+  /** Most of what the JVM leaves, up to what about 170 million keys need. */
   static long defaultMemoryBytes() {
     long heap = Runtime.getRuntime().maxMemory();
-    long spare = (machineBytes() - heap) / 8 * 5;
+    long spare = (machineBytes() - heap - RUNTIME_BYTES) / 8 * 5;
     return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, Math.min(16L << 30, 8 * heap));
   }
 

@@ -31,6 +31,11 @@ public final class BackgroundThreads {
   /** A sixth of a core against one busy thread, so that background work is never starved. */
   private static final int NICENESS = 7;
 
+  /** Readers of the disk are many, and must not crowd out the event loops or the apply step. */
+  private static final String READER_PREFIX = "read-";
+
+  private static final int READER_NICENESS = 5;
+
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -52,9 +57,10 @@ public final class BackgroundThreads {
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
         for (int id : live) {
-          if (!known.contains(id) && isBackground(id)) {
+          int niceness = known.contains(id) ? 0 : nicenessOf(id);
+          if (niceness > 0) {
             // This fails only if the thread has just ended.
-            int _ = (int) setPriority.invokeExact(PRIO_PROCESS, id, own + NICENESS);
+            int _ = (int) setPriority.invokeExact(PRIO_PROCESS, id, own + niceness);
           }
         }
         known = live;
@@ -72,12 +78,15 @@ public final class BackgroundThreads {
     return ids;
   }
 
-  private static boolean isBackground(int id) {
+  private static int nicenessOf(int id) {
     try {
       String name = Files.readString(TASKS.resolve(id + "/comm"));
-      return NAME_PREFIXES.stream().anyMatch(name::startsWith);
+      if (name.startsWith(READER_PREFIX)) {
+        return READER_NICENESS;
+      }
+      return NAME_PREFIXES.stream().anyMatch(name::startsWith) ? NICENESS : 0;
     } catch (IOException ended) {
-      return false;
+      return 0;
     }
   }
 

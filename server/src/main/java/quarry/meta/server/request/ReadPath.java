@@ -19,10 +19,10 @@ import quarry.meta.server.state.LiveState;
  * a worker. Called on that loop, except for {@link #wake}.
  */
 final class ReadPath {
-  /** Each batch is a few hundred microseconds of work when its data is in memory. */
-  private static final int STATS_PER_BATCH = 24;
+  /** A batch's reads wait for the disk in turn, so it takes a millisecond or two if all miss. */
+  private static final int STATS_PER_BATCH = 8;
 
-  private static final int LISTS_PER_BATCH = 4;
+  private static final int LISTS_PER_BATCH = 2;
 
   /** For reads whose index is fixed by a pin or a cursor. The node's lag limit still applies. */
   private static final long ANY_STALENESS = Long.MAX_VALUE;

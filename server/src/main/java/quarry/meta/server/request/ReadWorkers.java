@@ -14,10 +14,10 @@ import java.util.concurrent.TimeUnit;
 public final class ReadWorkers implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** More threads than cores, since a read that misses memory leaves its core idle. */
-  private final ExecutorService stats = pool("stat", Math.clamp(2L * CORES, 2, 16), 2048, 4);
+  /** A read that misses memory leaves its core idle, and a disk is fastest with many at once. */
+  private final ExecutorService stats = pool("read-stat", Math.clamp(8L * CORES, 8, 64), 4096, 4);
 
-  private final ExecutorService lists = pool("list", Math.clamp(2L * CORES, 2, 16), 2048, 3);
+  private final ExecutorService lists = pool("read-list", Math.clamp(4L * CORES, 4, 32), 4096, 3);
 
   /** Mirrors and exports get at most half of the cores. */
   private final ExecutorService scans = pool("scan", Math.clamp(CORES / 2, 1, 8), 256, 2);

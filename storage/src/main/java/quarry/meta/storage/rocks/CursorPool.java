@@ -10,7 +10,7 @@ import quarry.meta.namespace.store.Cursor;
 /** Idle cursors. Any thread may take and give back. */
 final class CursorPool {
   /** More than a node has reading threads. */
-  private static final int MAX_IDLE = 32;
+  private static final int MAX_IDLE = 64;
 
   private final RocksDB db;
 
