@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.storage.Disk;
@@ -27,6 +28,12 @@ final class SegmentSupply implements AutoCloseable {
   /** Zeros are synced in pieces, so that a log sync never queues behind many of them. */
   private static final int FILL_BYTES = 1 << 20;
 
+  /**
+   * A log that fills a segment sooner than this syncs in large groups, which gain little from the
+   * zeros, and it needs the disk for itself.
+   */
+  private static final long BUSY_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final SecureRandom random = new SecureRandom();
   private final Disk disk;
   private final Path folder;
@@ -38,6 +45,7 @@ final class SegmentSupply implements AutoCloseable {
   private long nextSequence;
   private @Nullable Blank spare;
   private boolean preparing;
+  private long takenNanos = System.nanoTime() - BUSY_SEGMENT_NANOS;
 
   SegmentSupply(
       Disk disk,
@@ -56,9 +64,12 @@ final class SegmentSupply implements AutoCloseable {
   synchronized Blank take() throws IOException {
     Blank blank = spare != null ? spare : publish(create("bare.tmp", 0));
     spare = null;
+    long now = System.nanoTime();
+    int bytes = now - takenNanos < BUSY_SEGMENT_NANOS ? 0 : fillToBytes;
+    takenNanos = now;
     if (!preparing) {
       preparing = true;
-      worker.submit(this::prepare);
+      worker.submit(() -> prepare(bytes));
     }
     return blank;
   }
@@ -86,8 +97,8 @@ final class SegmentSupply implements AutoCloseable {
         });
   }
 
-  private void prepare() throws IOException {
-    Path filled = create("spare.tmp", fillToBytes);
+  private void prepare(int bytes) throws IOException {
+    Path filled = create("spare.tmp", bytes);
     synchronized (this) {
       spare = publish(filled);
       preparing = false;
