@@ -65,6 +65,11 @@ public final class PageCache {
     shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
+  /** Forgets every page, and costs nothing until the next is offered. Never overlaps an apply. */
+  public void forget() {
+    watches.forget();
+  }
+
   public void clear() {
     shards.clear();
   }

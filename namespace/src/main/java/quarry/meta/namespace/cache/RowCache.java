@@ -3,6 +3,7 @@ package quarry.meta.namespace.cache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
@@ -20,8 +21,18 @@ public final class RowCache {
   /** Room for every object, even with long keys and many misses. */
   private static final int WANTED_BYTES_PER_OBJECT = 400;
 
+  /** Room for about 100,000 buckets. */
+  private static final int BUCKET_BYTES = 8 << 20;
+
+  private static final int FETCHED_TOGETHER = 64;
+
   private final Shards shards;
   private final long maxObjects;
+
+  private volatile boolean bucketsOnly;
+
+  /** Only a hint: a follower never fills it, and has nothing to prefetch. */
+  private boolean filled;
 
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
@@ -70,22 +81,56 @@ public final class RowCache {
     Shards.Shard shard = shards.of(key);
     synchronized (shard) {
       // A later change may have been to this key, and have found no entry to correct.
-      if (shard.lastChangeIndex <= index) {
+      if (shard.lastChangeIndex <= index && keeps(key)) {
         shard.ring.put(key, value == null ? ABSENT : value, index);
       }
+    }
+    if (!filled) {
+      filled = true;
     }
   }
 
   /** Notes changes that readers will see from {@code index} on. On the apply thread. */
   public void apply(List<Effect> effects, long index, long objects) {
+    for (int from = 0; from < effects.size(); from += FETCHED_TOGETHER) {
+      applyGroup(effects.subList(from, Math.min(effects.size(), from + FETCHED_TOGETHER)), index);
+    }
+    shards.growTowards(bucketsOnly ? BUCKET_BYTES : objects * WANTED_BYTES_PER_OBJECT);
+  }
+
+  /**
+   * Stops or resumes keeping objects, which a replica with a copy of all rows does not look for
+   * here. Never overlaps {@link #apply}.
+   *
+   * @param index the newest that has been applied
+   */
+  public void keepBucketsOnly(boolean wanted, long index) {
+    if (wanted != bucketsOnly) {
+      // No object is offered while the shards are emptied, and no older one afterwards.
+      bucketsOnly = true;
+      shards.restart(index);
+      bucketsOnly = wanted;
+    }
+  }
+
+  private boolean keeps(RowKey key) {
+    return !bucketsOnly || key.bytes()[0] != Keys.OBJECT;
+  }
+
+  private void applyGroup(List<Effect> effects, long index) {
+    if (filled && !bucketsOnly) {
+      prefetch(effects.stream().map(Effect::key).toList());
+    }
     for (Effect effect : effects) {
+      if (!keeps(effect.key())) {
+        continue;
+      }
       Shards.Shard shard = shards.of(effect.key());
       synchronized (shard) {
         shard.lastChangeIndex = index;
         shard.ring.replace(effect.key(), effect.after() == null ? ABSENT : effect.after(), index);
       }
     }
-    shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
   public void clear() {

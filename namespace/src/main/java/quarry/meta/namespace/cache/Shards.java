@@ -66,6 +66,18 @@ final class Shards {
     }
   }
 
+  /** Starts again small and empty, as if every key had changed at an index. */
+  void restart(long index) {
+    shardBytes = shardBytesFor(0);
+    grown = shards.length;
+    for (Shard shard : shards) {
+      synchronized (shard) {
+        shard.lastChangeIndex = index;
+        resize(shard, shardBytes);
+      }
+    }
+  }
+
   /** Gives the memory back, so that a successor can have it. */
   void clear() {
     for (Shard shard : shards) {

@@ -132,6 +132,7 @@ public final class AppliedState {
         return false;
       }
       if (resident.view() != null) {
+        pageCache.forget();
         publish(views.position());
       }
       return true;
@@ -189,6 +190,7 @@ public final class AppliedState {
   }
 
   private void publish(Position position) {
+    rowCache.keepBucketsOnly(resident.view() != null, position.index());
     views.publish(new View(position, store.view(), census.gaps(), resident.view()));
   }
 
