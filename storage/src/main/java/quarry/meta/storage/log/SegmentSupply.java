@@ -29,10 +29,10 @@ final class SegmentSupply implements AutoCloseable {
   private static final int FILL_BYTES = 1 << 20;
 
   /**
-   * A log that fills a segment sooner than this syncs in large groups, which gain little from the
-   * zeros, and it needs the disk for itself.
+   * A log that grows faster than this syncs in large groups, which gain little from the zeros, and
+   * it needs the disk for itself.
    */
-  private static final long BUSY_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long BUSY_BYTES_PER_SECOND = 16 << 20;
 
   private final SecureRandom random = new SecureRandom();
   private final Disk disk;
@@ -45,7 +45,7 @@ final class SegmentSupply implements AutoCloseable {
   private long nextSequence;
   private @Nullable Blank spare;
   private boolean preparing;
-  private long takenNanos = System.nanoTime() - BUSY_SEGMENT_NANOS;
+  private long busyUntilNanos = System.nanoTime();
 
   SegmentSupply(
       Disk disk,
@@ -65,8 +65,8 @@ final class SegmentSupply implements AutoCloseable {
     Blank blank = spare != null ? spare : publish(create("bare.tmp", 0));
     spare = null;
     long now = System.nanoTime();
-    int bytes = now - takenNanos < BUSY_SEGMENT_NANOS ? 0 : fillToBytes;
-    takenNanos = now;
+    int bytes = now - busyUntilNanos < 0 ? 0 : fillToBytes;
+    busyUntilNanos = now + TimeUnit.SECONDS.toNanos(fillToBytes) / BUSY_BYTES_PER_SECOND;
     if (!preparing) {
       preparing = true;
       worker.submit(() -> prepare(bytes));
