@@ -17,6 +17,7 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
+import quarry.meta.server.request.Rehearsal;
 import quarry.meta.server.request.WritePath;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
@@ -58,6 +59,9 @@ final class ReplicaHost {
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes = lifetime.keep(new WritePath(state, core, this::fail));
+    if (sizing.isVoter()) {
+      lifetime.keep(new Rehearsal(state, writes, this::fail));
+    }
     peers =
         new PeerNetwork(
             config.clusterId(),

@@ -97,6 +97,10 @@ public final class WritePath implements AutoCloseable {
     decider.execute(this::endEpoch);
   }
 
+  boolean isLeading() {
+    return leading;
+  }
+
   /** Whether writes are waiting to be decided. */
   public boolean isBusy() {
     return !inbox.isEmpty() || unfinishedReads.get() > 0;
