@@ -47,6 +47,7 @@ public final class ListenerReplica extends AbstractReplica {
     ReadChecks checks = parts.checks();
     if (tree.parent() != null) {
       route = tree.checkRoute();
+      checks.keepApart(route == CheckRoute.VOTERS ? tree.probeGapNanos() : 0);
     }
     checks.route(tree.parent(), route);
     checks.send(host.clock().nanos());

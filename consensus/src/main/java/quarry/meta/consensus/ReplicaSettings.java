@@ -15,6 +15,7 @@ import java.util.List;
  *     one entry; windows are multiples of it
  * @param pace zero, or for a listener short of processor time, how far apart to keep its checks and
  *     its batches of entries. It trades that much latency at each level for far fewer packets.
+ * @param probesPerSecond how often all busy listeners together may ask the leader
  */
 public record ReplicaSettings(
     Peer self,
@@ -24,9 +25,13 @@ public record ReplicaSettings(
     int maxChildren,
     long snapshotBytesPerSecond,
     int batchBytes,
-    Duration pace) {
+    Duration pace,
+    int probesPerSecond) {
   /** Occupies a gigabit link for 1 ms, which is as long as a check should wait behind it. */
   public static final int DEFAULT_BATCH_BYTES = 128 << 10;
+
+  /** A core's worth where packets are dearest, at some 60 microseconds each way. */
+  public static final int DEFAULT_PROBES_PER_SECOND = 8000;
 
   /** Beyond this, a few levels of the tree would use up the lag limit. */
   public static final Duration MAX_PACE = Duration.ofMillis(50);
@@ -46,7 +51,8 @@ public record ReplicaSettings(
         || !maxLag.isPositive()
         || maxChildren < 1
         || snapshotBytesPerSecond < 1
-        || batchBytes < 1) {
+        || batchBytes < 1
+        || probesPerSecond < 1) {
       throw new IllegalArgumentException("a replica's limits must be positive");
     }
   }

@@ -71,7 +71,8 @@ final class Sizing {
         ReplicaSettings.DEFAULT_BATCH_BYTES,
         !isVoter() && Runtime.getRuntime().availableProcessors() == 1
             ? ONE_CORE_PACE
-            : Duration.ZERO);
+            : Duration.ZERO,
+        ReplicaSettings.DEFAULT_PROBES_PER_SECOND);
   }
 
   /** A voter keeps its memory for writes in flight, and serves few reads. */

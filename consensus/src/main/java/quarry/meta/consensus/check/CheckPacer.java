@@ -36,6 +36,7 @@ final class CheckPacer {
   private long awaitedId;
   private long answeredId;
   private long roundTripNanos;
+  private long leastGapNanos;
   private boolean requested;
   private boolean atOnce = true;
 
@@ -56,6 +57,21 @@ final class CheckPacer {
     atOnce = true;
   }
 
+  /** Keeps a busy node's checks this far apart, however short the round trip. */
+  void keepApart(long nanos) {
+    leastGapNanos = nanos;
+  }
+
+  /** Whether reads arrive during checks, so that the check now due will soon have a successor. */
+  boolean isBusy() {
+    return requested && !atOnce;
+  }
+
+  /** Whether a check has taken clearly longer than most. */
+  boolean isLate(CheckStart check, long now) {
+    return now - check.nanos() > roundTripNanos * 3 / 2;
+  }
+
   /** Whether a read is waiting for a check to start or to be answered. */
   boolean isAwaited() {
     return requested || answeredId < awaitedId;
@@ -66,7 +82,7 @@ final class CheckPacer {
       return now;
     }
     if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
-      long gap = roundTripNanos / CHECKS_PER_ROUND_TRIP;
+      long gap = Math.max(leastGapNanos, roundTripNanos / CHECKS_PER_ROUND_TRIP);
       return lastStartNanos + Math.max(paceNanos, Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS));
     }
     return lastStartNanos + (isAwaited() ? RETRY_NANOS + 4 * paceNanos : idleIntervalNanos);

@@ -4,10 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
@@ -30,15 +32,21 @@ final class QuorumGatherer {
   /** More than the checks that pacing lets overlap. Dropping a report only delays its check. */
   private static final int MAX_REPORTS = 32;
 
+  /** Then all are asked again, in case others have become quicker. */
+  private static final int THRIFTY_CHECKS = 64;
+
   /** A good check, and the entry that reads which waited for it must see. */
   record Outcome(long checkId, Position commit) {}
 
   private record Reply(long checkId, ProbeReply reply) {}
 
-  private record Report(long checkId, long term, Position commit, Membership membership) {}
+  private record Report(
+      long checkId, String leaderId, long term, Position commit, Membership membership) {}
 
   private final KnownVoters knownVoters;
-  private final Map<String, Reply> newestReplies = new HashMap<>();
+
+  /** In order of arrival. */
+  private final LinkedHashMap<String, Reply> newestReplies = new LinkedHashMap<>();
 
   /** Of the highest term reported, in order of check id. */
   private final Deque<Report> reports = new ArrayDeque<>();
@@ -48,6 +56,11 @@ final class QuorumGatherer {
   private long membershipFingerprint;
   private long goodCheckId;
 
+  /** The first quorum to answer a check that went to all, or empty while one is awaited. */
+  private List<Peer> promptVoters = List.of();
+
+  private long askedAllInCheckId;
+
   QuorumGatherer(KnownVoters knownVoters) {
     this.knownVoters = knownVoters;
   }
@@ -56,8 +69,24 @@ final class QuorumGatherer {
     return Probe.newBuilder().setKnownMembership(membershipFingerprint).build();
   }
 
+  /**
+   * Whom to probe. Any choice is safe, since only replies make a check good.
+   *
+   * @param thrifty whether a bare quorum will do, since the next check can make up for a slow voter
+   */
+  List<Peer> votersToAsk(long checkId, boolean thrifty) {
+    if (thrifty && !promptVoters.isEmpty() && checkId - askedAllInCheckId < THRIFTY_CHECKS) {
+      return promptVoters;
+    }
+    if (!promptVoters.isEmpty()) {
+      promptVoters = List.of();
+      askedAllInCheckId = checkId;
+    }
+    return allVoters();
+  }
+
   /** The leader first, since no check can do without it. */
-  List<Peer> votersToAsk() {
+  private List<Peer> allVoters() {
     List<Peer> voters = new ArrayList<>(knownVoters.peers());
     for (Member member : membership.getMembersList()) {
       Peer voter = new Peer(member.getId(), member.getAddress());
@@ -79,15 +108,18 @@ final class QuorumGatherer {
     }
     Reply before = newestReplies.get(voterId);
     if (before == null || checkId >= before.checkId()) {
-      newestReplies.put(voterId, new Reply(checkId, reply));
+      newestReplies.putLast(voterId, new Reply(checkId, reply));
     }
     if (reply.hasLeader() && reply.getTerm() >= leaderTerm) {
       onReport(voterId, checkId, reply.getTerm(), reply.getLeader());
     }
     Outcome newestGood = null;
-    while (!reports.isEmpty() && hasQuorum(reports.getFirst())) {
+    while (!reports.isEmpty() && hasQuorum(reports.getFirst(), _ -> true)) {
       Report report = reports.removeFirst();
       goodCheckId = report.checkId();
+      if (promptVoters.isEmpty() && goodCheckId >= askedAllInCheckId) {
+        promptVoters = firstQuorum(report);
+      }
       newestGood = new Outcome(report.checkId(), report.commit());
     }
     return newestGood;
@@ -111,17 +143,30 @@ final class QuorumGatherer {
       if (reports.size() == MAX_REPORTS) {
         reports.removeLast();
       }
-      reports.addLast(new Report(checkId, term, report.getCommit(), membership));
+      reports.addLast(new Report(checkId, leaderId, term, report.getCommit(), membership));
     }
   }
 
-  private boolean hasQuorum(Report report) {
+  /** The leader, and as many of the voters that agreed first as it needed. */
+  private List<Peer> firstQuorum(Report report) {
+    Set<String> ids = new HashSet<>(Set.of(report.leaderId()));
+    newestReplies.forEach(
+        (voterId, reply) -> {
+          if (reply.checkId() >= report.checkId() && !hasQuorum(report, ids::contains)) {
+            ids.add(voterId);
+          }
+        });
+    return allVoters().stream().filter(voter -> ids.contains(voter.id())).toList();
+  }
+
+  private boolean hasQuorum(Report report, Predicate<String> counted) {
     return Quorum.isMet(
         report.membership(),
         voterId -> {
           Reply newest = newestReplies.get(voterId);
           boolean agrees =
               newest != null
+                  && counted.test(voterId)
                   && newest.checkId() >= report.checkId()
                   && newest.reply().getTerm() <= report.term();
           return agrees ? Objects.requireNonNull(newest).reply().getStanding() : null;

@@ -102,6 +102,11 @@ public final class ReadChecks {
     route = newRoute;
   }
 
+  /** Takes this node's share of the probes that the leader can bear, as a gap between checks. */
+  public void keepApart(long nanos) {
+    pacer.keepApart(nanos);
+  }
+
   public void onMessage(Peer from, boolean fromVoter, CheckMessage message) {
     boolean ours = message.getAskerRun() == run && message.getCheckId() < gate.ticket();
     switch (message.getKindCase()) {
@@ -166,6 +171,8 @@ public final class ReadChecks {
     boolean asksVoters =
         route == CheckRoute.VOTERS
             || (route == CheckRoute.PARENT_THEN_VOTERS && !idle && isParentLate(now));
+    boolean thrifty =
+        pacer.isBusy() && (unanswered.isEmpty() || !pacer.isLate(unanswered.getFirst(), now));
     CheckStart check = gate.startCheck();
     pacer.started(check);
     if (unanswered.size() == MAX_QUEUED) {
@@ -176,7 +183,7 @@ public final class ReadChecks {
         CheckMessage.newBuilder().setAskerRun(run).setCheckId(check.id());
     if (asksVoters) {
       CheckMessage probe = message.setProbe(gatherer.probe()).build();
-      gatherer.votersToAsk().forEach(voter -> sendDirect(voter, probe));
+      gatherer.votersToAsk(check.id(), thrifty).forEach(voter -> sendDirect(voter, probe));
     }
     if (parent != null && (route != CheckRoute.VOTERS || worried)) {
       sendInStream(parent, message.setRequest(CheckRequest.newBuilder().setIdle(idle)).build());

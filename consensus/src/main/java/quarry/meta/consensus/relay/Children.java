@@ -25,10 +25,10 @@ import quarry.meta.consensus.wire.RelayMessage;
  */
 final class Children {
   /**
-   * A voter's children save a round trip by asking all the voters themselves. Beyond this many to a
-   * voter, their packets delay the leader by more than that, and every write too.
+   * A voter's children save a round trip by asking the voters themselves. If they would have to
+   * wait longer than this for their turn, the voter had better ask for all of them.
    */
-  private static final int MAX_DIRECT_ASKERS = 3;
+  private static final long MAX_PROBE_GAP_MICROS = 4000;
 
   /** Many pings long, since dropping a child that has only paused gains nothing. */
   private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
@@ -259,6 +259,7 @@ final class Children {
       return;
     }
     child.toldRank = rank;
+    long probeGapMicros = probeGapMicros();
     Feeding.Builder feeding =
         Feeding.newBuilder()
             .setFollowSentNanos(child.lastFollow.getSentNanos())
@@ -266,10 +267,17 @@ final class Children {
             .addAllPath(path)
             .setRank(rank)
             .setCommitIndex(node.progress().commitIndex())
-            .setMergesChecks(children.size() > MAX_DIRECT_ASKERS)
+            .setMergesChecks(probeGapMicros > MAX_PROBE_GAP_MICROS)
+            .setProbeGapMicros((int) Math.min(probeGapMicros, MAX_PROBE_GAP_MICROS))
             .setMove(child.displaced || handingOver)
             .setVoters(node.voters().view());
     node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));
+  }
+
+  /** Each follower divides an equal share of the leader's probes among its children. */
+  private long probeGapMicros() {
+    int followers = Math.max(1, node.voters().peers().size() - 1);
+    return SECONDS.toMicros((long) children.size() * followers) / node.settings().probesPerSecond();
   }
 
   private void refuse(Peer asker, long subscription, FeedRefusal.Reason reason) {

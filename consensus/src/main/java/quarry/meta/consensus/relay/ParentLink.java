@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -77,6 +78,10 @@ final class ParentLink {
 
   boolean mergesChecks() {
     return newest.getMergesChecks();
+  }
+
+  long probeGapNanos() {
+    return MICROSECONDS.toNanos(newest.getProbeGapMicros());
   }
 
   boolean isAskedToMove() {

@@ -64,6 +64,12 @@ public final class RelayTree {
     return link.mergesChecks() ? CheckRoute.PARENT_THEN_VOTERS : CheckRoute.VOTERS;
   }
 
+  /** How far apart the parent wants this node's probes of the voters. */
+  public long probeGapNanos() {
+    ParentLink link = uplink.parent();
+    return link == null ? 0 : link.probeGapNanos();
+  }
+
   public List<Peer> children() {
     return children.peers();
   }

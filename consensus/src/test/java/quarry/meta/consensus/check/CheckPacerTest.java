@@ -29,6 +29,18 @@ class CheckPacerTest {
   }
 
   @Test
+  void aBusyNodeKeepsToItsShareOfTheLeader() {
+    pacer.keepApart(MILLISECONDS.toNanos(3));
+    pacer.request();
+    assertThat(pacer.isBusy()).isFalse();
+    start(1, 0);
+    pacer.request();
+
+    assertThat(pacer.isBusy()).isTrue();
+    assertThat(pacer.nextStartNanos(1)).isEqualTo(MILLISECONDS.toNanos(3));
+  }
+
+  @Test
   void anIdleCheckInFlightDoesNotDelayARead() {
     start(1, 0);
     pacer.request();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.LeaderReport;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.ProbeReply;
@@ -61,6 +62,27 @@ class QuorumGathererTest {
     gatherer.onReply("b", 1, follower("b", 3));
 
     assertThat(gatherer.onReply("c", 1, leader("c", 3))).isNotNull();
+  }
+
+  @Test
+  void aThriftyCheckAsksOnlyTheQuorumThatAnsweredFirst() {
+    gatherer.onReply("c", 1, follower("c", 2));
+    gatherer.onReply("b", 1, follower("b", 2));
+    gatherer.onReply("a", 1, leader("a", 2));
+
+    assertThat(gatherer.votersToAsk(2, true)).extracting(Peer::id).containsExactly("a", "c");
+  }
+
+  @Test
+  void afterALateCheckAllAreAskedUntilOneOfThoseChecksIsGood() {
+    gatherer.onReply("a", 1, leader("a", 2));
+    gatherer.onReply("b", 1, follower("b", 2));
+
+    assertThat(gatherer.votersToAsk(2, false)).hasSize(3);
+    assertThat(gatherer.votersToAsk(3, true)).hasSize(3);
+    gatherer.onReply("a", 2, leader("a", 2));
+    gatherer.onReply("c", 2, follower("c", 2));
+    assertThat(gatherer.votersToAsk(4, true)).extracting(Peer::id).containsExactly("a", "c");
   }
 
   private static ProbeReply follower(String startId, long term) {

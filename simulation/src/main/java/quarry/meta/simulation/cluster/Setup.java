@@ -28,6 +28,9 @@ public record Setup(
     boolean mixedPaces,
     WriteLimits writeLimits) {
 
+  /** So few a second that a follower with four children merges their checks. */
+  private static final int PROBES_PER_FOLLOWER = 750;
+
   public static Setup random(Dice dice) {
     int listeners = dice.pick(List.of(0, 0, 0, 1, 1, 1, 1, 2, 2, 3, 5, 7));
     // A wide tree makes followers merge their children's checks.
@@ -100,7 +103,8 @@ public record Setup(
         maxChildren,
         snapshotBytesPerSecond,
         batchBytes,
-        voter ? Duration.ZERO : paceOf(self));
+        voter ? Duration.ZERO : paceOf(self),
+        PROBES_PER_FOLLOWER * Math.max(1, voters - 1));
   }
 
   /** A third of the listeners of a random set-up have a pace, of up to 20 ms. */

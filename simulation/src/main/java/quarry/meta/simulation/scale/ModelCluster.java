@@ -178,7 +178,8 @@ final class ModelCluster {
             voter ? model.voterChildren() : model.listenerChildren(),
             Model.CHECKPOINT_BYTES_PER_SECOND,
             ReplicaSettings.DEFAULT_BATCH_BYTES,
-            Duration.ofMillis(voter ? 0 : model.paceMillis()));
+            Duration.ofMillis(voter ? 0 : model.paceMillis()),
+            ReplicaSettings.DEFAULT_PROBES_PER_SECOND);
     ModelNode node = new ModelNode(this, settings, voter);
     network.attach(node);
     return node;
