@@ -119,7 +119,8 @@ public final class Namespace implements AutoCloseable {
 
   /** Answers a stat, listing, scan, pin or read-index request. May wait for the disk. */
   public Reply read(Request request) {
-    return reads.read(request);
+    Reply listed = request.hasListObjects() ? quickReads.readLong(request.getListObjects()) : null;
+    return listed != null ? listed : reads.read(request);
   }
 
   /** As {@link #read} if the answer is in memory, and otherwise null. Never waits for the disk. */

@@ -3,6 +3,7 @@ package quarry.meta.namespace.read;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
@@ -26,6 +27,11 @@ public final class QuickReads {
   private static final int MAX_LEAVES = 24;
 
   private static final int MAX_FLAT_KEYS = 200;
+
+  private static final int MAX_TRIES = 4;
+
+  /** An apply step normally publishes its view well within this. */
+  private static final long RETRY_PAUSE_NANOS = 200_000;
 
   private final AppliedState state;
   private final Tokens tokens;
@@ -52,6 +58,34 @@ public final class QuickReads {
       replies[i] = read(view, requests.get(i), keys[i], leaves[i]);
     }
     return replies;
+  }
+
+  /**
+   * Answers a listing of any length from the resident rows, or returns null. If a write changes one
+   * of its pages meanwhile it starts again, which is much cheaper than a cursor on the store. Not
+   * for an event loop, since it may take a millisecond.
+   */
+  public @Nullable Reply readLong(ListObjects request) {
+    ByteString startAfter = request.getPinId() == 0 ? tokens.startAfter(request) : null;
+    for (int tries = 0; startAfter != null && tries < MAX_TRIES; tries++) {
+      View view = state.views().peek();
+      ResidentView resident = view == null ? null : view.resident();
+      if (view == null || resident == null) {
+        return null;
+      }
+      try {
+        StoreView rows = resident.over(NoDisk.INSTANCE, Integer.MAX_VALUE);
+        return reply(view, request, new Listing(request, tokens).page(rows, startAfter));
+      } catch (NoDisk.NeedsDiskException _) {
+        if (!resident.isOvertaken()) {
+          return null;
+        }
+        if (view.equals(state.views().peek())) {
+          LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the row that a request needs, or one that is likely to lie near its first. */
@@ -96,9 +130,11 @@ public final class QuickReads {
 
   private @Nullable Reply list(View view, ListObjects request) {
     ByteString page = request.getPinId() == 0 ? page(view, request) : null;
-    return page == null
-        ? null
-        : ReadReplies.page(view.index(), page, () -> bucketExists(view, request.getBucketBytes()));
+    return page == null ? null : reply(view, request, page);
+  }
+
+  private Reply reply(View view, ListObjects request, ByteString page) {
+    return ReadReplies.page(view.index(), page, () -> bucketExists(view, request.getBucketBytes()));
   }
 
   private @Nullable ByteString page(View view, ListObjects request) {

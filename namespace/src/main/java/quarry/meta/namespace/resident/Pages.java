@@ -27,6 +27,9 @@ final class Pages {
   /** Any access throws {@link IllegalStateException} once the pages are closed. */
   final MemorySegment memory;
 
+  /** The generation that is being written, or was written last. */
+  volatile long newestGeneration;
+
   private volatile int allocated;
 
   /** How many pages have memory behind them. Raised under this object's monitor. */

@@ -25,6 +25,11 @@ public final class ResidentView {
     this.height = height;
   }
 
+  /** Whether the tree has begun to change since, so that some pages may be of no use. */
+  public boolean isOvertaken() {
+    return pages.newestGeneration > generation;
+  }
+
   /**
    * Returns the buckets and objects, read from memory where possible. Closing the result does
    * nothing.

@@ -38,7 +38,7 @@ final class Tree {
 
   /** Applies rows with ascending, distinct keys, as one new generation. */
   void update(List<Row> rows) throws Pages.FullException {
-    generation++;
+    pages.newestGeneration = ++generation;
     List<Row> left = rows.size() > 1 && liesInOneLeaf(rows) ? rows : editLeaves(rows);
     if (!left.isEmpty()) {
       rewriteAll(left);
