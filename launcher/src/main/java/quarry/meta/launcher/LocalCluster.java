@@ -1,6 +1,8 @@
 package quarry.meta.launcher;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,9 @@ import quarry.meta.server.NodeConfig;
 public final class LocalCluster implements AutoCloseable {
   /** The id of Ledgerview's process. */
   public static final String LEDGERVIEW = "ledgerview";
+
+  private static final long FULL_HEAP_BYTES = 2L << 30;
+  private static final long LEAST_HEAP_BYTES = 256L << 20;
 
   /** Makes the data folder of a new cluster's voter. */
   public interface VoterCreator {
@@ -156,7 +161,7 @@ public final class LocalCluster implements AutoCloseable {
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
-      spawn(id, Commands.build(cores, profile, spec.jvmFlags, "node", "--config", config));
+      spawn(id, Commands.build(cores, profile, nodeFlags(), "node", "--config", config));
     }
     if (spec.ledgerview) {
       spawn(
@@ -172,6 +177,20 @@ public final class LocalCluster implements AutoCloseable {
               "--database",
               folder.ledgerviewDatabase().toString()));
     }
+  }
+
+  /** Nodes claim their heaps at once, so together they get at most a quarter of the machine. */
+  private List<String> nodeFlags() {
+    List<String> flags = new ArrayList<>();
+    long share =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            / 4
+            / shape.nodes();
+    if (!spec.small && share < FULL_HEAP_BYTES) {
+      flags.add("-Xmx" + Math.max(LEAST_HEAP_BYTES, share));
+    }
+    flags.addAll(spec.jvmFlags);
+    return flags;
   }
 
   private void spawn(String id, List<String> command) throws IOException {

@@ -2,8 +2,10 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
@@ -53,9 +55,27 @@ public final class QuickReads {
       keys[i] = firstKey(requests.get(i));
     }
     ResidentView resident = view.resident();
-    int[] leaves = resident == null ? new int[keys.length] : resident.locate(keys);
+    IntFunction<@Nullable Reply> stats;
+    if (resident == null) {
+      List<RowKey> rows = Arrays.stream(keys).map(RowKey::new).toList();
+      state.rowCache().prefetch(rows);
+      stats = i -> cachedStat(view, requests.get(i), rows.get(i));
+    } else {
+      int[] leaves = resident.locate(keys);
+      stats = i -> stat(view, requests.get(i), resident.get(leaves[i], keys[i], NoDisk.INSTANCE));
+    }
     for (int i = 0; i < keys.length; i++) {
-      replies[i] = read(view, requests.get(i), keys[i], leaves[i]);
+      try {
+        replies[i] =
+            switch (requests.get(i).getOperationCase()) {
+              case STAT -> stats.apply(i);
+              case LIST_OBJECTS -> list(view, requests.get(i).getListObjects());
+              case READ_INDEX -> Replies.ok(view.index());
+              default -> null;
+            };
+      } catch (NoDisk.NeedsDiskException _) {
+        replies[i] = null;
+      }
     }
     return replies;
   }
@@ -99,33 +119,14 @@ public final class QuickReads {
         list.getStartAfter().isEmpty() ? list.getPrefix() : list.getStartAfter());
   }
 
-  private @Nullable Reply read(View view, Request request, byte[] key, int leaf) {
-    try {
-      return switch (request.getOperationCase()) {
-        case STAT -> stat(view, request.getStat(), key, leaf);
-        case LIST_OBJECTS -> list(view, request.getListObjects());
-        case READ_INDEX -> Replies.ok(view.index());
-        default -> null;
-      };
-    } catch (NoDisk.NeedsDiskException _) {
-      return null;
-    }
+  private @Nullable Reply cachedStat(View view, Request request, RowKey key) {
+    byte[] cached = state.rowCache().get(key, view.index());
+    return cached == null ? null : stat(view, request, RowCache.valueOf(cached));
   }
 
-  private @Nullable Reply stat(View view, Stat request, byte[] key, int leaf) {
-    ResidentView resident = view.resident();
-    byte[] record;
-    if (resident != null) {
-      record = resident.get(leaf, key, NoDisk.INSTANCE);
-    } else {
-      byte[] cached = state.rowCache().get(new RowKey(key), view.index());
-      if (cached == null) {
-        return null;
-      }
-      record = RowCache.valueOf(cached);
-    }
+  private Reply stat(View view, Request request, byte @Nullable [] record) {
     return ReadReplies.stat(
-        view.index(), record, () -> bucketExists(view, request.getBucketBytes()));
+        view.index(), record, () -> bucketExists(view, request.getStat().getBucketBytes()));
   }
 
   private @Nullable Reply list(View view, ListObjects request) {

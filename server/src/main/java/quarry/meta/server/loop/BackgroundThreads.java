@@ -25,11 +25,16 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundThreads {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
 
-  private static final List<String> NAME_PREFIXES =
-      List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan", "audit");
+  /** Work that can wait for a minute. It gets a whole core only where reads leave one. */
+  private static final List<String> DEFERRABLE = List.of("rocksdb:low", "audit");
 
-  /** A sixth of a core against one busy thread, so that background work is never starved. */
-  private static final int NICENESS = 7;
+  private static final int DEFERRABLE_NICENESS = 19;
+
+  /** Work that can wait for a second. It gets a sixth of a core against one busy thread. */
+  private static final List<String> BACKGROUND =
+      List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan");
+
+  private static final int BACKGROUND_NICENESS = 7;
 
   /** Readers of the disk are many, and must not crowd out the event loops or the apply step. */
   private static final String READER_PREFIX = "read-";
@@ -84,7 +89,10 @@ public final class BackgroundThreads {
       if (name.startsWith(READER_PREFIX)) {
         return READER_NICENESS;
       }
-      return NAME_PREFIXES.stream().anyMatch(name::startsWith) ? NICENESS : 0;
+      if (DEFERRABLE.stream().anyMatch(name::startsWith)) {
+        return DEFERRABLE_NICENESS;
+      }
+      return BACKGROUND.stream().anyMatch(name::startsWith) ? BACKGROUND_NICENESS : 0;
     } catch (IOException ended) {
       return 0;
     }
