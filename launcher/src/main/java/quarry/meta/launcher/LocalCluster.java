@@ -2,8 +2,8 @@ package quarry.meta.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -161,7 +161,7 @@ public final class LocalCluster implements AutoCloseable {
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
-      spawn(id, Commands.build(cores, profile, nodeFlags(), "node", "--config", config));
+      spawn(id, Commands.build(cores, profile, nodeFlags(spec), "node", "--config", config));
     }
     if (spec.ledgerview) {
       spawn(
@@ -180,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Nodes claim their heaps at once, so together they get at most a quarter of the machine. */
-  private List<String> nodeFlags() {
+  private List<String> nodeFlags(ClusterSpec spec) {
     List<String> flags = new ArrayList<>();
     long share =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()

@@ -18,7 +18,6 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Stat;
 
 /**
  * Answers stats and short listings from memory, without waiting for anything: from the resident
