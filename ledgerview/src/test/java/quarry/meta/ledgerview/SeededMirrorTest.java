@@ -9,6 +9,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MemoryViewStore;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
@@ -41,7 +42,7 @@ class SeededMirrorTest {
       this.seed = seed;
       random = new Random(seed);
       cluster = new FakeCluster("cluster", random);
-      shared = new SharedScans(cluster, () -> nowMs);
+      shared = new SharedScans(new SharedChanges(cluster), () -> nowMs);
       view = Rig.VIEWS.get(seed % Rig.VIEWS.size());
       store = new MemoryViewStore(view.table());
     }

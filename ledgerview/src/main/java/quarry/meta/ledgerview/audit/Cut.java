@@ -97,7 +97,7 @@ public final class Cut {
     while (reached < index) {
       ChangePage page = source.changes(reached).get().body();
       for (ChangeEntry entry : page.getEntriesList()) {
-        if (entry.getIndex() <= index) {
+        if (entry.getIndex() > reached && entry.getIndex() <= index) {
           entry.getChangesList().forEach(changes::apply);
         }
       }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import quarry.meta.ledgerview.mirror.Pacing;
+import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -30,7 +31,7 @@ public final class MirrorThreads {
       throws InterruptedException, ExecutionException {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
-      Source shared = new SharedScans(source, MirrorThreads::nowMs);
+      Source shared = new SharedScans(new SharedChanges(source), MirrorThreads::nowMs);
       List<CompletableFuture<?>> running = new ArrayList<>();
       for (View view : views) {
         Semaphore replies = new Semaphore(0);

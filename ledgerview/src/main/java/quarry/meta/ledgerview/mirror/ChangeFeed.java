@@ -67,7 +67,7 @@ final class ChangeFeed {
     fetchedIndex = Math.max(fetchedIndex, page.getLastIndex());
     sourceIndex = Math.max(answer.index(), fetchedIndex);
     // A little short, since an overlap costs less than a gap.
-    long span = page.getLastIndex() - done.afterIndex;
+    long span = page.getLastIndex() - startOf(page, done.afterIndex);
     stride = page.getLastIndex() < answer.index() ? span - span / 8 : 0;
     return true;
   }
@@ -93,14 +93,21 @@ final class ChangeFeed {
     return sourceIndex;
   }
 
+  /** The index that a page follows. One that views share may begin before the cursor. */
+  private static long startOf(ChangePage page, long afterIndex) {
+    return page.getEntriesCount() == 0
+        ? afterIndex
+        : Math.min(afterIndex, page.getEntries(0).getIndex() - 1);
+  }
+
   private static void checkOrder(long afterIndex, ChangePage page) {
-    long previous = afterIndex;
+    long previous = startOf(page, afterIndex);
     boolean ordered = true;
     for (ChangeEntry entry : page.getEntriesList()) {
       ordered &= entry.getIndex() > previous;
       previous = entry.getIndex();
     }
-    if (!ordered || page.getLastIndex() < previous) {
+    if (!ordered || page.getLastIndex() < Math.max(previous, afterIndex)) {
       throw new IllegalStateException("the changes after " + afterIndex + " are out of order");
     }
   }

@@ -106,7 +106,8 @@ final class Lane {
       if (nowMs < nextFetchMs) {
         return nextFetchMs;
       }
-      nextFetchMs = nowMs + pacing.fetchIntervalMs();
+      // On a beat that all views keep, so that they can share the request.
+      nextFetchMs = (Math.floorDiv(nowMs, pacing.fetchIntervalMs()) + 1) * pacing.fetchIntervalMs();
       feed.fetch();
     }
     return Long.MAX_VALUE;

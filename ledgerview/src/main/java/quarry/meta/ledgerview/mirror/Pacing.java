@@ -6,8 +6,8 @@ import quarry.meta.ledgerview.view.Table;
  * How much work goes into a transaction. Whole entries and whole pages always stay together, so a
  * transaction may pass these limits by one of either.
  *
- * @param fetchIntervalMs the least time between two fetches while caught up. Each fetch ends in a
- *     commit, so this trades lag for fewer commits.
+ * @param fetchIntervalMs the time between two fetches while caught up. Each fetch ends in a commit,
+ *     so this trades lag for fewer commits.
  * @param batchMs how long a backlog or a scan is folded in memory before it is committed
  * @param batchRows bounds the heap, and the time that other views wait for SQLite's one writer
  */

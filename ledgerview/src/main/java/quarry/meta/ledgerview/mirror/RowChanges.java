@@ -2,7 +2,6 @@ package quarry.meta.ledgerview.mirror;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +22,15 @@ import quarry.meta.protocol.wire.ScanPage;
 public final class RowChanges {
   private final View view;
   private final Table table;
-  private final Map<List<Object>, Sums> totals = new HashMap<>();
+
   private final Map<List<Object>, List<Object>> objects = new HashMap<>();
 
-  /** One instance of each name, so that hashing and sorting rows touch little memory. */
-  private final Map<String, String> bucketNames = new HashMap<>();
+  private Totals totals;
 
   public RowChanges(View view) {
     this.view = view;
     this.table = view.table();
+    this.totals = new Totals(table);
   }
 
   /** Adds every object of a page, and returns how many there were. */
@@ -48,7 +47,7 @@ public final class RowChanges {
 
   /** Changes to one key must arrive in the log's order. */
   public void apply(Change change) {
-    String bucket = bucketNames.computeIfAbsent(change.getBucket(), name -> name);
+    String bucket = change.getBucket();
     if (change.hasBefore()) {
       map(bucket, change.getKey(), change.getBefore(), -1);
     }
@@ -64,17 +63,16 @@ public final class RowChanges {
 
   /** Returns the changes in key order, which keeps a B-tree's pages warm, and forgets them. */
   public List<Row> drain() {
+    if (table.kind() == Table.Kind.TOTALS) {
+      Totals batch = totals;
+      totals = new Totals(table);
+      return batch.rows();
+    }
     List<Row> rows = new ArrayList<>(size());
-    totals.forEach(
-        (key, sums) -> {
-          if (!sums.allZero()) {
-            rows.add(new Row(key, sums.cells()));
-          }
-        });
     objects.forEach((key, values) -> rows.add(new Row(key, values)));
-    totals.clear();
+
     objects.clear();
-    bucketNames.clear();
+
     rows.sort((a, b) -> Row.compareKeys(a.key(), b.key()));
     return rows;
   }
@@ -97,19 +95,8 @@ public final class RowChanges {
   }
 
   private void addToTotals(Object[] cells, int sign) {
-    int keyCells = table.key().size();
-    int sumCount = table.values().size();
-    checkCount(cells, keyCells + sumCount - 1);
-    List<Object> key = Arrays.asList(Arrays.copyOf(cells, keyCells));
-    Sums sums = totals.get(key);
-    if (sums == null) {
-      sums = new Sums(sumCount);
-      totals.put(key, sums);
-    }
-    sums.add(0, sign);
-    for (int i = 1; i < sumCount; i++) {
-      sums.add(i, Math.multiplyExact((Long) cells[keyCells + i - 1], sign));
-    }
+    checkCount(cells, table.key().size() + table.values().size() - 1);
+    totals.add(cells, sign);
   }
 
   private void replaceRow(StoredObject object, Object[] cells, int sign) {

@@ -48,6 +48,7 @@ public final class SourceReader {
     return source.clusterId();
   }
 
+  /** The page may begin with entries at or before the index, which the caller must skip. */
   public Call<ChangePage> changes(long afterIndex) {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()

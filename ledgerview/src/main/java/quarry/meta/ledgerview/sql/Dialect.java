@@ -3,12 +3,26 @@ package quarry.meta.ledgerview.sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.view.Column;
 
 /** All that differs between the databases. Its {@code toString} names one without its password. */
 public interface Dialect {
+  /** Work that a database without a server leaves to its writer. */
+  interface Upkeep extends AutoCloseable {
+    void afterCommit() throws SQLException;
+
+    @Override
+    void close() throws SQLException;
+  }
+
   /** Connects, for short write transactions. */
   Connection connectWriter() throws SQLException;
+
+  /** Starts what must go on beside a writer's connection. */
+  default @Nullable Upkeep startUpkeep() throws SQLException {
+    return null;
+  }
 
   /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
   Connection connectReader() throws SQLException;

@@ -81,7 +81,7 @@ final class RowTable {
           cells.bind(upserts, 2 + table.key().size(), table.values(), change.values());
           upserts.addBatch();
         }
-        if (change.values().isEmpty() || (isTotals() && (Long) change.values().getFirst() <= 0)) {
+        if (change.values().isEmpty() || (isTotals() && (Long) change.values().getFirst() < 0)) {
           bindKey(deletes, generation, change.key());
           deletes.addBatch();
         }

@@ -20,6 +20,7 @@ final class Session implements AutoCloseable {
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
   private @Nullable Connection connection;
+  private Dialect.@Nullable Upkeep upkeep;
 
   Session(Dialect dialect) {
     this.dialect = dialect;
@@ -31,10 +32,14 @@ final class Session implements AutoCloseable {
     try {
       if (connection == null) {
         connection = dialect.connectWriter();
+        upkeep = dialect.startUpkeep();
         connection.setAutoCommit(false);
       }
       T result = work.run(new Sql(connection, dialect));
       connection.commit();
+      if (upkeep != null) {
+        upkeep.afterCommit();
+      }
       committed = true;
       return result;
     } catch (SQLException e) {
@@ -53,8 +58,10 @@ final class Session implements AutoCloseable {
   @Override
   public void close() {
     turn.lock();
-    try (Connection _ = connection) {
+    try (Dialect.Upkeep _ = upkeep;
+        Connection _ = connection) {
       connection = null;
+      upkeep = null;
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     } finally {

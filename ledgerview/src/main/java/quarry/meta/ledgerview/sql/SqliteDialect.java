@@ -20,11 +20,11 @@ final class SqliteDialect implements Dialect {
   /** Outside the heap. Holds the totals, and the inner pages of a large inventory. */
   private static final int CACHE_KIB = 256 * 1024;
 
-  /** What the write-ahead log shrinks to after a long reader has made it grow. */
-  private static final int WAL_LIMIT_BYTES = 256 << 20;
+  /** The size at which the write-ahead log is made to start over. */
+  private static final int WAL_RESTART_BYTES = 256 << 20;
 
-  /** Totals rewrite the same pages all the time, and a checkpoint copies each only once. */
-  private static final int CHECKPOINT_BYTES = 64 << 20;
+  /** What it shrinks to after a long reader has made it grow. */
+  private static final int WAL_LIMIT_BYTES = 2 * WAL_RESTART_BYTES;
 
   /** A commit logs a whole page for each scattered row of totals, so small pages write less. */
   private static final int TOTALS_PAGE_BYTES = 1024;
@@ -55,20 +55,35 @@ final class SqliteDialect implements Dialect {
   public Connection connectWriter() throws SQLException {
     SQLiteConfig config = config();
     config.setPageSize(pageBytes);
-    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+
     config.setCacheSize(-CACHE_KIB);
     config.setJournalSizeLimit(WAL_LIMIT_BYTES);
     Connection connection = connect(config);
     try (Statement statement = connection.createStatement()) {
       // Not through the configuration, which might fix the page size before it is set.
       statement.execute("PRAGMA journal_mode = WAL");
-      statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_BYTES / pageBytes);
+      statement.execute("PRAGMA wal_autocheckpoint = 0");
+
     } catch (SQLException e) {
       connection.close();
       throw e;
     }
     Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
     return connection;
+  }
+
+  @Override
+  public Upkeep startUpkeep() throws SQLException {
+    Connection connection = connectReader();
+    try {
+      // The file's own page size, which is that of whoever created it.
+      long size =
+          new Sql(connection, this).query("PRAGMA page_size", row -> row.getLong(1)).getFirst();
+      return new Checkpointer(connection, size, WAL_RESTART_BYTES);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   @Override
@@ -84,7 +99,10 @@ final class SqliteDialect implements Dialect {
   private static SQLiteConfig config() {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(BUSY_TIMEOUT_MS);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     config.setGetGeneratedKeys(false);
+    // The driver already lets only one thread at a time use a connection.
+    config.setOpenMode(SQLiteOpenMode.NOMUTEX);
     return config;
   }
 

@@ -35,6 +35,11 @@ public record Column(String name, Type type) {
     return new Column(name, Type.NUMBER);
   }
 
+  /** Whether its cells are Strings. */
+  public boolean isText() {
+    return type == Type.TEXT || type == Type.ANY_TEXT;
+  }
+
   static void checkName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("'" + name + "' does not match " + NAME);

@@ -1,0 +1,63 @@
+package quarry.meta.ledgerview.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+class SharedChangesTest {
+  private final List<CompletableFuture<Reply>> sent = new ArrayList<>();
+  private final SourceReader views =
+      new SourceReader(
+          new SharedChanges(
+              new Source() {
+                @Override
+                public String clusterId() {
+                  return "c";
+                }
+
+                @Override
+                public CompletableFuture<Reply> send(Request request) {
+                  sent.add(new CompletableFuture<>());
+                  return sent.getLast();
+                }
+              }));
+
+  @Test
+  void viewsThatAskTogetherShareOneRequestAndAFailureIsNotKept() {
+    views.changes(5);
+    SourceReader.Call<ChangePage> second = views.changes(5);
+    sent.getFirst().complete(Replies.unavailable("down"));
+
+    assertThat(second.isDone()).isTrue();
+    assertThat(views.changes(5).isDone()).isFalse();
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
+  void aViewThatIsBehindGetsAKeptPageAndLearnsThatItIsBehind() {
+    views.changes(5);
+    sent.getLast().complete(page(9));
+    views.changes(9);
+    sent.getLast().complete(page(20));
+
+    assertThat(views.changes(7).get().body().getLastIndex()).isEqualTo(9);
+    assertThat(views.changes(7).get().index()).isEqualTo(20);
+    assertThat(sent).hasSize(2);
+    assertThat(views.changes(4).isDone()).isFalse();
+    assertThat(views.changes(20).isDone()).isFalse();
+  }
+
+  private static Reply page(long lastIndex) {
+    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(lastIndex);
+    return Replies.ok(
+        lastIndex, ChangePage.newBuilder().addEntries(entry).setLastIndex(lastIndex).build());
+  }
+}
