@@ -37,6 +37,7 @@ class CommandLineTest {
   void objectIsPutMovedAndRemoved(@TempDir Path dir) throws IOException {
     Path body = Files.writeString(dir.resolve("marker"), "hello");
     cli.ok("put", "s3://" + bucket + "/é/../@a", "--body", body, "--meta", "job=7");
+    assertThat(cli.run("mv", bucket + "/é/../@a", bucket + "/b/").err()).contains("whole new key");
     cli.ok("mv", bucket + "/é/../@a", bucket + "/b");
 
     JsonNode object = cli.ok("stat", bucket + "/b", "--json").json().path("object");

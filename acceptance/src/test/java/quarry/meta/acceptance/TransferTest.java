@@ -92,6 +92,29 @@ class TransferTest {
   }
 
   @Test
+  void aRowForTheSameObjectChangesOnlyTheFieldsThatItHas() throws IOException {
+    ByteString location = ByteString.copyFromUtf8("disk-7");
+    for (String key : List.of("bare", "other", "thawed")) {
+      client.put(
+          bucket,
+          PutOp.of(key, 2, "e").storageClass("GLACIER").location(location).metadata("a", "b"));
+    }
+    List<ObjectRecord> before = records();
+    Path file =
+        Files.writeString(
+            dir.resolve("keys.csv"),
+            "key,size,etag,storageClass\nbare,2,,\nother,2,f,\nthawed,2,e,STANDARD\n");
+
+    assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
+        .isEqualTo("{\"written\":2,\"unchanged\":1,\"superseded\":0,\"bad\":0}\n");
+
+    List<ObjectRecord> after = records();
+    assertThat(after.getFirst()).isEqualTo(before.getFirst());
+    assertThat(after.get(1).getLocation()).isEmpty();
+    assertThat(after.getLast()).isEqualTo(before.getLast().toBuilder().clearStorageClass().build());
+  }
+
+  @Test
   void stoppedImportResumesBehindItsLastChunk() throws IOException {
     // Repeated keys fill a chunk without filling the shared cluster.
     Path file = dir.resolve("keys.csv");

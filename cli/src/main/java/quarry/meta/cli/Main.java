@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -65,7 +67,13 @@ public final class Main {
     // Keys are UTF-8 whatever the locale.
     PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
     PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
-    System.exit(run(out, err, args));
+    int code = run(out, err, args);
+    // A pipe's reader may leave when it has seen enough, but a file must hold everything.
+    if (code == ExitCode.OK && out.checkError() && Files.isRegularFile(Path.of("/dev/stdout"))) {
+      err.println("quarry-meta: the output is incomplete; is the disk full?");
+      code = ExitCode.FAILED;
+    }
+    System.exit(code);
   }
 
   /** Runs a command in this process, and returns its exit code. */

@@ -24,6 +24,10 @@ final class MoveCommand extends ClientCommand {
     if (!from.bucket().equals(to.bucket())) {
       throw new IllegalArgumentException(from + " and " + to + " must be in the same bucket");
     }
+    // Taken literally, each move "into a folder" would overwrite the one before.
+    if (to.key().endsWith("/") && !from.key().endsWith("/")) {
+      throw new IllegalArgumentException(to + " ends in a slash; give the whole new key");
+    }
     Receipt receipt =
         ifAbsent
             ? client.renameIfAbsent(from.bucket(), from.key(), to.key())

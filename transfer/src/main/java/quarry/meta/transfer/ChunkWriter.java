@@ -139,34 +139,19 @@ final class ChunkWriter {
     List<PutOp> puts = new ArrayList<>();
     int same = 0;
     for (int i = 0; i < rows.size(); i++) {
-      Put row = rows.get(i);
       ObjectRecord present = stored.get(i).map(ObjectInfo::record).orElse(null);
       if (present == null) {
-        puts.add(toOp(row).ifAbsent());
-      } else if (addsNothing(row, present)) {
+        puts.add(toOp(rows.get(i)).ifAbsent());
+        continue;
+      }
+      Put row = StoredRows.completed(rows.get(i), present);
+      if (StoredRows.addsNothing(row, present)) {
         same++;
       } else if (Chunk.isAtLeastAsNew(row, present)) {
         puts.add(toOp(row).ifMatch(present.getEtag()));
       }
     }
     return new Plan(puts, same, rows.size() - same - puts.size());
-  }
-
-  /**
-   * An inventory has no locations, metadata or bodies, and must not wipe those of the same object.
-   */
-  private static boolean addsNothing(Put row, ObjectRecord present) {
-    ObjectRecord record = row.getRecord();
-    return record.getSize() == present.getSize()
-        && record.getEtag().equals(present.getEtag())
-        && new ObjectInfo("", record)
-            .storageClass()
-            .equals(new ObjectInfo("", present).storageClass())
-        && (!row.getKeepModified() || record.getModifiedMs() == present.getModifiedMs())
-        && (record.getLocation().isEmpty() || record.getLocation().equals(present.getLocation()))
-        && (record.getUserMetadataCount() == 0
-            || record.getUserMetadataList().equals(present.getUserMetadataList()))
-        && (!record.hasBody() || (present.hasBody() && record.getBody().equals(present.getBody())));
   }
 
   private static PutOp toOp(Put row) {

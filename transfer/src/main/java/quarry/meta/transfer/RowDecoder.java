@@ -80,7 +80,9 @@ final class RowDecoder {
             .setEtag(etag(row))
             .setLocation(base64(row, Column.LOCATION, "location"));
     String storageClass = row.text(Column.STORAGE_CLASS);
-    record.setStorageClass(storageClass.equals(StorageClasses.STANDARD) ? "" : storageClass);
+    // An export leaves the standard class out. Elsewhere, a row without a class does not know it.
+    boolean implied = storageClass.isEmpty() && row.dialect == Row.Dialect.EXPORT;
+    record.setStorageClass(implied ? StorageClasses.STANDARD : storageClass);
     if (row.exact(Column.BODY) != null) {
       record.setBody(base64(row, Column.BODY, "body"));
     }

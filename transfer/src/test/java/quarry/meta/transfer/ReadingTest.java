@@ -191,7 +191,7 @@ class ReadingTest {
             record.getKey().toStringUtf8(),
             record.getSize(),
             record.getEtag(),
-            record.getStorageClass(),
+            record.getStorageClass().replaceFirst("^STANDARD$", ""),
             record.getModifiedMs());
   }
 
