@@ -20,13 +20,17 @@ final class RowBuffer {
   /** Sorting more than this takes longer than a reader should wait. */
   private static final int MAX_KEYS_SORTED_AT_ONCE = 16_384;
 
-  /** Picking a range out of all keys this many times costs about as much as sorting them. */
-  private static final int MAX_SCANS = 32;
+  /** Picking a range out of all keys this many times takes longer than sorting them. */
+  private static final int MAX_SCANS = 48;
+
+  /** A replica that lists from memory still opens a cursor now and then. */
+  private static final int CURSORS_OF_A_LISTED_BUFFER = 16;
 
   private static final long HASH_MASK = -1L << Integer.SIZE;
 
   private final RowArena arena;
   private final AtomicInteger users = new AtomicInteger(1);
+  private final AtomicInteger cursors = new AtomicInteger();
   private final AtomicInteger scans = new AtomicInteger();
 
   /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
@@ -39,8 +43,6 @@ final class RowBuffer {
 
   /** Some number of the oldest keys, in key order. Threads that race here only repeat work. */
   private volatile int[] order = {};
-
-  private volatile boolean listed;
 
   // For the group that is being added.
   private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
@@ -67,9 +69,9 @@ final class RowBuffer {
     return arena.bytes();
   }
 
-  /** Returns whether a cursor has read it. */
+  /** Returns whether cursors read it often. */
   boolean isListed() {
-    return listed;
+    return cursors.get() >= CURSORS_OF_A_LISTED_BUFFER;
   }
 
   /** Returns the rows as they are now. The caller must close it. */
@@ -177,8 +179,8 @@ final class RowBuffer {
 
     /** Returns at least the rows from {@code from} and below {@code to}. */
     SortedRows range(byte[] from, byte[] to) {
-      if (!listed) {
-        listed = true;
+      if (!isListed()) {
+        cursors.incrementAndGet();
       }
       if (addedCount - order.length <= MAX_KEYS_SORTED_AT_ONCE
           || scans.incrementAndGet() > MAX_SCANS) {

@@ -57,7 +57,7 @@ final class WriteBehind implements AutoCloseable {
 
   /**
    * @param written the rows that RocksDB has now
-   * @param batchBytes how much to gather while no cursor reads it
+   * @param batchBytes how much to gather unless cursors read it often
    */
   WriteBehind(StoreView written, long batchBytes, Sink sink) {
     this.base = new Base(CompletableFuture.completedFuture(written));

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.store.Cursor;
@@ -66,6 +68,27 @@ class WriteBehindTest {
       assertThatThrownBy(() -> buffer.write(List.of(new Row(KEY, valueAt(1))))).isSameAs(full);
     }
     assertThat(below.view().get(KEY)).isNull();
+  }
+
+  @Test
+  void aBatchGrowsLargeUnlessCursorsReadItOften() {
+    List<Long> batchBytes = new CopyOnWriteArrayList<>();
+    List<Row> megabyte = List.of(new Row(KEY, new byte[(int) WriteBehind.SMALL_BATCH_BYTES]));
+    WriteBehind.Sink noting =
+        (rows, bytes) -> {
+          batchBytes.add(bytes / WriteBehind.SMALL_BATCH_BYTES);
+          return writeBelow(rows);
+        };
+    try (WriteBehind buffer =
+        new WriteBehind(below.view(), 3 * WriteBehind.SMALL_BATCH_BYTES, noting)) {
+      for (int cursors : new int[] {1, 0, 0, 100, 0, 0}) {
+        try (StoreView view = buffer.view()) {
+          IntStream.range(0, cursors).forEach(_ -> view.cursor(KEY, new byte[] {2}).close());
+        }
+        buffer.write(megabyte);
+      }
+    }
+    assertThat(batchBytes).containsExactly(3L, 1L, 2L);
   }
 
   private StoreView writeBelow(List<Row> rows) {
