@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ final class WriteBehind implements AutoCloseable {
 
   /** A writer with a full batch waits while more than this has yet to reach RocksDB. */
   private static final long MAX_QUEUED_BYTES = 4 * SMALL_BATCH_BYTES;
+
+  /**
+   * Waiting for a whole large batch would stop the writer for seconds, and look like a failed disk.
+   * So while one is being written, the next slows down from half full, to this when it is full.
+   */
+  private static final double MAX_DELAY_NANOS_PER_BYTE = 100;
 
   /** Where batches go. Called on the writing thread. */
   interface Sink {
@@ -72,7 +79,11 @@ final class WriteBehind implements AutoCloseable {
     while (!queued.isEmpty() && queued.getFirst().written.rows.isDone()) {
       retireOldest();
     }
+    long before = active.bytes();
     active.add(rows);
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      slowDown(active.bytes() - before);
+    }
     boolean keepSmall = active.isListed() && queuedBytes <= MAX_QUEUED_BYTES;
     if (active.bytes() >= (keepSmall ? SMALL_BATCH_BYTES : batchBytes)) {
       while (queuedBytes > MAX_QUEUED_BYTES) {
@@ -132,6 +143,15 @@ final class WriteBehind implements AutoCloseable {
       retireOldest();
     }
     base.release();
+  }
+
+  private void slowDown(long addedBytes) {
+    double pressure = Math.min(1, 2.0 * active.bytes() / batchBytes - 1);
+    if (pressure > 0) {
+      long nanos = (long) (pressure * addedBytes * MAX_DELAY_NANOS_PER_BYTE);
+      CompletableFuture<Boolean> ended = queued.getFirst().written.rows.handle((_, _) -> true);
+      ended.completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS).join();
+    }
   }
 
   private StoreView send(RowBuffer.Snapshot rows, long bytes) {
