@@ -1,0 +1,106 @@
+package quarry.meta.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.DefaultEventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import quarry.meta.namespace.LoggedPayload;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.server.loop.PolledLoop;
+import quarry.meta.server.state.LiveState;
+
+/** The leader's threads together, with a log that commits at once or never. */
+@Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WritePathTest {
+  private static final int KEYS = 1000;
+
+  /** More than may be in flight, so that some are held back. */
+  private static final int BATCHES = BulkPace.ALONE.keysInFlight() / KEYS + 8;
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final LiveState state =
+      new LiveState(
+          new MemoryStore(),
+          new NamespaceOptions("cluster", 1 << 20, 0, () -> 0, () -> 1),
+          failures::add);
+  private final PolledLoop core = new PolledLoop(new DefaultEventLoop(), failures::add);
+  private final WritePath writes = new WritePath(state, core, failures::add);
+
+  @AfterEach
+  void close() {
+    writes.close();
+    core.eventLoop().shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void batchesThatWereHeldBackAllTakeEffect() {
+    writes.lead(1, this::commit);
+    send(Write.newBuilder().setCreateBucket(CreateBucket.getDefaultInstance())).join();
+
+    assertThat(sendBatches()).allMatch(reply -> reply.join().getError() == ErrorCode.OK);
+
+    assertThat(state.namespace().totals().objects()).isEqualTo((long) BATCHES * KEYS);
+  }
+
+  @Test
+  void steppingDownAnswersEveryBatchAndLeavesRoomForTheNextEpoch() {
+    CompletableFuture<Boolean> proposed = new CompletableFuture<>();
+    writes.lead(1, (_, _, _) -> proposed.complete(true));
+    List<CompletableFuture<Reply>> replies = sendBatches();
+    proposed.join();
+
+    writes.stepDown();
+
+    assertThat(replies.getFirst().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(replies.getLast().join().getError()).isEqualTo(ErrorCode.NOT_LEADER);
+    replies.forEach(CompletableFuture::join);
+    writes.lead(2, this::commit);
+    assertThat(sendBatches())
+        .allMatch(reply -> reply.join().getError() == ErrorCode.NO_SUCH_BUCKET);
+  }
+
+  private void commit(long epoch, ByteString payload, LongConsumer onCommitted) {
+    long index = state.appliedIndex() + 1;
+    state.namespace().apply(List.of(new LoggedPayload(index, payload)), index, new byte[0]);
+    onCommitted.accept(index);
+  }
+
+  private List<CompletableFuture<Reply>> sendBatches() {
+    return IntStream.range(0, BATCHES).mapToObj(number -> send(batch(number))).toList();
+  }
+
+  private CompletableFuture<Reply> send(Write.Builder write) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    writes.write(Request.newBuilder().setWrite(write.setBucket("bucket")).build(), reply::complete);
+    return reply;
+  }
+
+  private static Write.Builder batch(int number) {
+    Batch.Builder batch = Batch.newBuilder();
+    for (int i = 0; i < KEYS; i++) {
+      Put.Builder put = Put.newBuilder();
+      put.getRecordBuilder().setKey(ByteString.copyFromUtf8(number + "/" + i));
+      batch.addOps(BatchOp.newBuilder().setPut(put));
+    }
+    return Write.newBuilder().setBatch(batch);
+  }
+}
