@@ -41,9 +41,16 @@ public final class PageCache {
     return get(query.key, query.directory, index);
   }
 
-  /** Call before reading a page from the store, so that changes from now on are noticed. */
-  public void prepareFill(Query query) {
-    watches.watch(query.directory);
+  /**
+   * Notes a miss, and returns whether the page is worth a {@link #fill}. Call it before reading the
+   * page from the store, so that changes from now on are noticed.
+   */
+  public boolean prepareFill(Query query) {
+    boolean admitted = shards.admits(query.key);
+    if (admitted) {
+      watches.watch(query.directory);
+    }
+    return admitted;
   }
 
   /** Offers the page at {@code index}. */

@@ -35,20 +35,27 @@ final class Ring {
   /** A typical row, and less than any ring. */
   private static final int TOUCHED_BYTES = 4 * CACHE_LINE_BYTES;
 
+  /** Remembers about four times as many keys as it holds. */
+  private static final int MISSES_PER_SLOT = 2;
+
   private final int capacity;
   private final int sets;
   private final byte[] ring;
   private final long[] slots;
+
+  /** The tags of keys that lately missed. */
+  private final short[] missed;
 
   // Positions count bytes ever written. They start two laps in, so that a slot of 0 is never live.
   private long head;
   private long lapStart;
 
   Ring(int bytes, int bytesPerSlot) {
-    sets = Math.max(1, bytes / (bytesPerSlot + Long.BYTES) / WAYS);
+    sets = Math.max(1, bytes / (bytesPerSlot + Long.BYTES + MISSES_PER_SLOT * Short.BYTES) / WAYS);
     capacity = sets * WAYS * bytesPerSlot;
     ring = new byte[capacity];
     slots = new long[sets * WAYS];
+    missed = new short[slots.length * MISSES_PER_SLOT];
     lapStart = 2L * capacity;
     head = lapStart;
   }
@@ -71,6 +78,21 @@ final class Ring {
       append(slot, key, value, index);
     }
     return value;
+  }
+
+  /**
+   * Notes a miss, and returns whether the key deserves an entry. Once the ring is full that takes a
+   * second miss, since most keys are never asked for again and would only push out those that are.
+   */
+  boolean admits(RowKey key) {
+    if (head < 3L * capacity) {
+      return true;
+    }
+    int place = scaled(key, missed.length);
+    short tag = (short) (tag(key) >>> POSITION_BITS);
+    boolean again = missed[place] == tag;
+    missed[place] = tag;
+    return again;
   }
 
   void put(RowKey key, byte[] value, long index) {
@@ -194,8 +216,12 @@ final class Ring {
   }
 
   private int firstSlot(RowKey key) {
+    return scaled(key, sets) * WAYS;
+  }
+
+  private static int scaled(RowKey key, int bound) {
     long fraction = (key.hash() >>> 16) & 0xFFFF_FFFFL;
-    return (int) ((fraction * sets) >>> 32) * WAYS;
+    return (int) ((fraction * bound) >>> 32);
   }
 
   private static long tag(RowKey key) {

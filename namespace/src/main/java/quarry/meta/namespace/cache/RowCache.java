@@ -76,6 +76,11 @@ public final class RowCache {
     return cached.length == 0 ? null : cached;
   }
 
+  /** Notes a reader's miss, and returns whether the row is worth a {@link #fill}. */
+  public boolean admits(RowKey key) {
+    return shards.admits(key);
+  }
+
   /** Offers what the store held at {@code index}. */
   public void fill(RowKey key, byte @Nullable [] value, long index) {
     Shards.Shard shard = shards.of(key);

@@ -55,6 +55,14 @@ final class Shards {
     return shards[(int) key.hash() & (shards.length - 1)];
   }
 
+  /** See {@link Ring#admits}. */
+  boolean admits(RowKey key) {
+    Shard shard = of(key);
+    synchronized (shard) {
+      return shard.ring.admits(key);
+    }
+  }
+
   /** Enlarges at most one shard, which starts again empty. On the apply thread. */
   void growTowards(long wantedBytes) {
     if (grown == shards.length && shardBytesFor(wantedBytes) > shardBytes) {

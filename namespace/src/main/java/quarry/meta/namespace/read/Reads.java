@@ -129,9 +129,11 @@ public final class Reads {
     if (cached != null) {
       return UnsafeByteOperations.unsafeWrap(cached);
     }
-    state.pageCache().prepareFill(query);
+    boolean admitted = state.pageCache().prepareFill(query);
     ByteString page = listing.page(view.rows(), startAfter);
-    state.pageCache().fill(query, page, view.index());
+    if (admitted) {
+      state.pageCache().fill(query, page, view.index());
+    }
     return page;
   }
 

@@ -75,10 +75,10 @@ public final class AppliedState {
     if (cached != null) {
       return RowCache.valueOf(cached);
     }
-    return load(view, key);
+    return rowCache.admits(key) ? load(view, key) : view.rows().get(key.bytes());
   }
 
-  /** As {@link #get}, for a caller that has just missed the cache. */
+  /** Reads a row from the store into the cache, for a caller that has just missed it there. */
   public byte @Nullable [] load(View view, RowKey key) {
     byte[] value = view.rows().get(key.bytes());
     rowCache.fill(key, value, view.index());
