@@ -45,6 +45,22 @@ public final class ByteReader {
     throw new MalformedException("a varint is too long");
   }
 
+  /** Copies a varint as it is, which is much faster than reading it and writing it again. */
+  public void copyVarint(ByteWriter out) {
+    if (bytes.length - position >= Long.BYTES) {
+      long word = (long) ByteWriter.LONG.get(bytes, position);
+      long lastBytes = ~word & 0x8080_8080_8080_8080L;
+      if (lastBytes != 0) {
+        int length = Long.numberOfLeadingZeros(lastBytes) / Byte.SIZE + 1;
+        skip(length);
+        ByteWriter.LONG.set(out.room(Long.BYTES), out.size(), word);
+        out.advance(length);
+        return;
+      }
+    }
+    out.varint(varint());
+  }
+
   /** Reads the number of bytes or items that follow, which cannot exceed the bytes left. */
   public int count() {
     long count = varint();

@@ -67,7 +67,12 @@ public final class ByteWriter {
 
   /** Writes a protobuf integer field, unless it has the default value. */
   public ByteWriter varintField(int field, long value) {
-    return value == 0 ? this : u8(field << 3 | WireFormat.WIRETYPE_VARINT).varint(value);
+    return value == 0 ? this : varintTag(field).varint(value);
+  }
+
+  /** Writes the tag of a protobuf integer field. The caller writes the value. */
+  public ByteWriter varintTag(int field) {
+    return u8(field << 3 | WireFormat.WIRETYPE_VARINT);
   }
 
   /** Writes the tag and length of a protobuf bytes field. The caller writes the content. */

@@ -86,9 +86,9 @@ public final class Records {
   public static void writeFields(byte[] stored, int length, boolean full, ByteWriter out) {
     ByteReader in = new ByteReader(stored, length);
     int flags = in.u8();
-    out.varintField(ObjectRecord.VERSION_FIELD_NUMBER, in.varint());
-    out.varintField(ObjectRecord.MODIFIED_MS_FIELD_NUMBER, in.varint());
-    out.varintField(ObjectRecord.SIZE_FIELD_NUMBER, in.varint());
+    in.copyVarint(out.varintTag(ObjectRecord.VERSION_FIELD_NUMBER));
+    in.copyVarint(out.varintTag(ObjectRecord.MODIFIED_MS_FIELD_NUMBER));
+    in.copyVarint(out.varintTag(ObjectRecord.SIZE_FIELD_NUMBER));
     int etagLength = etagLength(flags, in);
     if ((flags & (ETAG_MD5 | ETAG_HEX)) == 0) {
       out.bytesField(ObjectRecord.ETAG_FIELD_NUMBER, stored, in.skip(etagLength), etagLength);

@@ -22,6 +22,10 @@ final class ResidentCursor implements Cursor {
   /** The least key that the next leaf may hold, or the range's end if that is lower. */
   private byte[] leafEnd = {};
 
+  /** The leaf's parent, where the search for a later leaf starts if it is below this key. */
+  private byte[] parentEnd = {};
+
+  private int parentNumber;
   private @Nullable Cursor successor;
 
   ResidentCursor(ResidentView view, StoreView stored, int maxLeaves, byte[] from, byte[] to) {
@@ -119,13 +123,15 @@ final class ResidentCursor implements Cursor {
   }
 
   private boolean descend(byte[] target) {
-    leafNumber = view.root;
-    leafEnd = to;
-    for (int level = view.height; level > 0; level--) {
-      int branch = leafNumber;
-      leafNumber = search.childFor(branch, target);
+    boolean sameParent = Keys.isBelow(target, parentEnd);
+    leafNumber = sameParent ? parentNumber : view.root;
+    leafEnd = sameParent ? parentEnd : to;
+    for (int level = sameParent ? 1 : view.height; level > 0; level--) {
+      parentNumber = leafNumber;
+      parentEnd = leafEnd;
+      leafNumber = search.childFor(parentNumber, target);
       byte[] next = search.index < search.count ? search.copyKey(target) : to;
-      if (!view.pages.isUnchanged(branch, view.generation)) {
+      if (!view.pages.isUnchanged(parentNumber, view.generation)) {
         return false;
       }
       leafEnd = Keys.isBelow(next, leafEnd) ? next : leafEnd;
