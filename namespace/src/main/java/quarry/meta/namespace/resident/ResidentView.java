@@ -70,7 +70,11 @@ public final class ResidentView {
             found[i] = pages.isUnchanged(found[i], generation) ? child : UNKNOWN;
           }
         }
-        pages.fetch(found);
+        if (level == 1) {
+          pages.fetchLikely(found, keys, 4);
+        } else {
+          pages.fetch(found);
+        }
       }
     } catch (IllegalStateException closed) {
       Arrays.fill(found, UNKNOWN);
