@@ -83,10 +83,6 @@ final class PageFormat {
     return (int) (rankOf(slot) >>> BYTE_BITS) & KEY_MASK;
   }
 
-  static int nextByte(long slot) {
-    return 256 - ((int) rankOf(slot) & ((1 << BYTE_BITS) - 1));
-  }
-
   static int suffixOffset(long slot) {
     return (int) (slot >>> OFFSET_SHIFT) & OFFSET_MASK;
   }

@@ -128,33 +128,6 @@ final class Pages {
     }
   }
 
-  /** Fetches only the slots, and then the bodies that a search for each key may compare. */
-  void fetchLikely(int[] numbers, byte[][] keys, int slotLines) {
-    int sum = 0;
-    for (int page : numbers) {
-      long base = offset(Math.max(0, page));
-      for (int line = 0; line < slotLines * LINE_BYTES; line += LINE_BYTES) {
-        sum += memory.get(JAVA_BYTE, base + line);
-      }
-    }
-    for (int i = 0; i < numbers.length; i++) {
-      long base = offset(Math.max(0, numbers[i]));
-      byte[] key = keys[i];
-      int count = Math.min(memory.get(JAVA_INT_UNALIGNED, base + PageFormat.COUNT), 262);
-      for (int at = 0; at < count; at++) {
-        long slot = memory.get(JAVA_LONG_UNALIGNED, base + PageFormat.slotOffset(at));
-        if (PageFormat.nextByte(slot) == PageFormat.byteAt(key, key.length, PageFormat.shared(slot))) {
-          long body = base + PageFormat.suffixOffset(slot);
-          int length = PageFormat.bodyLength(slot);
-          sum += memory.get(JAVA_BYTE, body) + memory.get(JAVA_BYTE, body + length / 2) + memory.get(JAVA_BYTE, body + length + 8);
-        }
-      }
-    }
-    if (sum == Integer.MIN_VALUE) {
-      throw new AssertionError("so few bytes cannot add up to this");
-    }
-  }
-
   /** Frees the memory. Safe while others read. */
   synchronized void close() {
     arena.close();

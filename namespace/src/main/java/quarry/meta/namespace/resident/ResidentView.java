@@ -70,11 +70,7 @@ public final class ResidentView {
             found[i] = pages.isUnchanged(found[i], generation) ? child : UNKNOWN;
           }
         }
-        if (level == 1) {
-          pages.fetchLikely(found, keys, 4);
-        } else {
-          pages.fetch(found);
-        }
+        pages.fetch(found);
       }
     } catch (IllegalStateException closed) {
       Arrays.fill(found, UNKNOWN);
