@@ -17,6 +17,15 @@ final class Balancer {
   /** About the time between a listener's checks, so that the replies share a packet too. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /**
+   * A node is given no more while it owes this many reads. A backlog then waits here, in order and
+   * for whichever node is free first, instead of overflowing one node after another.
+   */
+  private static final int MAX_OWED = 4096;
+
+  /** The same for a follower that stands in for listeners. It reads slowly, and commits need it. */
+  private static final int MAX_OWED_BY_STAND_IN = 64;
+
   /** A full subset swaps one member in one refresh out of this many, so new listeners get work. */
   private static final int SWAP_ONE_IN = 8;
 
@@ -90,7 +99,7 @@ final class Balancer {
     }
     Remote best = bestOf(subset, avoid, options.connectionsPerNode(), now);
     if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
-      return best;
+      return unlessOwing(best, MAX_OWED);
     }
     if (now - updatedAt > REPLACE_GAP_NANOS) {
       updateSubset(now);
@@ -104,9 +113,13 @@ final class Balancer {
     }
     best = bestOf(followers, avoid, options.connectionsPerNode(), now);
     if (best != null || leader == null || isWorthWaitingFor(followers, now)) {
-      return best;
+      return unlessOwing(best, subset.isEmpty() ? MAX_OWED : MAX_OWED_BY_STAND_IN);
     }
     return bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
+  }
+
+  private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {
+    return node == null || node.load() >= reads ? null : node;
   }
 
   private static boolean isWorthWaitingFor(List<Remote> nodes, long now) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,26 @@ class ReadRoutingTest {
     List<Result> results = cluster.stream(STAT, 200, 5);
     assertAnsweredWithin(results, 30);
     assertThat(results).noneMatch(result -> result.from.equals("v1"));
+  }
+
+  @Test
+  void aBacklogWaitsForTheListenersInsteadOfBuryingTheFollowers() {
+    cluster.stream(STAT, 100, 30);
+    List<String> listeners = List.of("l1", "l2", "l3");
+    List<String> followers = List.of("v2", "v3");
+    var working = cluster.node("l1").script;
+    listeners.forEach(name -> cluster.node(name).script = request -> Replies.unavailable("full"));
+    followers.forEach(name -> cluster.node(name).answersEveryMs = 100_000);
+    List<Result> results = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      results.add(cluster.start(STAT));
+    }
+    cluster.run(200);
+    assertThat(followers).allMatch(name -> cluster.node(name).reads.size() <= 200);
+
+    listeners.forEach(name -> cluster.node(name).script = working);
+    cluster.run(300);
+    assertThat(results.stream().filter(result -> result.reply != null)).hasSizeGreaterThan(19_500);
   }
 
   @Test
