@@ -42,3 +42,12 @@ The first comparison with SeaweedFS used 128 connections and 50,000 keys: 12.0k,
 on one core checks every 10 ms, so 128 callers could not pass 12,800 a second. The comparison now uses 1,024 connections
 for both systems. The listener was still speeding up in its last run, with the compiler sharing its core, and stayed below
 the target of 30,000.
+
+A profile at `338cd2f` found nothing of ours to cut. For HeadObject the kernel took 47%, one receive and one send for each
+request, and checking the signature 9%. For a JSON `stat` the kernel took 39%, and reading and writing JSON 6%. Two things
+outside the code decided the rate:
+
+- **The compiler.** On one core, the first five runs of 12 s gave 14.8k, 14.5k, 21.4k, 19.5k and 24.4k HeadObject/s. For
+  JSON it still took 23% of the core after 40 s, so a run of 8 s mostly times it.
+- **The core.** That one took every disk interrupt of the machine. Moved to another, the same process gave 32.1k, 31.7k
+  and 33.4k.

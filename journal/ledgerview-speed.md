@@ -21,7 +21,7 @@ A commit logs a whole page for each row. Syncing less showed no gain, and would 
 With the inventory, 1 KiB pages kept up with about 4,000 changes/s and 2 KiB with 7,000, so a database that is created
 with an inventory keeps 4 KiB.
 
-## The inventory on SQLite misses its target
+## The inventory on SQLite, at first
 
 50 million keys (10.2 GB, built in 421 s), `bench`'s writes for 30 s, at `bf99440`.
 
@@ -43,7 +43,7 @@ PostgreSQL appends rows and checkpoints rarely. With 5 million keys and 4 GB of 
 writes/s, with 99.1% of the inventory's commits within 1 s and 96% within 100 ms. A build of 50 million was stopped at
 a third, for lack of disk.
 
-## Backlogs
+## Backlogs, at first
 
 3 million changes at 50 million keys, from process start until the slowest view had caught up. That is
 `size_histogram`, whose 400,000 rows merge least.
@@ -56,6 +56,50 @@ a third, for lack of disk.
 The guess was that the one page in flight set the pace. These runs do not bear it out. The views' threads ran less than
 half the time on a machine short of cores, and their CPU time alone would allow about 300,000/s on SQLite. The pipeline
 stays for separate machines, where one page in flight had held a scan to 200,000 keys/s; its gain there is not measured.
+
+## Fewer fetches and fewer objects
+
+A profile of a backlog on two cores put 19% in the compiler, 18% in folding changes into hash maps, 15% in SQLite, 11% each
+in sorting rows and in the collector, and 14% in receiving and parsing. Each of the three views fetched every page, and a
+row in a batch was about ten objects, all of which survived several collections. So `ba47e1b` made two changes:
+
+- **Views share pages** through a small cache, as they do scans, and fetch on a common beat. Each still parses for
+  itself. Sharing parsed pages was rejected on paper: a batch's worth of them would live as long as the rows did.
+- **A batch of totals is a few arrays.** Keys are packed so that their bytes sort as the rows do.
+
+15 million keys, from process start, alternately. The mirror had two cores and a raised priority. One of the first pair
+also took all of the machine's disk interrupts.
+
+| Backlog | Before, changes/s | After | Mirror's µs per change | Listener's |
+|---|---|---|---|---|
+| 2.3 million, first pair of cores | 121,000; 146,000 | 154,000; 157,000 | 11.8-14.2 to 10.7-10.9 | 2.4 to 0.9 |
+| 5.3 million, first pair | 107,000 | 170,000 | 11.9 to 7.4 | 2.5 to 0.8 |
+| 7.2 million, second pair | 181,000; 165,000 | 266,000; 262,000 | 9.5-10.3 to 6.6-6.9 | 2.8 to 1.0-1.1 |
+
+The compiler takes about five CPU-seconds after each start, which is why short backlogs gain least. A mirror that is
+caught up gained nothing: at 20,000 writes/s it spent 27 µs a change before and 28 to 30 after, mostly in SQLite, since a
+commit every 20 ms merges few rows. Slowing every view but `bucket_usage` would cut that, and was not done, because the lag
+goal holds for all of them.
+
+## Checkpoints beside the writer
+
+Timing each step corrected the guess that the disk alone held the inventory back. For 20,000 changes the writer spent
+300 ms in statements, 280 ms in commits and 380 ms in a checkpoint, one after another, while the disk took as many
+random pages in about 250 ms. The inventory alone, 15 million keys, draining for 10 to 20 s from process start:
+
+| | Changes/s | |
+|---|---|---|
+| As it was | 16,000; 16,700; 17,700; 18,800 | |
+| The same on tmpfs | 43,000 | The limit that the CPU sets |
+| The file mapped into memory | 18,300 | Within the noise, with or without the last row's change |
+| Mapped, and a checkpoint every 256 MB | 19,600 | Each stops the writer for a second |
+| **Checkpoints on a second thread** | 22,900; 24,700; 24,900 | The writer still waits about 400 ms whenever the log starts over |
+
+A log can start over only once all of it is copied, which never happens behind a writer that never pauses. So past 256 MB
+the thread makes up to three more passes, and the writer copies the rest. A sync of the database after each pass took
+0 to 4 ms, so SQLite had already made it, and it was dropped. With the totals in the same file, at 20,000 writes/s, neither
+batches of 30,000 rows nor those with 2 KiB pages helped: the inventory's lag stayed at 2.5 to 10 s, and the totals' grew.
+What remains is 10 to 15 KB written for each change, which no layout that answers queries by key avoids.
 
 ## Ten mirrors
 
