@@ -27,5 +27,4 @@ The file is a standard LZ4 frame with block and content checksums. It is read th
 anything is created.
 
 One run on a busy 32-core VM, with a million keys of the benchmark's mix, TLS and JVM start included:
-the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s. Both use one thread. Neither has been
-run at 50 million keys.
+the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s. Both use one thread.

@@ -97,11 +97,18 @@ public final class NodeSecurity {
     }
     Revocations offered = Revocations.parse(signedList, authority);
     synchronized (this) {
-      boolean newer = offered.keyIds().size() > revocations.keyIds().size();
-      if (newer) {
-        revocations = offered;
+      if (revocations.keyIds().containsAll(offered.keyIds())) {
+        return false;
       }
-      return newer;
+      if (!offered.keyIds().containsAll(revocations.keyIds())) {
+        throw new GeneralSecurityException(
+            "the list lacks earlier revocations. If the authority's folder is an old copy, put a"
+                + " node's "
+                + Revocations.FILE
+                + " in it, and revoke again");
+      }
+      revocations = offered;
+      return true;
     }
   }
 

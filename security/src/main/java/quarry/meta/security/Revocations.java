@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 
 /**
  * The key ids that are no longer valid, signed by the authority, so that any node may pass the list
- * on. It only ever grows, so the longer of two is the newer. As text: a version line, one id a
+ * on. It only ever grows, so the newer of two includes the other. As text: a version line, one id a
  * line, and the signature of all that.
  */
 public record Revocations(Set<String> keyIds, String text) {

@@ -131,6 +131,25 @@ class CredentialsTest {
   }
 
   @Test
+  void anAuthorityRestoredFromAnOldCopyNeitherUndoesARevocationNorSeemsToMakeOne()
+      throws Exception {
+    Path list = temp.resolve("ours/authority/revoked.txt");
+    String old = Files.readString(list);
+    node.adopt(authority.revoke("reports").text());
+    Files.writeString(list, old);
+
+    for (String name : List.of("x", "y")) {
+      authority.add(name, Role.READ, List.of(), DAY);
+      assertThatThrownBy(() -> node.adopt(authority.revoke(name).text()))
+          .hasMessageContaining("old copy");
+    }
+    assertThat(node.checkToken(token(reader))).isNull();
+
+    Files.writeString(list, node.revocations().text());
+    assertThat(node.adopt(authority.revoke("x").text())).isTrue();
+  }
+
+  @Test
   void onlyTheAuthoritysOwnListIsAdopted() throws IOException {
     Authority other = Authority.create(temp.resolve("theirs"), "c1");
     other.add("x", Role.READ, List.of(), DAY);
