@@ -7,12 +7,14 @@ import static peers.harness.Cluster.VOTERS;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import peers.harness.Bench;
 import peers.harness.Cluster;
 import peers.harness.Peer;
+import peers.harness.WriteLanes;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -28,8 +30,9 @@ public final class QuarryPeer implements Peer {
   private static final String BUCKET = "peers";
 
   private final AsyncSession[] readers = new AsyncSession[REPLICAS];
+  private final AsyncSession[] writers = new AsyncSession[WriteLanes.COUNT];
+  private final WriteLanes lanes = new WriteLanes();
   private LocalCluster local;
-  private AsyncSession writer;
 
   /** Takes this system's name and an empty folder. */
   public static void main(String[] args) {
@@ -53,9 +56,8 @@ public final class QuarryPeer implements Peer {
       cluster.adopt(node, local.processes().get(node).handle());
     }
     List<String> addresses = local.describe().addresses();
-    QuarryClient writing = QuarryClient.builder(addresses).build();
-    writing.createBucket(BUCKET);
-    writer = writing.async();
+    Arrays.setAll(writers, _ -> QuarryClient.builder(addresses).build().async());
+    writers[0].createBucket(BUCKET).join();
     for (int replica = 0; replica < REPLICAS; replica++) {
       List<String> only = List.of(addresses.get(VOTERS + replica));
       QuarryClient.Builder reading = QuarryClient.builder(addresses).readFrom(only);
@@ -86,7 +88,9 @@ public final class QuarryPeer implements Peer {
   @Override
   public void put(byte[] key, byte[] value, Reply reply) {
     PutOp put = PutOp.of(text(key), value.length, "0").location(ByteString.copyFrom(value));
-    writer.put(BUCKET, put).whenComplete((receipt, failure) -> reply.done(failure == null, null));
+    writers[lanes.next()]
+        .put(BUCKET, put)
+        .whenComplete((receipt, failure) -> reply.done(failure == null, null));
   }
 
   @Override
