@@ -84,13 +84,13 @@ touch RocksDB at all.
 
 RocksDB steps over each tombstone, for 130 to 290 ms. Range deletes would hide them, but only for
 batches, and a thousand of them still mean a thousand seeks; that was rejected on paper. Instead the
-writer samples deletes, finds the empty range that follows, and grows it as its end is deleted.
-Cursors jump over those gaps.
+writer sampled deletes, found the empty range that followed, and grew it as its end was deleted.
+Cursors jumped over those gaps.
 
 | Deletes | First list | Later lists |
 |---|---|---|
 | In listing order, in batches of 1,000 | 5.2 ms, in a cold JVM | 0.6 to 3.7 ms |
 | In random order | 175 to 240 ms | The same, until a compaction, which took longer than the 4 s watched |
 
-Random order remains slow on a replica with no resident copy. Tracking it would take a gap for each
-surviving key. The resident copy has no tombstones.
+Random order stayed slow on a replica with no resident copy, so [exact counts](reads-from-disk.md#listing-behind-deletes-in-any-order)
+have replaced the probes.
