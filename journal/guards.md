@@ -39,7 +39,7 @@ not run, so a blank there means only that no scripted simulation caught it.
 | A leader with a stalled disk stays | - | `LeadershipTest.aLeaderWhoseDiskStallsGivesWay` |
 | Timers count a pause | - | `LeadershipTest.aPauseOfEveryVoterAtOnceCausesNoElection` |
 | The log is compacted past what is flushed | 30, progress | |
-| Directories are passed down without limit † | - (500 run) | `RelayTreeTest.aFloodOfDirectoriesIsNotPassedOnSoNoneCanRaceAroundALoop` |
+| Directories are passed down without limit † | - (500 run) | `RelayTreeTest.aFloodOfDirectoriesIsNotPassedOn` |
 
 ## Disks and membership
 

@@ -17,7 +17,7 @@ import quarry.meta.simulation.cluster.Node;
 /** How the tree forms and repairs itself. A node feeds four others. All times are simulated. */
 class RelayTreeTest {
   @Test
-  void aFloodOfDirectoriesIsNotPassedOnSoNoneCanRaceAroundALoop() {
+  void aFloodOfDirectoriesIsNotPassedOn() {
     Story story = new Story(1, 1, 6);
     Node relay =
         story.cluster.inService().stream()

@@ -119,7 +119,8 @@ final class Replicator {
       }
       append(entries);
     }
-    if (probeDue || (streaming && sentCommit < Math.min(sentIndex, voter.log().commitIndex()))) {
+    // While entries await their commit, news of earlier ones rides with the next append.
+    if (probeDue || (streaming && sentCommit < sentIndex && sentIndex <= voter.log().commitIndex())) {
       append(List.of());
     }
   }

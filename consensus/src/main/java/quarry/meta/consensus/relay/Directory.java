@@ -64,7 +64,7 @@ final class Directory {
     voterReports.put(voter.id(), new Report(subtree.getNodesList(), node.now()));
   }
 
-  /** Passes it on at a bounded rate, or a list would race around a loop that is yet to be found. */
+  /** Passes it on at a bounded rate, however often the parent sends it. */
   void onParentDirectory(NodeList directory) {
     fromParent = directory;
     if (node.now() >= nextBroadcastNanos) {
