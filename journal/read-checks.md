@@ -35,8 +35,30 @@ cost one small class, `Intake`: the hash chain lets any (index, hash) from the l
 The price is the leader's load, which follows the number of top listeners and nothing else. It was the same at
 2,000,000 reads/s as at 400,000 (77 reads a check), and half as much at 10,000.
 
-On real machines packets cost ten times what the model assumes, and the choice changed for clusters of more than a
-dozen listeners: see [separate-machines.md](separate-machines.md).
+## When packets are dear
+
+On real machines packets cost several times what the model assumes, and for a while followers gathered for their
+listeners ([separate-machines.md](separate-machines.md)). But that takes two round trips, so it misses 10 ms on any
+network 2 ms wide. Commit aa2c426 went back to asking directly, with two limits on the packets:
+
+- **A share of the leader.** Listeners space their checks so that all together ask it 8,000 times a second at most.
+- **A bare quorum.** A busy node asks only the voters that answered first last time. It asks all when a check is late,
+  when it is not busy, and every 64th time. A reply is good for earlier checks too, so the next check is the hedge.
+
+`ScaleStudy steady 20 6 6 10000 112 400000 1`, in a scratch build with 40 writes to an entry and two costs of a message:
+
+| | 10 µs: read p50, p99 | Leader busy | 40 µs: read p50, p99 | Write p99 | Leader busy | Messages/s to a listener, at 10 µs |
+|---|---|---|---|---|---|---|
+| The follower gathers | 8.5, 11.2 | 15% | 9.4, 12.4 | 10.2 | 50% | 929 |
+| Direct, no limits | 5.1, 7.0 | 43% | 7.4, 9.8 | 12.2 | 99% | 4,853 |
+| 8,000 a second, all five voters | 5.9, 8.4 | 24% | 6.3, 9.0 | 8.5 | 90% | 2,533 |
+| 6,000, a bare quorum | 6.5, 9.5 | 20% | 6.8, 9.8 | 7.7 | 75% | 1,445 |
+| **8,000, a bare quorum** | 6.1, 8.6 | 24% | 6.5, 9.1 | 8.0 | 90% | 1,748 |
+| 12,000, a bare quorum | 5.7, 7.9 | 31% | 7.4, 9.8 | 10.3 | 99% | 2,283 |
+
+A fixed share is within 1.6 ms of the best at either cost, so we did not build a controller that follows the queueing.
+Sending entries only with a check's answer saved an eighth of a listener's messages and cost 2.3 ms of p99, so only
+one-core listeners do that.
 
 ## One check for each read
 

@@ -76,10 +76,20 @@ refused.
 One message, the child's ping, subscribes, acknowledges and times the link. Its answer travels behind the entries, so
 a dead parent, a paused one, a slow link and a one-way cut all look the same.
 
-**Cycles.** A node refuses an asker that is on its own path from the voters. Two moves at once can still close a loop,
-which the first node to see itself in its path breaks. Ruling that out takes a sequence number from the voters and a
-wait for the next one in every repair; we judged that not worth it, since a loop can neither commit an entry nor answer
-a check.
+## Loops
+
+At first a node only refused an asker that was on its own path from the voters, and a node that found itself in its path
+left its parent. Two moves at once could close a loop for a moment. We thought that rare, and a cure dear: a sequence
+number from the voters, and a wait for the next one in every repair. A checker then found a loop in 20 of the 2,000 default
+seeds, at which the sweep stops counting.
+
+The cure (1cbf5f1) needs no sequence number. Each listener has a rank that never falls and is below its parent's. A
+parent that is too low for a newcomer asks its own parent for room first, and so on up to the first ancestor that has
+some. No seed has shown a loop since. A join can cost a few more round trips: in the repair above, all answered again
+after 380 ms, against 270 ms. Other changes lie between those two runs.
+
+The new timing also made an old weakness fail a test. After a move, an idle node's check waited its turn at every level
+again, and a subtree became 517 ms stale. That check is now urgent.
 
 ## What the simulator found
 

@@ -120,7 +120,8 @@ final class Replicator {
       append(entries);
     }
     // While entries await their commit, news of earlier ones rides with the next append.
-    if (probeDue || (streaming && sentCommit < sentIndex && sentIndex <= voter.log().commitIndex())) {
+    if (probeDue
+        || (streaming && sentCommit < sentIndex && sentIndex <= voter.log().commitIndex())) {
       append(List.of());
     }
   }
