@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import peers.harness.Cluster;
 import peers.harness.Peer;
-import peers.harness.WriteLanes;
 
 /** The client of an {@link EmbeddedNode} cluster. It polls the voters to follow the leader. */
 final class EmbeddedPeer implements Peer {
@@ -21,8 +20,6 @@ final class EmbeddedPeer implements Peer {
   private final boolean batched;
 
   private final Connection[] connections = new Connection[NODES];
-  private final Connection[][] writers = new Connection[VOTERS][WriteLanes.COUNT];
-  private final WriteLanes lanes = new WriteLanes();
   private volatile int leader = -1;
 
   EmbeddedPeer(Class<? extends EmbeddedNode> nodeClass, boolean batched) {
@@ -36,10 +33,6 @@ final class EmbeddedPeer implements Peer {
     for (int i = 0; i < NODES; i++) {
       int node = i;
       Cluster.await("node " + node, () -> (connections[node] = new Connection(node)) != null);
-    }
-    for (int voter = 0; voter < VOTERS; voter++) {
-      for (int lane = 0; lane < WriteLanes.COUNT; lane++)
-        writers[voter][lane] = new Connection(voter);
     }
     Cluster.daemon(
         () -> {
@@ -69,7 +62,7 @@ final class EmbeddedPeer implements Peer {
 
   @Override
   public void put(byte[] key, byte[] value, Reply reply) {
-    writers[leader][lanes.next()].call(
+    connections[leader].call(
         batched ? Wire.PUT_SHARED : Wire.PUT, EmbeddedNode.command(key, value), reply);
   }
 

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import peers.harness.Bench;
 import peers.harness.Cluster;
 import peers.harness.Peer;
-import peers.harness.WriteLanes;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -29,10 +28,15 @@ import quarry.meta.protocol.wire.NodeStatus;
 public final class QuarryPeer implements Peer {
   private static final String BUCKET = "peers";
 
+  /** One client's I/O thread is nearly full at 450,000 writes/s. */
+  private static final int WRITING_CLIENTS = 2;
+
+  private static final int WRITES_PER_TURN = 256;
+
   private final AsyncSession[] readers = new AsyncSession[REPLICAS];
-  private final AsyncSession[] writers = new AsyncSession[WriteLanes.COUNT];
-  private final WriteLanes lanes = new WriteLanes();
+  private final AsyncSession[] writers = new AsyncSession[WRITING_CLIENTS];
   private LocalCluster local;
+  private long writes;
 
   /** Takes this system's name and an empty folder. */
   public static void main(String[] args) {
@@ -88,7 +92,7 @@ public final class QuarryPeer implements Peer {
   @Override
   public void put(byte[] key, byte[] value, Reply reply) {
     PutOp put = PutOp.of(text(key), value.length, "0").location(ByteString.copyFrom(value));
-    writers[lanes.next()]
+    writers[(int) (writes++ / WRITES_PER_TURN % WRITING_CLIENTS)]
         .put(BUCKET, put)
         .whenComplete((receipt, failure) -> reply.done(failure == null, null));
   }
