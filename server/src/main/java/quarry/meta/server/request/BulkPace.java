@@ -21,8 +21,8 @@ final class BulkPace {
    */
   record Pace(long keysPerSecond, int keysInFlight) {}
 
-  /** With nothing else to do, a two-core listener keeps up with this. */
-  static final Pace ALONE = new Pace(400_000, 32_000);
+  /** A two-core listener keeps up with this, and 50 million keys take 200 s. */
+  static final Pace ALONE = new Pace(250_000, 32_000);
 
   /** Costs a listener about a third of a core. */
   static final Pace SHARED = new Pace(100_000, 4_000);
