@@ -16,6 +16,7 @@ import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.server.access.Access;
+import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
 import quarry.meta.server.request.ChangeFeed;
@@ -56,7 +57,7 @@ final class FrontEnds {
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
     metrics.registerResidence(() -> host.state.namespace().isResident());
     changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
-    loops = lifetime.loops("request", new Sizing(config).requestLoops());
+    loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     Dispatcher.Parts parts =
         new Dispatcher.Parts(
             replica.gate(),

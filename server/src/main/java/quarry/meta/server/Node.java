@@ -13,7 +13,7 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
-import quarry.meta.server.loop.BackgroundThreads;
+import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
@@ -87,7 +87,8 @@ public final class Node {
   }
 
   private static void run(Node node, boolean trustDisk) throws IOException {
-    BackgroundThreads.start();
+    Sizing sizing = new Sizing(node.firstConfig);
+    ThreadPlacement.start(sizing.isVoter() ? 0 : sizing.requestLoops());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

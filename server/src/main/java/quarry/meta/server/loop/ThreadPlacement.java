@@ -1,0 +1,119 @@
+package quarry.meta.server.loop;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the cores for the threads that a read waits for. The others get a lower priority, so that
+ * they catch up after a burst. That alone is not enough: Linux will leave a compaction one core and
+ * queue every request loop on another. So a listener with a loop for each core pins them.
+ *
+ * <p>RocksDB and the JVM start threads of their own, so this finds threads by name. It affects only
+ * speed.
+ */
+public final class ThreadPlacement {
+  /** How the names of the request loops begin. */
+  public static final String REQUEST_LOOPS = "request";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
+
+  private record Priority(int niceness, List<String> namePrefixes) {}
+
+  /** The first that matches counts. */
+  private static final List<Priority> PRIORITIES =
+      List.of(
+          // Work that can wait for a minute gets only what reads leave.
+          new Priority(19, List.of("rocksdb:low", "audit")),
+          // Work that can wait for a second gets a sixth of a core against one busy thread.
+          new Priority(7, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
+          // Readers of the disk are many, and must not crowd out the loops or the apply step.
+          new Priority(5, List.of("read-")));
+
+  /** Pools start threads on demand, so new ones are looked for this often. */
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private static final Path TASKS = Path.of("/proc/self/task");
+
+  private final LinuxScheduler scheduler;
+  private final int loopsToPin;
+  private int lastCore = -1;
+
+  private ThreadPlacement(LinuxScheduler scheduler, int loopsToPin) {
+    this.scheduler = scheduler;
+    this.loopsToPin = loopsToPin;
+  }
+
+  /**
+   * Runs for the rest of the process's life.
+   *
+   * @param loopsToPin how many request loops there are, or 0 to leave them free. They are also left
+   *     free if the process may run on more cores than that, as under a container's CPU quota.
+   */
+  public static void start(int loopsToPin) {
+    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin));
+  }
+
+  private static void run(int loopsToPin) {
+    try {
+      ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
+      for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
+        Set<Integer> live = threadIds();
+        for (int thread : live) {
+          if (!known.contains(thread)) {
+            placement.place(thread, nameOf(thread));
+          }
+        }
+        known = live;
+      }
+    } catch (Throwable e) {
+      LOG.warn("Threads keep their default scheduling, so reads may have longer tails", e);
+    }
+  }
+
+  private void place(int thread, String name) throws Throwable {
+    for (Priority priority : PRIORITIES) {
+      if (priority.namePrefixes.stream().anyMatch(name::startsWith)) {
+        scheduler.lowerPriority(thread, priority.niceness);
+        break;
+      }
+    }
+    BitSet cores = scheduler.ownCores();
+    if (loopsToPin > 1 && loopsToPin == cores.cardinality()) {
+      // Any other thread is set free, since one that a loop has started inherits its core.
+      scheduler.setCores(thread, name.startsWith(REQUEST_LOOPS) ? nextOf(cores) : cores);
+    }
+  }
+
+  private BitSet nextOf(BitSet cores) {
+    int next = cores.nextSetBit(lastCore + 1);
+    lastCore = next < 0 ? cores.nextSetBit(0) : next;
+    BitSet one = new BitSet();
+    one.set(lastCore);
+    return one;
+  }
+
+  private static Set<Integer> threadIds() throws IOException {
+    Set<Integer> ids = new TreeSet<>();
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASKS)) {
+      tasks.forEach(task -> ids.add(Integer.valueOf(task.getFileName().toString())));
+    }
+    return ids;
+  }
+
+  private static String nameOf(int thread) {
+    try {
+      return Files.readString(TASKS.resolve(thread + "/comm"));
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+}
