@@ -27,4 +27,7 @@ The file is a standard LZ4 frame with block and content checksums. It is read th
 anything is created.
 
 One run on a busy 32-core VM, with a million keys of the benchmark's mix, TLS and JVM start included:
-the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s. Both use one thread.
+the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s. 
+
+At 50 million keys, on four busy cores, the backup took 129 s (70 s of CPU) and the restore 64 s, with the JVM flags of a short
+command, which leave out the optimizing compiler. With those of `export` they took 93 s (45 s of CPU) and 53 s.

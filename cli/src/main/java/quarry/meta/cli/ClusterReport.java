@@ -91,7 +91,7 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
   }
 
   private static String remedy(Survey.Node node) {
-    return node.voter() ? " Start it, or use 'voter replace'." : "";
+    return node.voter() ? " Start or repair it, or use 'voter replace'." : "";
   }
 
   private boolean counts(Survey.Node voter) {

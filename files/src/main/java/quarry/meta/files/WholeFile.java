@@ -25,9 +25,11 @@ public enum WholeFile {
   }
 
   public <T> T write(Path file, DurableFiles.Contents<T> contents) throws IOException {
+    // Resolved first, so that an error names a missing folder and not the temporary file.
+    Path folder = DurableFiles.parentOf(file).toRealPath();
     Path partial =
         Files.createTempFile(
-            DurableFiles.parentOf(file),
+            folder,
             file.getFileName() + ".",
             ".partial",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
