@@ -59,7 +59,8 @@ views overlay, and another thread writes them in sorted batches of 1 MiB.
 
 So it halves what reads wait for, and costs a voter about a tenth more CPU at peak. Insert hints won
 most of that back. Batches of 4 MiB did no better. What remains for peak writes is about 5 µs per
-write on each voter: the skip list, the flush and the compaction.
+write on each voter: the skip list, the flush and the compaction. [apply-step.md](apply-step.md) tells how
+both skip lists were later removed.
 
 ## Stalls
 
