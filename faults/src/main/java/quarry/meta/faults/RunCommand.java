@@ -70,10 +70,10 @@ final class RunCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Path history = Files.createDirectories(dir).resolve("history.jsonl.gz");
     out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
-    Rig.Shape shape = new Rig.Shape(voters, listeners, maxChildren, basePort, tmpfs);
+    Rig.Shape shape = new Rig.Shape(voters, listeners, maxChildren, basePort, tmpfs, traffic.large);
     try (Rig rig = new Rig(dir.toAbsolutePath(), shape);
         Recorder recorder = new Recorder(history);
-        Workload workload = new Workload(rig.target(), recorder, traffic.seed)) {
+        Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
       Nemesis nemesis = new Nemesis(rig, workload, recorder, kinds(), traffic.seed, out);
       if (nemesis.run(traffic.duration(), minFaults)) {

@@ -17,6 +17,9 @@ final class TrafficOptions {
   @Option(names = "--seed", description = "Fixes the random choices. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
+  @Option(names = "--large", description = "Add 160,000 objects, bulk batches and mass deletes.")
+  boolean large;
+
   Duration duration() {
     return Duration.ofSeconds(seconds);
   }

@@ -57,7 +57,7 @@ final class WatchCommand implements Callable<Integer> {
         new Target(
             cluster.seeds(), nodes(), List.of(), cluster.credentials(), ledgerview, lagLimitMs);
     try (Recorder recorder = new Recorder(history);
-        Workload workload = new Workload(target, recorder, traffic.seed)) {
+        Workload workload = new Workload(target, recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
       out.printf(
           "Recording, with %d nodes that must all serve at the end%n", target.nodes().size());

@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
@@ -66,7 +69,10 @@ final class Log {
   Stream<Item> objects(String bucket, String prefix, String after, long index) {
     String from = after.compareTo(prefix) > 0 ? after : prefix;
     String start = name(bucket, prefix);
-    return byKey.tailMap(name(bucket, from), !from.equals(after)).entrySet().stream()
+    var tail = byKey.tailMap(name(bucket, from), !from.equals(after)).entrySet().iterator();
+    // The set's own stream would begin by counting all of it.
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(tail, Spliterator.ORDERED), false)
         .takeWhile(key -> key.getKey().startsWith(start))
         .<@Nullable Item>map(key -> at(key.getValue(), index))
         .filter(Objects::nonNull)

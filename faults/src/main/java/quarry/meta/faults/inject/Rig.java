@@ -29,11 +29,11 @@ public final class Rig implements AutoCloseable {
   /** A few seconds of traffic. */
   private static final long RETENTION_BYTES = 512 << 10;
 
-  /** Small write buffers flush often, and only what is flushed leaves the log. */
-  private static final long MEMORY_BYTES = 16 << 20;
-
   /** A snapshot then takes long enough to be interrupted. */
   private static final long SNAPSHOT_BYTES_PER_SECOND = 2 << 20;
+
+  /** A large workload has about ten times the data. */
+  private static final long LARGE_SNAPSHOT_BYTES_PER_SECOND = 8 << 20;
 
   private static final long AUDIT_INTERVAL_MS = 3_000;
   private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
@@ -55,21 +55,19 @@ public final class Rig implements AutoCloseable {
    *
    * @param maxChildren how many listeners a node feeds
    * @param tmpfs whether some nodes get disks of their own, which can be filled
+   * @param large whether the nodes get every sort of {@link Memory}, for a large workload
    */
   public record Shape(
-      int voters, int listeners, int maxChildren, @Nullable Integer basePort, boolean tmpfs) {}
+      int voters,
+      int listeners,
+      int maxChildren,
+      @Nullable Integer basePort,
+      boolean tmpfs,
+      boolean large) {}
 
   /** Starts a new cluster. */
   public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
     disks = new Disks(dir);
-    NodeConfig.Tuning tuning =
-        new NodeConfig.Tuning(
-            RETENTION_BYTES,
-            LAG_LIMIT_MS,
-            MEMORY_BYTES,
-            SNAPSHOT_BYTES_PER_SECOND,
-            shape.maxChildren,
-            AUDIT_INTERVAL_MS);
     ClusterSpec spec =
         new ClusterSpec(dir)
             .voters(shape.voters)
@@ -78,7 +76,7 @@ public final class Rig implements AutoCloseable {
             .small()
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
-            .configure(config -> config.withTuning(tuning));
+            .configure(config -> config.withTuning(tuning(shape, config)));
     try {
       for (String id : shape.tmpfs ? ON_TMPFS : List.<String>of()) {
         disks.mount(id);
@@ -98,6 +96,16 @@ public final class Rig implements AutoCloseable {
       disks.keepCopy(id);
       process(id).resume();
     }
+  }
+
+  private static NodeConfig.Tuning tuning(Shape shape, NodeConfig node) {
+    return new NodeConfig.Tuning(
+        RETENTION_BYTES,
+        LAG_LIMIT_MS,
+        (shape.large ? Memory.mixed(node) : Memory.USUAL).bytes,
+        shape.large ? LARGE_SNAPSHOT_BYTES_PER_SECOND : SNAPSHOT_BYTES_PER_SECOND,
+        shape.maxChildren,
+        AUDIT_INTERVAL_MS);
   }
 
   /** The library goes through the proxies. Calls to a chosen node go around them. */

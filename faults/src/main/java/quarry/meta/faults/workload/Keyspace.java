@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import quarry.meta.faults.history.Item;
@@ -17,7 +18,7 @@ import quarry.meta.faults.history.Step;
  * The run's keys, and random requests on them. A few hot folders make clients collide, and many
  * cold ones keep a lost write missing and give snapshots some size. Thread-safe.
  */
-final class Keyspace {
+sealed class Keyspace permits WideKeyspace {
   private static final int BUCKETS = 4;
   private static final int FOLDERS = 2000;
   private static final int HOT_FOLDERS = 8;
@@ -31,16 +32,27 @@ final class Keyspace {
 
   final List<String> buckets;
   final List<Folder> folders;
+  private final List<String> names;
   private final AtomicLong etags = new AtomicLong();
 
   /** Guesses, so that some conditional writes succeed. */
   private final Map<String, String> recentEtags = new ConcurrentHashMap<>();
 
   Keyspace(String runId) {
-    buckets = IntStream.range(0, BUCKETS).mapToObj(n -> "faults-" + runId + "-" + n).toList();
+    this(
+        IntStream.range(0, BUCKETS).mapToObj(n -> "faults-" + runId + "-" + n).toList(),
+        FOLDERS,
+        n -> "f" + n + "/",
+        NAMES);
+  }
+
+  Keyspace(
+      List<String> buckets, int folderCount, IntFunction<String> folderName, List<String> names) {
+    this.buckets = buckets;
+    this.names = names;
     folders =
-        IntStream.range(0, FOLDERS)
-            .mapToObj(n -> new Folder(buckets.get(n % BUCKETS), "f" + n + "/"))
+        IntStream.range(0, folderCount)
+            .mapToObj(n -> new Folder(buckets.get(n % buckets.size()), folderName.apply(n)))
             .toList();
   }
 
@@ -49,18 +61,18 @@ final class Keyspace {
   }
 
   Folder folder(RandomGenerator random) {
-    return folders.get(random.nextInt(random.nextInt(3) == 0 ? FOLDERS : HOT_FOLDERS));
+    return folders.get(random.nextInt(random.nextInt(3) == 0 ? folders.size() : HOT_FOLDERS));
   }
 
   /** Distinct keys of a folder. */
   List<String> keys(Folder folder, int count, RandomGenerator random) {
-    List<String> names = new ArrayList<>(NAMES);
-    Collections.shuffle(names, random);
-    return names.stream().limit(count).map(name -> folder.name + name).toList();
+    List<String> shuffled = new ArrayList<>(names);
+    Collections.shuffle(shuffled, random);
+    return shuffled.stream().limit(count).map(name -> folder.name + name).toList();
   }
 
   List<Step> fill(Folder folder, RandomGenerator random) {
-    return NAMES.stream().map(name -> put(folder.name + name, random)).toList();
+    return names.stream().map(name -> put(folder.name + name, random)).toList();
   }
 
   List<Step> write(Folder folder, RandomGenerator random) {
@@ -77,12 +89,16 @@ final class Keyspace {
   Query query(Folder folder, RandomGenerator random) {
     String prefix = random.nextInt(8) == 0 ? "" : folder.name;
     String after = random.nextInt(3) == 0 ? keys(folder, 1, random).getFirst() : "";
-    int maxKeys = random.nextInt(3) == 0 ? random.nextInt(1, 5) : NAMES.size() + 1;
+    int maxKeys = random.nextInt(3) == 0 ? random.nextInt(1, 5) : names.size() + 1;
     return new Query(folder.bucket, prefix, random.nextBoolean() ? "/" : "", after, maxKeys);
   }
 
   void saw(Item item) {
     recentEtags.put(item.key(), item.etag());
+  }
+
+  String storageClass(String key, RandomGenerator random) {
+    return any(CLASSES, random);
   }
 
   /** Always holds a put, whose etag tells the batch from every other. */
@@ -93,7 +109,7 @@ final class Keyspace {
     return steps;
   }
 
-  private Step step(String key, boolean conditional, RandomGenerator random) {
+  final Step step(String key, boolean conditional, RandomGenerator random) {
     Step step = random.nextInt(4) == 0 ? Step.delete(key) : put(key, random);
     if (!conditional) {
       return step;
@@ -103,7 +119,7 @@ final class Keyspace {
         : step.onlyIfMatch(recentEtags.getOrDefault(key, "none"));
   }
 
-  private Step put(String key, RandomGenerator random) {
+  final Step put(String key, RandomGenerator random) {
     byte[] location = new byte[LOCATION_BYTES];
     random.nextBytes(location);
     return Step.put(
@@ -111,7 +127,7 @@ final class Keyspace {
             key,
             "e" + etags.incrementAndGet(),
             random.nextLong(1L << random.nextInt(32)),
-            any(CLASSES, random),
+            storageClass(key, random),
             Base64.getEncoder().encodeToString(location),
             0));
   }

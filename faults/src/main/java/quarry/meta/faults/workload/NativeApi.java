@@ -23,6 +23,15 @@ import quarry.meta.faults.history.Step;
 
 /** The Java client, which keeps the session's index and retries by itself. */
 final class NativeApi implements Api {
+  /**
+   * Objects of this class get metadata that the history leaves out. It compresses well, so it fills
+   * write buffers but not the log.
+   */
+  static final String PADDED_CLASS = "PADDED";
+
+  /** A third of the padded records are then too long for a page of a listener's copy. */
+  private static final int MAX_PADDING_BYTES = 1400;
+
   private final Session session;
   private Session reads;
 
@@ -116,6 +125,11 @@ final class NativeApi implements Api {
         PutOp.of(item.key(), item.size(), item.etag())
             .storageClass(item.storageClass())
             .location(ByteString.copyFrom(Base64.getDecoder().decode(item.location())));
+    if (item.storageClass().equals(PADDED_CLASS)) {
+      put =
+          put.metadata(
+              "padding", "x".repeat(Math.floorMod(item.location().hashCode(), MAX_PADDING_BYTES)));
+    }
     if (etag != null) {
       return put.ifMatch(etag);
     }

@@ -27,29 +27,29 @@ final class ViewReader implements Actor, AutoCloseable {
           new Table("prefix_usage", "storage_class", true));
 
   private final Connection connection;
-  private final Keyspace keyspace;
+  private final List<Keyspace> keyspaces;
   private final Recorder recorder;
   private final RandomGenerator random;
 
-  ViewReader(String database, Keyspace keyspace, Recorder recorder, RandomGenerator random)
+  ViewReader(String database, List<Keyspace> keyspaces, Recorder recorder, RandomGenerator random)
       throws SQLException {
     connection =
         DriverManager.getConnection(
             database.startsWith("jdbc:") ? database : "jdbc:sqlite:" + database);
-    this.keyspace = keyspace;
+    this.keyspaces = keyspaces;
     this.recorder = recorder;
     this.random = random;
   }
 
   @Override
   public synchronized void step() {
-    sample(Keyspace.any(TABLES, random), keyspace.folder(random));
+    sample(Keyspace.any(TABLES, random), Keyspace.any(keyspaces, random).folder(random));
   }
 
   /** Samples every view of every bucket, and returns the lowest index. */
   synchronized long sampleAll() {
-    return keyspace.folders.stream()
-        .limit(keyspace.buckets.size())
+    return keyspaces.stream()
+        .flatMap(keyspace -> keyspace.folders.stream().limit(keyspace.buckets.size()))
         .flatMapToLong(folder -> TABLES.stream().mapToLong(table -> sample(table, folder)))
         .min()
         .orElseThrow();

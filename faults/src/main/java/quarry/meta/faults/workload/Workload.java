@@ -34,6 +34,13 @@ public final class Workload implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration WITNESS_PERIOD = Duration.ofMillis(30);
   private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
+
+  /** For the clients of the wide bucket, whose requests and answers are much larger. */
+  private static final Duration WIDE_WRITE_PERIOD = Duration.ofMillis(80);
+
+  private static final Duration WIDE_READ_PERIOD = Duration.ofMillis(15);
+  private static final Duration WIDE_PIN_PERIOD = Duration.ofMillis(600);
+
   private static final int MAX_UNWITNESSED = 8;
   private static final int CROWD = 600;
   private static final int FULL_PAGE = 1000;
@@ -41,7 +48,9 @@ public final class Workload implements AutoCloseable {
   private final Target target;
   private final Recorder recorder;
   private final SplittableRandom random;
-  private final Keyspace keyspace = new Keyspace(UUID.randomUUID().toString().substring(0, 8));
+  private final Keyspace keyspace;
+  private final @Nullable WideKeyspace wide;
+  private final List<String> buckets;
   private final Crew traffic = new Crew();
   private final Crew witnesses = new Crew();
   private final QuarryClient client;
@@ -55,26 +64,35 @@ public final class Workload implements AutoCloseable {
   private final @Nullable ViewReader views;
   private int callers;
 
-  /** Makes the run's buckets. */
-  public Workload(Target target, Recorder recorder, long seed) throws IOException, SQLException {
+  /** Makes the run's buckets, among them a {@link WideKeyspace} if the run is large. */
+  public Workload(Target target, Recorder recorder, long seed, boolean large)
+      throws IOException, SQLException {
     this.target = target;
     this.recorder = recorder;
     random = new SplittableRandom(seed);
+    String runId = UUID.randomUUID().toString().substring(0, 8);
+    keyspace = new Keyspace(runId);
+    wide = large ? new WideKeyspace(runId) : null;
+    List<Keyspace> keyspaces = wide == null ? List.of(keyspace) : List.of(keyspace, wide);
+    buckets = keyspaces.stream().flatMap(each -> each.buckets.stream()).toList();
     client = target.connect();
     direct = target.connect();
     json = new JsonTransport(target.credentials());
-    changes = new ChangeReader(client.clusterId(), keyspace.buckets);
+    changes = new ChangeReader(client.clusterId(), buckets);
     witness = new Witness(changes, client.readIndex());
     recorder.start(witness.cursor(), target.lagLimitMs());
-    keyspace.buckets.forEach(client.withTimeout(Duration.ofMinutes(1))::createBucket);
+    buckets.forEach(client.withTimeout(Duration.ofMinutes(1))::createBucket);
     String database = target.ledgerview();
-    views = database == null ? null : new ViewReader(database, keyspace, recorder, random.split());
+    views = database == null ? null : new ViewReader(database, keyspaces, recorder, random.split());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */
   public void start(int rate) throws InterruptedException {
     startWitnesses();
     fill();
+    if (wide != null) {
+      startWide(wide);
+    }
     int workers = TIMEOUTS.size() * WORKERS_PER_SORT * SORTS;
     Duration period = Duration.ofSeconds(workers).dividedBy(rate);
     for (Duration timeout : TIMEOUTS) {
@@ -143,7 +161,7 @@ public final class Workload implements AutoCloseable {
   private boolean readAll(Target.Node node) {
     Caller caller = caller(session(direct, TIMEOUTS.getLast()));
     caller.readFrom(node);
-    return keyspace.buckets.stream()
+    return buckets.stream()
         .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE))
         .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
   }
@@ -194,16 +212,41 @@ public final class Workload implements AutoCloseable {
 
   private void startProbers(Target.Node node) {
     traffic.start(worker(session(direct, PROBE_TIMEOUT), 0, List.of(node)), PROBE_PERIOD);
+    traffic.start(prober(keyspace, node), PROBE_PERIOD);
+  }
+
+  private void startWide(WideKeyspace keys) throws InterruptedException {
+    Caller job = caller(session(client, TIMEOUTS.getLast()));
+    Sweeper sweeper = new Sweeper(job, keys, witness, recorder, random.split());
+    sweeper.fillAll();
+    traffic.start(sweeper, Duration.ofMillis(1));
+    Worker.Habits writing = new Worker.Habits(70, target.nodes(), 1);
+    for (Duration timeout : TIMEOUTS) {
+      for (Api api :
+          List.of(session(client, timeout), session(client, timeout), new JsonApi(json, timeout))) {
+        traffic.start(worker(api, writing, keys), WIDE_WRITE_PERIOD);
+      }
+    }
+    for (Target.Node node : target.nodes()) {
+      Worker.Habits reading = new Worker.Habits(0, List.of(node), 1);
+      traffic.start(worker(session(direct, PROBE_TIMEOUT), reading, keys), WIDE_READ_PERIOD);
+      traffic.start(prober(keys, node), WIDE_PIN_PERIOD);
+    }
+  }
+
+  private Prober prober(Keyspace keys, Target.Node node) {
     NativeApi api = session(direct, PROBE_TIMEOUT);
     Caller caller = caller(api);
     caller.readFrom(node);
-    traffic.start(
-        new Prober(caller, api, keyspace, changes, witness.cursor(), random.split()), PROBE_PERIOD);
+    return new Prober(caller, api, keys, changes, witness.cursor(), random.split());
   }
 
   private Worker worker(Api api, int writePercent, List<Target.Node> nodes) {
-    Worker.Habits habits = new Worker.Habits(writePercent, nodes, MAX_UNWITNESSED);
-    return new Worker(caller(api), habits, keyspace, witness, random.split());
+    return worker(api, new Worker.Habits(writePercent, nodes, MAX_UNWITNESSED), keyspace);
+  }
+
+  private Worker worker(Api api, Worker.Habits habits, Keyspace keys) {
+    return new Worker(caller(api), habits, keys, witness, random.split());
   }
 
   private Caller caller(Api api) {
