@@ -51,3 +51,7 @@ outside the code decided the rate:
   JSON it still took 23% of the core after 40 s, so a run of 8 s mostly times it.
 - **The core.** That one took every disk interrupt of the machine. Moved to another, the same process gave 32.1k, 31.7k
   and 33.4k.
+
+`bench --workload json` shows the same at `606718d`, on one two-core listener that also served 16,000 native reads/s. After 8 s
+of warm-up it answered 18,000 JSON stats/s with a p99 of 26 ms, on both its cores. After a minute it answered 37,000 with a p99 of
+12.5 ms, on 1.55 cores, and a third run 27,000 with 18 ms. The machine was busy, and the generator had only three cores.
