@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
@@ -22,7 +21,9 @@ public final class Frames {
   private static final int ID_FIELD = 1;
   private static final int SCRATCH_BYTES = 256 << 10;
 
-  /** Protobuf encodes a small message fastest into an array. */
+  /**
+   * Protobuf reads and writes a small message fastest in an array, and keeps no reference to it.
+   */
   private static final FastThreadLocal<byte[]> SCRATCH =
       new FastThreadLocal<>() {
         @Override
@@ -59,7 +60,7 @@ public final class Frames {
    */
   public static void writeWithId(ByteBuf out, MessageLite message, long id) {
     int size = message.getSerializedSize() + CodedOutputStream.computeUInt64Size(ID_FIELD, id);
-    byte[] bytes = size <= SCRATCH_BYTES ? SCRATCH.get() : new byte[size];
+    byte[] bytes = scratch(size);
     try {
       CodedOutputStream coded = CodedOutputStream.newInstance(bytes, 0, size);
       message.writeTo(coded);
@@ -72,6 +73,13 @@ public final class Frames {
 
   /** Parses a frame's content. The result does not refer to the buffer. */
   public static <T> T parse(ByteBuf frame, Parser<T> parser) throws InvalidProtocolBufferException {
-    return parser.parseFrom(ByteBufUtil.getBytes(frame));
+    int size = frame.readableBytes();
+    byte[] bytes = scratch(size);
+    frame.getBytes(frame.readerIndex(), bytes, 0, size);
+    return parser.parseFrom(bytes, 0, size);
+  }
+
+  private static byte[] scratch(int size) {
+    return size <= SCRATCH_BYTES ? SCRATCH.get() : new byte[size];
   }
 }
