@@ -34,9 +34,18 @@ The marking cycles came from the caches. Their arrays were larger than half a re
 and together they kept the heap above its threshold. Larger regions and a fixed threshold ended that. G1 was kept over
 Parallel because it never needs a full collection, which on a leader would look like a failure.
 
+## Fresh pages
+
+Once the log's tail had left the heap, young pauses were either 2 to 3 ms or 9 to 30, on voters and in the generator alike.
+The long ones promoted into a huge page that had never been touched, which a virtual machine's host can take 8 ms to supply.
+Heaps are now touched at the start (cd662e3), and the pauses on separate machines were then 2 to 3 ms. That costs a second or
+more at each start, and memory that might never have been used. So a local cluster's heaps together get at most a quarter
+of its machine.
+
 ## Huge pages for native memory
 
 Where the system gives huge pages only on request, as here, the JVM's flag covers the heap alone.
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` covers RocksDB and the listener's copy of the rows. It made no difference that
 we could measure to inserts into RocksDB's write buffer (3.2 to 5.1 µs a row either way, on a busy machine), but took
-a read of the mix from the copy from 4.7 to 3.9 µs.
+a read of the mix from the copy from 4.7 to 3.9 µs. That was in a driver. In a real listener it
+did not reach the copy [until that became one block](reads-from-memory.md#sixteen-reads-at-once).

@@ -1,8 +1,7 @@
 # Speed on one machine
 
-The final figures are in [docs/performance.md](../docs/performance.md). This is how they came about, and why the floor
-at 50 million keys and two goals beside the peers are missed. Unless it says otherwise, a figure is from one run on an
-idle 32-core machine.
+The final figures are in [docs/performance.md](../docs/performance.md). This is how they came about, and why the goal
+at 50 million keys is missed. Unless it says otherwise, a figure is from one run on an idle 32-core machine.
 
 ## What the burst means
 
@@ -45,22 +44,75 @@ its own (`4a09c85`) spent its CPU on:
   near miss read as seconds. Its I/O threads were also about three quarters busy in the burst. It now has twice as many.
 - **Sorting each batch before RocksDB** showed nothing in a loop of its own below 20,000 rows (busy machine).
 
-## What remains
+## From a missed floor to the floor
 
-**50 million keys.** An ordinary second at 150,000 reads/s already has a p99 of about 8 ms with a median of 2.6, while
-listeners use 1.2 of their 2 cores. A million keys at 50,000 reads/s show the same 6 to 9 ms, so it is not the data.
-That leaves no room for the burst. We did not isolate it. The candidates are young collections (2 to 5 ms in the last log
-that we read), the generator's 1 ms tick and 2 ms pauses, and waiting for a core. Timing one read through each thread
-is the next step. The goal of 600,000 would also need each further read to cost about 3 µs, against 8 to 9 now.
+At `3b1c181` no rate kept a p99 of 10 ms, and even an ordinary second was near 8. The runs in this section had the
+cluster on 13 cores and the generator on 7, while builds and tests kept the other 12 busy. The machine's speed drifted by
+a third within minutes, so we switched settings every three seconds within a run, and compared each setting's seconds.
 
-**Reads per CPU-second, 1.6 times the peer's.** About half of a request loop's time is the cache lookup, which is
-mostly waiting for memory. A listener also spends over a quarter of its CPU storing writes in RocksDB, where the peer
-puts them in a map.
+There was no single cause. `perf sched` showed that each of the seven threads on a read's way waited 0.9 to 1.3 ms for a
+core at its own p99, and 3 to 4 ms at p99.9. The collector's log showed pauses of 3 ms, with every third near 10. And in
+the doubled second the listeners were simply full. In the order that we mended them:
 
-**Peak writes, level with the peer's.** The five voters fill their eight cores (7.5 used). About 70% of a follower's CPU
-goes to sorting rows, inserting them into RocksDB and flushing, none of which the peer does. Twice the peer would leave
-3 µs a write for each voter, which is less than that alone costs. The peer was faster here than in its first
-measurements (122,000 to 167,000), because we added a step with 16,384 writes in flight for both.
+| Change | Effect |
+|---|---|
+| [Searching the tree in place, sixteen reads at once](reads-from-memory.md#sixteen-reads-at-once) (c846583) | A request loop's cost for a read fell from 8 to 5.3 µs at 100,000 reads/s a listener, and 3.7 at 280,000 |
+| [A cheaper apply step](apply-step.md) | With the tree's edits in place, the apply thread went from 22% of a core to 11% |
+| [Heaps claimed at the start](jvm-flags.md#fresh-pages) (cd662e3) | The long pauses were first touches of memory |
+| [Checks that ask a bare quorum](separate-machines.md) | Fewer packets for each check |
+| Pinned request loops (677bdc2) | Below |
 
-**Bulk deletes.** Voters apply faster than two-core listeners, and listeners may never hold up writes. So a writer at
-full speed leaves them behind, and default reads wait. Slowing the leader for listeners was not tried.
+After the first four, 200,000 reads/s for a minute had a p99 of 7.1 ms.
+
+## Keeping the cores for reads
+
+In a doubled second, a compaction at the lowest priority still had 78% of a core, while both request loops queued on the
+other one and spent more time waiting than running. A priority says how to share a core, and not which core to wake on.
+At a steady 560,000 reads/s and 40,000 writes/s, with each setting run twice for fifteen seconds:
+
+| A listener's threads | Median second's p99, ms | The p99 that nine seconds in ten kept |
+|---|---|---|
+| Lower priority for background work | 24, 20 | 48, 48 |
+| Background work in `SCHED_IDLE` | 14, 17 | 23, 22 |
+| **Lower priority, and each request loop pinned to a core** | 15, 10 | 19, 22 |
+| Pinned, and all background work at the lowest priority | 12, 12 | 16, 22 |
+| The same, with short slices for the core and apply threads | 14, 11 | 27, 22 |
+| Pinned, and `SCHED_IDLE` | 12, 14 | 17, 22 |
+
+We set these from outside the process, so the losers have no commits. `SCHED_IDLE` also works, but an unprivileged
+thread can never leave it, and a busy neighbour would then stop compaction altogether. Loops are pinned only when there is
+one for each core that the process may use. A container with a CPU quota and no core set gets no pinning.
+
+## A backlog buried the followers
+
+Twice, a run near capacity collapsed for tens of seconds while the listeners were half idle. Pausing all three for 0.8 s at
+480,000 reads/s reproduced it: the slowest read took 7.4 s. A listener with too many parked reads refuses, and the client
+took that for an outage and sent its whole backlog to the followers. They read from RocksDB, slowly, and their reads held
+every slot that the client had. The backlog now waits in the client (d2fcb2e), and the same pause gives a slowest read of 1.2 s.
+
+## Tried without gain
+
+- **Fewer checks.** A gap of 2 ms instead of 1 saved a tenth of a core on each listener, and added 0.9 ms to the median.
+- **No speculation in the compiler** (`PerMethodTrapLimit=0`). The first bursts after a start take paths that C2 has never
+  seen, and their p99 was 56 and 166 ms at 330,000 reads/s, against 17 and 13 two bursts later. With the flag it was 39
+  and 34 at once, but a read cost about 15% more for good. So a listener's first two or three bursts remain slower.
+- **Compact object headers** changed nothing that we could measure.
+
+## What limits it now
+
+The goal of 600,000 means 400,000 reads/s on each listener in the doubled second. At 283,000, with 40,000 writes/s, a
+listener used 1.7 of its two cores (`01e7a31`), and the p99 was 22 ms:
+
+| | Share of its CPU |
+|---|---|
+| Finding leaves; half of that is waiting for memory | 23% |
+| Small lists, and pages of 1,000 | 15% |
+| Stats after the leaf is found, and encoding replies | 12% |
+| Parsing and validating | 7% |
+| Sockets and waking, on the request loops | 12% |
+| Applying writes | 10% |
+| Checks and the log stream | 10% |
+
+So the doubled second would need about 2.2 cores, and some room above that to keep its tail. No part is large enough to
+give that. A path that parsed and answered stats without protobuf objects might save a sixth, at the price of writing
+validation and replies twice. More cores are the cheaper answer, since listeners add up.

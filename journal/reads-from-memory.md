@@ -60,11 +60,40 @@ Tried:
 | Branches of at most 55 children, in chunks of their own (4709fc6) | Stats 3.9 against 4.0 µs. Removed |
 | Reused buffers for listings | Pages of 1,000 from 202 to 164 µs. Kept |
 | Deciding on the first byte before a full key comparison | A loop of stats: hot 840 to 460 ns, cold 2.7 to 2.2 µs. No change in the mix. Kept |
-| Fetching eight pages at once, in a microbenchmark | 730 to 490 ns per page. Not built: it needs reads in batches all through the server |
 | Filling the copy on the apply thread | On separate machines, read p99 stayed at 35 ms for over 100 s. It now has its own thread |
+
+## Sixteen reads at once
+
+In a running listener a stat took 4 µs, not the 2.8 of the driver, and two thirds of that was copying pages. A small C
+program gave this machine's cost of fetching a page from 4 GB:
+
+| ns a page | 3 cache lines | The whole page, 33 lines |
+|---|---|---|
+| One after another | 380 | 640 |
+| Sixteen at once | 47 | 285 |
+
+A check releases dozens of reads together, so the batches were already there. c846583 takes them down the tree a level at a
+time, and searches each page where it lies. Slots at the head of a page carry each key's shared length and next byte as one
+number, so most entries are passed with one comparison. A write edits its leaf in place, if it fits.
+
+The first version gained almost nothing, for two reasons that the driver had hidden.
+
+- **The tree had no huge pages.** `smaps` showed none of its 5 GB to be eligible. The C library asks for them only for
+  blocks that it maps singly, and our 2 MiB chunks were not. The tree is now one block, touched as it grows.
+- **It had six levels.** Parting keys fell inside directories, so each was about as long as a key, and a branch had
+  some twenty children. Pages now end up to 30% early at the shortest parting key, which took away a level.
+
+| A request loop's CPU at 100,000 reads/s, in % of a core, switched within one run | |
+|---|---|
+| Nothing fetched ahead | 70-72 |
+| Only the slots of leaves and of their parents | 62-72 |
+| **Every page on the way, whole** | 58-59 |
+
+Fetching a leaf's slots, and then only the bodies that the search might compare, promised a third of the lines (1facebd,
+removed in 789a50f). It took 76-79% against 68-69%, at 133,000 reads/s. The second pass cost more than the lines that it saved.
 
 ## What remains
 
-Two or three cold pages per stat are about two thirds of its time. Two billion keys would need 190 GB, so
+Two billion keys would need 190 GB, so
 there a listener reads through the caches and RocksDB, at a third of the rate or less. After a start
 the copy takes 30 to 50 s per 50 million keys to fill, and reads are that slow meanwhile.
