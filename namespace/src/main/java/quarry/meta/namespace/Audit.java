@@ -19,7 +19,7 @@ public final class Audit implements AutoCloseable {
     MATCHES,
     /** The replica must stop serving and fetch a fresh copy. */
     DIFFERS,
-    /** The view was lost, to a close or a pause longer than {@link Pins#MAX_LEASE}. */
+    /** The view was refused, or lost to a close or a pause longer than {@link Pins#MAX_LEASE}. */
     UNCHECKED
   }
 

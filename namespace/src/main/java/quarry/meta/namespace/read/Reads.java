@@ -26,7 +26,7 @@ import quarry.meta.protocol.wire.StatResults;
 /** Answers read requests, each from one view. Any thread may call it, and may wait for the disk. */
 public final class Reads {
   private static final Reply CLOSED =
-      Replies.unavailable("this node is stopping or replacing its data");
+      Replies.unavailable("this node is stopping, replacing its data, or too busy to open a pin");
   private static final Reply PIN_LOST =
       Replies.error(
           ErrorCode.PIN_LOST, "the pin has expired, or this node does not hold it; start again");

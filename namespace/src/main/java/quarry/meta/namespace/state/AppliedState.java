@@ -141,14 +141,14 @@ public final class AppliedState {
 
   /**
    * As {@link Views#acquire}, for a view that may stay open for hours. It waits for the apply step,
-   * so the caller must hold no other view.
+   * so the caller must hold no other view. Also null while the store is too busy.
    */
   public @Nullable View acquireLasting() {
     synchronized (applyLock) {
-      return views.isClosed()
+      StoreView rows = views.isClosed() ? null : store.lastingView();
+      return rows == null
           ? null
-          : views.adopt(
-              new View(views.position(), store.lastingView(), census.gaps(), resident.view()));
+          : views.adopt(new View(views.position(), rows, census.gaps(), resident.view()));
     }
   }
 

@@ -17,9 +17,9 @@ public interface OrderedStore extends AutoCloseable {
 
   /**
    * As {@link #view}, for one that may stay open for hours. It holds on to no memory, but costs
-   * more to make, and its first read may wait for the disk.
+   * more to make, and its first read may wait for the disk. Null if the store is too busy just now.
    */
-  default StoreView lastingView() {
+  default @Nullable StoreView lastingView() {
     return view();
   }
 

@@ -156,7 +156,7 @@ public final class RocksStore implements OrderedStore {
   }
 
   @Override
-  public StoreView lastingView() {
+  public @Nullable StoreView lastingView() {
     return recent.lastingView();
   }
 

@@ -32,6 +32,9 @@ final class WriteBehind implements AutoCloseable {
   /** A writer with a full batch waits while more than this has yet to reach RocksDB. */
   private static final long MAX_QUEUED_BYTES = 4 * SMALL_BATCH_BYTES;
 
+  /** Each lasting view ends a batch, and even the smallest takes a whole chunk of the heap. */
+  static final int MAX_BATCHES_FOR_VIEWS = 8;
+
   /**
    * Waiting for a whole large batch would stop the writer for seconds, and look like a failed disk.
    * So while one is being written, the next slows down from half full, to this when it is full.
@@ -76,9 +79,7 @@ final class WriteBehind implements AutoCloseable {
 
   /** Also throws what an earlier batch failed with. */
   synchronized void write(List<Row> rows) {
-    while (!queued.isEmpty() && queued.getFirst().written.rows.isDone()) {
-      retireOldest();
-    }
+    retireWritten();
     long before = active.bytes();
     active.add(rows);
     if (queuedBytes > MAX_QUEUED_BYTES) {
@@ -100,8 +101,15 @@ final class WriteBehind implements AutoCloseable {
     return new View(base.retain(), buffers);
   }
 
-  /** Returns a view that holds no buffer. Reading it waits until RocksDB has its rows. */
-  synchronized StoreView lastingView() {
+  /**
+   * Returns a view that holds no buffer, or null while too many batches wait. Reading it waits
+   * until RocksDB has its rows.
+   */
+  synchronized @Nullable StoreView lastingView() {
+    retireWritten();
+    if (active.bytes() > 0 && queued.size() >= MAX_BATCHES_FOR_VIEWS) {
+      return null;
+    }
     sendAll();
     return new View(newestBase().retain(), List.of());
   }
@@ -164,6 +172,12 @@ final class WriteBehind implements AutoCloseable {
 
   private Base newestBase() {
     return queued.isEmpty() ? base : queued.getLast().written;
+  }
+
+  private void retireWritten() {
+    while (!queued.isEmpty() && queued.getFirst().written.rows.isDone()) {
+      retireOldest();
+    }
   }
 
   private void retireOldest() {

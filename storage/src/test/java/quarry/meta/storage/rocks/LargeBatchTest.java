@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -37,12 +38,12 @@ class LargeBatchTest {
   void olderViewsDoNotSeeALargeBatchAndLaterWritesReplaceIt() throws IOException {
     try (RocksStore store = open(live)) {
       store.write(List.of(new Row(key(0), value(1)), new Row(key(ROWS), value(1))));
-      try (StoreView first = store.lastingView()) {
+      try (StoreView first = requireNonNull(store.lastingView())) {
         store.write(rows(2));
         store.write(List.of(new Row(key(ROWS), null)));
-        try (StoreView second = store.lastingView()) {
+        try (StoreView second = requireNonNull(store.lastingView())) {
           store.write(List.of(new Row(key(0), value(3))));
-          try (StoreView third = store.lastingView()) {
+          try (StoreView third = requireNonNull(store.lastingView())) {
             assertThat(marks(third)).hasSize(ROWS).startsWith(3, 2).endsWith(2);
           }
           assertThat(marks(second)).hasSize(ROWS).containsOnly(2);
@@ -102,7 +103,7 @@ class LargeBatchTest {
   }
 
   private static void awaitWritten(RocksStore store) {
-    try (StoreView view = store.lastingView()) {
+    try (StoreView view = requireNonNull(store.lastingView())) {
       view.get(key(0));
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,6 +50,28 @@ class WriteBehindTest {
       assertEachSeesItsOwnWrite(views);
     }
     assertThat(below.view().get(KEY)).isEqualTo(valueAt(6));
+  }
+
+  @Test
+  void lastingViewsAreRefusedWhileTooManyOfTheirBatchesWait() {
+    CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
+    List<StoreView> views = new ArrayList<>();
+    try (WriteBehind buffer =
+        new WriteBehind(
+            below.view(), 0, (rows, _) -> mayWrite.thenApply(_ -> writeBelow(rows)).join())) {
+      try {
+        for (int i = 0; i < 100; i++) {
+          buffer.write(List.of(new Row(KEY, valueAt(i))));
+          Optional.ofNullable(buffer.lastingView()).ifPresent(views::add);
+        }
+      } finally {
+        mayWrite.complete(true);
+      }
+      assertThat(views).hasSize(WriteBehind.MAX_BATCHES_FOR_VIEWS);
+      assertEachSeesItsOwnWrite(views);
+      buffer.write(List.of(new Row(KEY, valueAt(0))));
+      assertThat(buffer.lastingView()).isNotNull();
+    }
   }
 
   @Test
