@@ -137,4 +137,4 @@ time the store held exactly a prefix of the writes. Eight guards were removed, s
 | Let no batch pass an ordinary write | `BulkWritesTest` |
 | Refuse old fills when the row cache takes objects again | `RowCacheTest` |
 
-The simulator has no RocksDB, and does not include the pace.
+Half of the simulator's batches are large enough to be passed. It has no RocksDB, and does not include the pace.

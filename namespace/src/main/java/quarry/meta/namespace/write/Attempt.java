@@ -26,7 +26,7 @@ import quarry.meta.protocol.wire.Write;
  */
 public final class Attempt {
   /** Reading this many old records would hold up the writes behind them. */
-  private static final int MIN_BULK_KEYS = 32;
+  public static final int MIN_BULK_KEYS = 32;
 
   final Request request;
   private final int bytes;

@@ -128,6 +128,9 @@ public final class ExactlyOnce {
   private static List<Put> puts(Write write) {
     return write.hasPut()
         ? List.of(write.getPut())
-        : write.getBatch().getOpsList().stream().map(BatchOp::getPut).toList();
+        : write.getBatch().getOpsList().stream()
+            .filter(BatchOp::hasPut)
+            .map(BatchOp::getPut)
+            .toList();
   }
 }

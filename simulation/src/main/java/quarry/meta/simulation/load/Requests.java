@@ -2,7 +2,10 @@ package quarry.meta.simulation.load;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import quarry.meta.namespace.write.Attempt;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -21,6 +24,13 @@ import quarry.meta.simulation.world.Dice;
 public final class Requests {
   public static final String BUCKET = "main";
   private static final String PASSING_BUCKET = "passing";
+
+  /** Deletes of keys that never exist: enough that other writes may pass the batch. */
+  private static final List<BatchOp> BULK_PADDING =
+      IntStream.range(0, Attempt.MIN_BULK_KEYS)
+          .mapToObj(i -> Delete.newBuilder().setKey(bytes("absent" + i)))
+          .map(delete -> BatchOp.newBuilder().setDelete(delete).build())
+          .toList();
 
   private final Dice dice;
   private final int keys;
@@ -58,7 +68,8 @@ public final class Requests {
         write.setBatch(
             Batch.newBuilder()
                 .addOps(BatchOp.newBuilder().setPut(put(bytes("k" + first), false)))
-                .addOps(BatchOp.newBuilder().setPut(put(bytes("k" + (first + 1)), true))));
+                .addOps(BatchOp.newBuilder().setPut(put(bytes("k" + (first + 1)), true)))
+                .addAllOps(puts % 2 == 0 ? BULK_PADDING : List.of()));
       }
       case 4 -> onPassingBucket(write.setBucket(PASSING_BUCKET));
       default -> write.setPut(put(key(), dice.chance(0.5)));
