@@ -1,0 +1,105 @@
+# Reads from the disk
+
+Two billion keys do not fit in a listener's memory, so this is the path that they will use. All runs are on a 32-core
+AMD EPYC virtual machine with one virtual disk: *idle* when nothing else ran on it, and *busy* when other clusters and
+builds shared its cores and disk. Busy figures compare only roughly.
+
+## A listener capped at a quarter of its data
+
+The floor is a p99 of 25 ms at 20,000 reads/s. We took the strict reading: one two-core listener takes all the reads
+and applies 20,000 writes/s, and a memory cgroup caps its process and page cache together at a quarter of its 3.1 GiB
+of state. The log is not counted as data. `bench/capped.sh` does that.
+
+At `93f6315` the heap grew towards its fixed 2 GiB, and the kernel killed the listener after about three minutes. The heap
+is now a quarter of the limit, and every cache and buffer follows from that (`ee67eed`). Of 776 MiB, the heap then takes
+200, RocksDB's indexes and filters 130, its write buffers up to 96 and the JVM about 100. That leaves 200 to 270 MiB of
+page cache, or a thirteenth of the files. The listener also survived a cap of 560 MiB, a sustained overload, and copying
+a 3.8 GB checkpoint into an empty folder.
+
+### Where the time goes
+
+About 60% of reads miss the caches, and they make 12,000 disk reads a second. An uncached list reads seven blocks, from
+five or six sorted runs, and two or three of those come from the disk.
+
+| Share of the listener's CPU, busy | % |
+|---|---|
+| Stats on workers | 39, of which about 20 in `pread` |
+| Lists on workers | 23, of which about 7 in `pread` |
+| Compaction and flushes | 12 |
+| Event loops and consensus | 13 |
+| Applying and writing rows | 9 |
+
+So the ordinary seconds are good, and the p99 is decided by the one second in thirty in which the rates double. It holds
+6.5% of the reads, and two cores have to carry 40,000 reads, 24,000 disk reads and 40,000 writes in it.
+
+A C loop of random reads of the same files, in the same cgroup and on the same cores, shows what a read of this disk costs:
+
+| Busy | Reads/s | CPU per read, µs |
+|---|---|---|
+| `pread`, 4 threads | 19,000 | 41 |
+| `pread`, 16 threads | 61,000 | 23 |
+| and `SCHED_BATCH` | 39,000 | 28 |
+| `O_DIRECT`, 16 threads | 37,000 | 20 |
+| `O_DIRECT`, eight to one `io_submit`, 2 threads | 32,000 | 14 |
+
+Most of it is the exit to the hypervisor and the switch of threads. Submitting reads together would save a third of it,
+but RocksDB's Java build has no `io_uring`, and it does not tell which block a key is in.
+
+### Tried
+
+| Idle, 50 s each, at `ee67eed` | Read p50 | Stats' p99 | Small lists' p99 | p99 of each doubled second |
+|---|---|---|---|---|
+| 4 + 4 workers, batches of 24 stats or 4 lists, as before | 3.0 | 118 | 30 | 155, 167 |
+| **16 + 8 workers, batches of 8 or 2** | 2.6 | 116 | 82 | 144, 79 |
+| and direct I/O, with a 160 MiB block cache | 2.6 | 28 | 153 | 58, 169 |
+| The second row on four cores | 2.1 | 9.9 | 10.6 | 17, 22 |
+
+- **More workers** did not move the p99, since the CPU runs out either way. They stay because four threads cannot get
+  24,000 reads a second out of even this disk, and a network disk is several times slower. They run at a lower
+  priority than the event loops and the apply step, so reads that hit memory pass them. With 32 + 16 workers at the
+  loops' own priority the median was 59 ms, against 4.5 at the lower one (busy).
+- **Direct I/O** moved the backlog from stats to lists. With only lists filling the block cache it saved a tenth of the
+  workers' CPU (busy). But the page cache gives memory back when the indexes grow, and a block cache does not: that
+  process stood at 777 of its 800 MiB. It was a patch of three settings, and was never committed.
+- **Admitting a row or page only on its second miss** took uncached reads from 63% to 58% (`9d230b5`). Kept. A larger
+  cache would add little in a short run: 35% of reads are uniform or for absent keys, and most other misses are a
+  key's first read.
+- **Merging level 0 at two files instead of four** saved 6% of the lists' CPU, and doubled the bytes written.
+- The apply thread used to ask RocksDB for its flushed index, which may wait for the disk. Another thread does now.
+
+@FINAL@
+
+## The cost of a read that finds its block in the page cache
+
+The profile is flat. Of the workers' time, `pread` takes 14%, the search of the index 14%, stepping through rows 11%,
+LZ4 9% and the filters 6%. Each is mostly misses of the processor's cache. A loop of uniform reads of 50 million keys,
+with variants side by side on the busy machine:
+
+| Range over rounds, µs | Get | Seek and 20 rows |
+|---|---|---|
+| As configured | 10.2-13.5 | 32-47 |
+| Huge pages for indexes and filters, by two `malloc` settings | 9.6-12.9 | 31-46 |
+| RocksDB's performance counters off | 12.5-14.7 | 34-48 |
+| No checksums, only to see their cost | 10.1-13.4 | 32-45 |
+| Mapped files | 8.4-12.5 | 28-38 |
+
+Only mapping stands out from the noise, and it [loses when the files are not in memory](rocksdb-settings.md#reads). So
+nothing here was changed, and the only gain is the reads that admission keeps away from RocksDB.
+
+## Listing behind deletes in any order
+
+[The first design](rocksdb-settings.md#listing-behind-a-million-deletes) probed RocksDB for the empty range behind a
+delete. In random order no range is empty until the very end, and then all become so together. Any design that has to
+*look* in order to know, by a probe or a compaction, is therefore left with all of its work just as the list arrives.
+We rejected those on paper, and also a copy in memory of the affected range, at 95 MB per million keys.
+
+Counting needs no look at the end. Where deletes are dense, a background scan cuts the keys into cells of 512 rows. The
+log says whether each change adds or removes a row, so the apply step keeps each count exact, and a cell is a gap from
+the index at which it reaches zero (`namespace/gaps`, `817eae2`). That takes half a megabyte per million keys. It sits above
+the store, so it also skips deletes that have not reached RocksDB, and the simulator runs it with cells of one to three rows.
+
+One delete in 2,048 starts a trial of one cell, and a stretch that loses a 64th of its rows is followed by a longer one.
+At first, trials and extensions shared a short queue that dropped its oldest, and a test in random order found 1.6% of
+the deletes uncovered. Trials now start only when no extension is waiting.
+
+@DELETES@
