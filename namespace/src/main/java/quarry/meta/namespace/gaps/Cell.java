@@ -16,6 +16,9 @@ final class Cell {
   /** Guarded by the apply lock. */
   int rows;
 
+  /** Guarded by the apply lock. */
+  int inserts;
+
   /** The cell has no row at any index from this one up to the newest published one. */
   volatile long emptySince = NOT_EMPTY;
 

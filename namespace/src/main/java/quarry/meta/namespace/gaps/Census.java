@@ -143,6 +143,9 @@ public final class Census {
     count(cell, rows);
     if (cell.rows == 0) {
       gaps.add(cell, index);
+    } else if (rows > 0 && ++cell.inserts > cellRows) {
+      // One survivor would keep any number of later deletes from being skipped or counted anew.
+      forget(cell);
     }
   }
 
@@ -191,9 +194,14 @@ public final class Census {
 
   private void forget(Stretch stretch) {
     for (Cell cell : stretch.cells) {
-      gaps.remove(cell);
-      cells.remove(cell.start);
+      forget(cell);
       bytes -= cell.bytes();
+    }
+  }
+
+  private void forget(Cell cell) {
+    if (cells.remove(cell.start, cell)) {
+      gaps.remove(cell);
     }
   }
 }

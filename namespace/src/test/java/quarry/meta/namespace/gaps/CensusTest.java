@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.Effect;
@@ -49,8 +50,23 @@ class CensusTest {
   @ParameterizedTest
   @ValueSource(strings = {"ascending", "descending", "random"})
   void aListJumpsOverNearlyAllOfAMassDelete(String order) {
-    int deleted = 50_000;
+    deleteMostAndList(new Rig(16), order);
+  }
+
+  @Test
+  void keysThatArriveInAnOldCellAreCountedAnew() {
     Rig rig = new Rig(16);
+    // These deletes leave one cell that reaches from key 0 to the end.
+    rig.set(IntStream.range(0, 64).map(i -> 63 - i).boxed().toList(), true);
+    rig.set(IntStream.range(0, 64).map(i -> 63 - i).boxed().toList(), false);
+    rig.work();
+    rig.work();
+
+    deleteMostAndList(rig, "random");
+  }
+
+  private static void deleteMostAndList(Rig rig, String order) {
+    int deleted = 50_000;
     rig.set(IntStream.range(0, deleted + 100).boxed().toList(), true);
     List<Integer> keys = new ArrayList<>(IntStream.range(0, deleted).boxed().toList());
     switch (order) {
