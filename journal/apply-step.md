@@ -46,7 +46,8 @@ What the last column adds:
 
 What large batches cost, and what we did about it:
 
-- **A pin would hold its buffer for hours.** So it sends the batch on, and reads RocksDB alone.
+- **A pin would hold its buffer for hours.** So it sends the batch on, and reads RocksDB alone. Our first
+  version let pins queue such batches without limit, which a model-labelled review found.
 - **Waiting for a batch stopped the apply step for 0.7 s** at full speed, which a leader could take for a stalled disk.
   The writer now slows down as the next batch fills, and the longest step was 12 ms (`a9f0b26`).
 - **RocksDB drops a table that it writes for ingestion from the page cache.** We read it back once.
@@ -86,7 +87,8 @@ old records are still being read. The pace depends on no listener, so a dead or 
 | No other writes, the pace of `3207070` | 250,000 | 10.9 | | 5.8 |
 
 An import of 8 million keys ran at 243,000 a second under that limit. Without it (400,000), the benchmark loaded 10
-million at 318,000.
+million at 318,000. One voter and one listener loaded 50 million in 206 and 212 s (`01e7a31`, busy machine). Both
+settled at 65 bytes a key, after as many as 81 in mid-compaction.
 
 The leader cannot tell whether anyone is reading: Ledgerview and idle listeners send checks too. That is why there is a
 limit even with no other writes. Reporting lag up the tree would fit the pace to the hardware. It was not built,
