@@ -14,8 +14,8 @@ enum Memory {
   /** Beyond RocksDB's 96 MiB, room for a listener's copy of all rows. */
   AMPLE(96 + 128),
 
-  /** The copy barely fits, so it overflows and is built again. */
-  TIGHT(96 + 32);
+  /** The copy takes about 30 MiB, so it overflows, and is built again if it can be. */
+  TIGHT(96 + 30);
 
   private static final List<Memory> VOTERS = List.of(LEAN, USUAL);
   private static final List<Memory> LISTENERS = List.of(AMPLE, LEAN, TIGHT, USUAL);
