@@ -142,10 +142,13 @@ public final class ViewMirror {
       }
       return dueMs;
     } catch (QuarryException e) {
-      events.failed(e);
+      boolean compacted = e.code() == ErrorCode.CURSOR_COMPACTED;
+      // That the old rows are stuck is no news while their replacement is being built.
+      if (!compacted || !slot.equals(published) || building.lane == null) {
+        events.failed(e);
+      }
       slot.retryAtMs = nowMs + RETRY_MS;
-      if (e.code() == ErrorCode.CURSOR_COMPACTED
-          && ++slot.compactedReplies >= COMPACTED_REPLIES_BEFORE_REBUILD) {
+      if (compacted && ++slot.compactedReplies >= COMPACTED_REPLIES_BEFORE_REBUILD) {
         replace(slot, lane.committed(), nowMs);
       }
       return slot.retryAtMs;
