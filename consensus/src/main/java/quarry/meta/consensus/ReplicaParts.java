@@ -161,6 +161,11 @@ final class ReplicaParts {
     }
 
     @Override
+    public boolean isLeaderBusy() {
+      return checks.isLeaderBusy();
+    }
+
+    @Override
     public long unansweredNanos(long now) {
       return checks.unansweredNanos(now);
     }

@@ -120,6 +120,11 @@ public final class VoterReplica extends AbstractReplica {
     parts.tree().onDisconnected(peer);
   }
 
+  /** Says whether this machine is short of processor time. It affects only who asks in a check. */
+  public void setBusy(boolean busy) {
+    parts.checks().setBusy(busy);
+  }
+
   @Override
   public long poll() {
     long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);

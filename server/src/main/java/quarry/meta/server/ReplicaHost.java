@@ -60,7 +60,7 @@ final class ReplicaHost {
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes = lifetime.keep(new WritePath(state, core, this::fail));
     if (sizing.isVoter()) {
-      lifetime.keep(new Rehearsal(state, writes, this::fail));
+      lifetime.keep(new Rehearsal(state, writes));
     }
     peers =
         new PeerNetwork(
@@ -90,6 +90,9 @@ final class ReplicaHost {
                 RaftOptions.defaults(config.self(), config.voters(), trustDisk))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
+    if (replica instanceof VoterReplica watched) {
+      lifetime.keep(new LoadWatch(busy -> core.execute(() -> watched.setBusy(busy))));
+    }
   }
 
   /** Starts the replica. Both callbacks run on the core thread. */

@@ -30,6 +30,7 @@ final class ProbeResponder {
   private final LinkedHashMap<String, Asked> newest = new LinkedHashMap<>();
   private final Map<String, Asked> unanswered = new LinkedHashMap<>();
   private long ledTerm;
+  private boolean busy;
   private Membership membership = Membership.getDefaultInstance();
   private long membershipFingerprint;
 
@@ -45,6 +46,10 @@ final class ProbeResponder {
       newest.pollFirstEntry();
     }
     unanswered.put(from.id(), asked);
+  }
+
+  void setBusy(boolean isBusy) {
+    busy = isBusy;
   }
 
   void poll(long now) {
@@ -78,6 +83,7 @@ final class ProbeResponder {
     LeaderReport.Builder report =
         LeaderReport.newBuilder()
             .setCommit(leadership.commit())
+            .setBusy(busy)
             .setMembershipFingerprint(membershipFingerprint);
     if (knownFingerprint != membershipFingerprint) {
       report.setMembership(membership);

@@ -55,6 +55,7 @@ final class QuorumGatherer {
   private Membership membership = Membership.getDefaultInstance();
   private long membershipFingerprint;
   private long goodCheckId;
+  private boolean leaderBusy;
 
   /** The first quorum to answer a check that went to all, or empty while one is awaited. */
   private List<Peer> promptVoters = List.of();
@@ -63,6 +64,10 @@ final class QuorumGatherer {
 
   QuorumGatherer(KnownVoters knownVoters) {
     this.knownVoters = knownVoters;
+  }
+
+  boolean isLeaderBusy() {
+    return leaderBusy;
   }
 
   Probe probe() {
@@ -111,6 +116,7 @@ final class QuorumGatherer {
       newestReplies.putLast(voterId, new Reply(checkId, reply));
     }
     if (reply.hasLeader() && reply.getTerm() >= leaderTerm) {
+      leaderBusy = reply.getLeader().getBusy();
       onReport(voterId, checkId, reply.getTerm(), reply.getLeader());
     }
     Outcome newestGood = null;

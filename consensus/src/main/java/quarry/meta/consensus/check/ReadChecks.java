@@ -86,6 +86,16 @@ public final class ReadChecks {
     return now - lastAnsweredNanos;
   }
 
+  /** Sets what this node, while it leads, tells askers of its machine's load. */
+  public void setBusy(boolean busy) {
+    responder.setBusy(busy);
+  }
+
+  /** What the leader last said of its machine's load. */
+  public boolean isLeaderBusy() {
+    return gatherer.isLeaderBusy();
+  }
+
   /** Asks for a check to start as soon as pacing allows. */
   public void request() {
     pacer.request();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class Children {
    */
   private static final long MAX_PROBE_GAP_MICROS = 4000;
 
+  /** Merging the checks of so few would spare even a busy leader little. */
+  private static final int FEW_CHILDREN = 3;
+
   /** Many pings long, since dropping a child that has only paused gains nothing. */
   private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
 
@@ -38,6 +42,7 @@ final class Children {
 
   private final TreeNode node;
   private final Supplier<NodeInfo> self;
+  private final BooleanSupplier leaderBusy;
   private final RestartPoint restartPoint;
   private final Map<String, Child> children = new LinkedHashMap<>();
 
@@ -48,7 +53,8 @@ final class Children {
   private boolean handingOver;
   private long relayedBytes;
 
-  Children(TreeNode node, Supplier<NodeInfo> self) {
+  Children(TreeNode node, Supplier<NodeInfo> self, BooleanSupplier leaderBusy) {
+    this.leaderBusy = leaderBusy;
     this.node = node;
     this.self = self;
     this.restartPoint = new RestartPoint(node);
@@ -267,11 +273,16 @@ final class Children {
             .addAllPath(path)
             .setRank(rank)
             .setCommitIndex(node.progress().commitIndex())
-            .setMergesChecks(probeGapMicros > MAX_PROBE_GAP_MICROS)
+            .setMergesChecks(mergesChecks(probeGapMicros))
             .setProbeGapMicros((int) Math.min(probeGapMicros, MAX_PROBE_GAP_MICROS))
             .setMove(child.displaced || handingOver)
             .setVoters(node.voters().view());
     node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));
+  }
+
+  private boolean mergesChecks(long probeGapMicros) {
+    return probeGapMicros > MAX_PROBE_GAP_MICROS
+        || (children.size() > FEW_CHILDREN && leaderBusy.getAsBoolean());
   }
 
   /** Each follower divides an equal share of the leader's probes among its children. */

@@ -29,6 +29,9 @@ public final class RelayTree {
     /** How long it is since a check was answered. */
     long unansweredNanos(long now);
 
+    /** Whether the leader's machine is short of processor time. */
+    boolean isLeaderBusy();
+
     /** No node can continue this log, so it must go on from a committed entry further ahead. */
     void restartLogAt(Position committed);
   }
@@ -45,7 +48,7 @@ public final class RelayTree {
     this.node = new TreeNode(settings, host, progress, voters);
     this.owner = owner;
     this.rootPath = List.of(node.id());
-    this.children = new Children(node, this::self);
+    this.children = new Children(node, this::self, owner::isLeaderBusy);
     this.directory = new Directory(node, children, this::self);
     Children below = children;
     this.uplink = new Uplink(node, owner, directory::all, () -> 1 + below.descendantCount());

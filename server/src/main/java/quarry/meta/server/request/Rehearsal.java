@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,11 +49,11 @@ public final class Rehearsal implements AutoCloseable {
 
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  public Rehearsal(LiveState state, WritePath writes, Consumer<Throwable> onFailure) {
-    Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(state, writes, onFailure));
+  public Rehearsal(LiveState state, WritePath writes) {
+    Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(state, writes));
   }
 
-  private void run(LiveState state, WritePath writes, Consumer<Throwable> onFailure) {
+  private void run(LiveState state, WritePath writes) {
     try {
       if (awaitTraffic(state)) {
         Stage stage = new Stage(state.namespace());
@@ -63,8 +62,9 @@ public final class Rehearsal implements AutoCloseable {
         }
         LOG.info("Has rehearsed {} writes", stage.sequence);
       }
-    } catch (InterruptedException | InvalidProtocolBufferException | RuntimeException | Error e) {
-      onFailure.accept(e);
+    } catch (InterruptedException | InvalidProtocolBufferException | RuntimeException e) {
+      // Only speed depends on this, and every follower would meet the same fault at once.
+      LOG.warn("Stopped rehearsing", e);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import quarry.meta.consensus.VoterReplica;
 import quarry.meta.simulation.world.World;
 
 /** How cost grows with the cluster. All times are simulated. */
@@ -16,6 +17,17 @@ class ScaleStudyTest {
     assertThat(many.refusedReads()).isZero();
     assertThat(many.depth()).isGreaterThan(1);
     assertThat(many.leaderBytesPerSecond()).isLessThan(few.leaderBytesPerSecond() * 11 / 10);
+  }
+
+  @Test
+  void listenersAskTheLeaderThemselvesOnlyWhileItHasTimeToSpare() {
+    ModelCluster cluster = new ModelCluster(new Model(16, 4, 4, 1000, 150, 100_000, 0), 1);
+    ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
+    Measurement busy = withLeaderBusy(cluster, true);
+    Measurement calm = withLeaderBusy(cluster, false);
+
+    assertThat(busy.leaderBytesPerSecond()).isLessThan(calm.leaderBytesPerSecond());
+    assertThat(calm.readMicros().getMean() + 1_000).isLessThan(busy.readMicros().getMean());
   }
 
   @Test
@@ -39,6 +51,12 @@ class ScaleStudyTest {
   @EnabledIfSystemProperty(named = "study", matches = ".+")
   void study() {
     ScaleStudy.main(System.getProperty("study").split(" ", -1));
+  }
+
+  private static Measurement withLeaderBusy(ModelCluster cluster, boolean busy) {
+    ((VoterReplica) cluster.leader().replica()).setBusy(busy);
+    cluster.measure(300 * World.MILLIS);
+    return cluster.measure(300 * World.MILLIS);
   }
 
   private static Measurement steady(Model model) {

@@ -1,0 +1,42 @@
+package quarry.meta.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Says once a second whether this machine is short of processor time. It counts the whole machine,
+ * since most of a packet's cost can lie outside the process.
+ */
+final class LoadWatch implements AutoCloseable {
+  /** Above this share, a burst or a compilation fills the machine, and writes queue. */
+  private static final double BUSY_ABOVE = 0.55;
+
+  /** Further below than the listeners' probes weigh, so that shedding them does not undo it. */
+  private static final double CALM_BELOW = 0.35;
+
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("load-watch").daemon().factory());
+  private boolean busy;
+
+  /** Calls back on a thread of its own. */
+  LoadWatch(Consumer<Boolean> onSample) {
+    Runnable sample =
+        () -> {
+          double load =
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+          busy = load > (busy ? CALM_BELOW : BUSY_ABOVE);
+          onSample.accept(busy);
+        };
+    var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
