@@ -36,7 +36,7 @@ public final class ThreadPlacement {
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(7, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
-          new Priority(5, List.of("read-")));
+          new Priority(3, List.of("read-")));
 
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -20,16 +21,19 @@ final class ReadBatcher {
 
   private final EventExecutor loop;
   private final Executor workers;
-  private final int batchSize;
+  private final IntSupplier batchSize;
   private final Function<Request, Reply> reader;
   private final RequestCounters counters;
   private final Runnable flushTask = this::flush;
   private List<Read> gathered = new ArrayList<>();
 
+  /** The size of the batch that is being gathered. */
+  private int limit;
+
   ReadBatcher(
       EventExecutor loop,
       Executor workers,
-      int batchSize,
+      IntSupplier batchSize,
       Function<Request, Reply> reader,
       RequestCounters counters) {
     this.loop = loop;
@@ -40,8 +44,11 @@ final class ReadBatcher {
   }
 
   void add(Read read) {
+    if (gathered.isEmpty()) {
+      limit = batchSize.getAsInt();
+    }
     gathered.add(read);
-    if (gathered.size() >= batchSize) {
+    if (gathered.size() >= limit) {
       flush();
     } else if (gathered.size() == 1) {
       loop.execute(flushTask);
@@ -53,7 +60,7 @@ final class ReadBatcher {
       return;
     }
     List<Read> batch = gathered;
-    gathered = new ArrayList<>(batchSize);
+    gathered = new ArrayList<>(limit);
     counters.uncachedReads.add(batch.size());
     try {
       workers.execute(() -> answer(batch));

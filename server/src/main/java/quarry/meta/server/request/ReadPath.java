@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.namespace.resident.ResidentView;
@@ -23,6 +24,12 @@ final class ReadPath {
   private static final int STATS_PER_BATCH = 8;
 
   private static final int LISTS_PER_BATCH = 2;
+
+  /** With no thread free, smaller batches would start no sooner, and cost more wake-ups. */
+  private static final int BATCH_GROWTH_WHEN_BEHIND = 3;
+
+  /** While workers have a backlog, prompt checks would only take the CPU that they need. */
+  private static final long CHECK_DELAY_WHEN_BEHIND_MS = 4;
 
   /** For reads whose index is fixed by a pin or a cursor. The node's lag limit still applies. */
   private static final long ANY_STALENESS = Long.MAX_VALUE;
@@ -47,12 +54,17 @@ final class ReadPath {
     this.state = parts.state();
     RequestCounters counters = parts.counters();
     ReadWorkers workers = parts.workers();
-    this.parked = new ParkedReads(loop, gate, parts.requestCheck(), counters);
+    this.parked =
+        new ParkedReads(loop, gate, () -> requestCheck(workers, parts.requestCheck()), counters);
     this.toStats =
-        new ReadBatcher(loop, workers.stats(), STATS_PER_BATCH, state::read, counters)::add;
+        new ReadBatcher(
+                loop, workers.stats(), sized(STATS_PER_BATCH, workers), state::read, counters)
+            ::add;
     this.toLists =
-        new ReadBatcher(loop, workers.lists(), LISTS_PER_BATCH, state::read, counters)::add;
-    this.toScans = new ReadBatcher(loop, workers.scans(), 1, state::read, counters)::add;
+        new ReadBatcher(
+                loop, workers.lists(), sized(LISTS_PER_BATCH, workers), state::read, counters)
+            ::add;
+    this.toScans = new ReadBatcher(loop, workers.scans(), () -> 1, state::read, counters)::add;
     this.toChanges = read -> parts.changes().read(read.request().getReadChanges(), read.done());
   }
 
@@ -64,6 +76,18 @@ final class ReadPath {
 
   void wake() {
     parked.wake();
+  }
+
+  private static IntSupplier sized(int batch, ReadWorkers workers) {
+    return () -> workers.isBehind() ? BATCH_GROWTH_WHEN_BEHIND * batch : batch;
+  }
+
+  private void requestCheck(ReadWorkers workers, Runnable request) {
+    if (workers.isBehind()) {
+      var _ = loop.schedule(request, CHECK_DELAY_WHEN_BEHIND_MS, TimeUnit.MILLISECONDS);
+    } else {
+      request.run();
+    }
   }
 
   private void serve(Read read) {

@@ -15,15 +15,22 @@ public final class ReadWorkers implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** A read that misses memory leaves its core idle, and a disk is fastest with many at once. */
-  private final ExecutorService stats = pool("read-stat", Math.clamp(8L * CORES, 8, 64), 4096, 4);
+  private final ThreadPoolExecutor stats =
+      pool("read-stat", Math.clamp(8L * CORES, 8, 64), 4096, 4);
 
-  private final ExecutorService lists = pool("read-list", Math.clamp(4L * CORES, 4, 32), 4096, 3);
+  private final ThreadPoolExecutor lists =
+      pool("read-list", Math.clamp(6L * CORES, 6, 48), 4096, 3);
 
   /** Mirrors and exports get at most half of the cores. */
   private final ExecutorService scans = pool("scan", Math.clamp(CORES / 2, 1, 8), 256, 2);
 
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
   private final ExecutorService changes = pool("changes", Math.clamp(CORES / 2, 1, 4), 1024, 4);
+
+  /** Whether stats or lists are waiting for a thread. Any thread may ask. */
+  boolean isBehind() {
+    return !stats.getQueue().isEmpty() || !lists.getQueue().isEmpty();
+  }
 
   Executor stats() {
     return stats;
@@ -49,7 +56,7 @@ public final class ReadWorkers implements AutoCloseable {
     changes.shutdownNow();
   }
 
-  private static ExecutorService pool(String name, int threads, int queued, int priority) {
+  private static ThreadPoolExecutor pool(String name, int threads, int queued, int priority) {
     return new ThreadPoolExecutor(
         threads,
         threads,
