@@ -56,7 +56,8 @@ network 2 ms wide. Commit aa2c426 went back to asking directly, with two limits 
 | **8,000, a bare quorum** | 6.1, 8.6 | 24% | 6.5, 9.1 | 8.0 | 90% | 1,748 |
 | 12,000, a bare quorum | 5.7, 7.9 | 31% | 7.4, 9.8 | 10.3 | 99% | 2,283 |
 
-A fixed share is within 1.6 ms of the best at either cost, so we did not build a controller that follows the queueing.
+A fixed share is within 1.6 ms of the best at either cost. Real machines then showed that it still slows writes, so a
+busy leader has the followers gather after all (a765735).
 Sending entries only with a check's answer saved an eighth of a listener's messages and cost 2.3 ms of p99, so only
 one-core listeners do that.
 
