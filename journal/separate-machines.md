@@ -39,10 +39,11 @@ work off its backlog. An hour later, with the machines slower, we compared again
 | Each listener asks five voters | 15.9, 42.8 | 29.3, 62.5 |
 | Its follower gathers | 16.8, 38.1 | 20.1, 42.2 |
 
-**Chosen (02736b7):** a follower with more than three children gathers for them; with fewer, they ask directly. Reads
+**Chosen then (02736b7):** a follower with more than three children gathers for them; with fewer, they ask directly. Reads
 lose about a millisecond at the median and nothing at the p99, writes gain a third, and the leader's work stops
 depending on the listeners at all. The cost falls on a network with cheap packets, where the model puts direct asking
-at 6.8 ms and this at 10.5. Switching on measured queueing would get both, and has not been tried.
+at 6.8 ms and this at 10.5. A later round,
+below, gets both.
 
 The simulator caught the first version: the children of a follower that had lost its leader took up to 1.2 s to
 answer again, against 0.5 s before, because they no longer heard of commits from anyone else. They now ask the voters
@@ -52,8 +53,8 @@ too once their parent is 40 ms late.
 
 With a fixed young generation, listeners paused for 14 to 48 ms every 1.5 s. A first touch of memory is slow on these
 machines, and each collection promoted about 5 MB into untouched pages. With `-XX:+AlwaysPreTouch
--XX:ParallelGCThreads=2` the pauses were 4 to 10 ms; we did not separate the two flags. They are not the default, since
-nine local processes would then claim 16 GiB at once.
+-XX:ParallelGCThreads=2` the pauses were 4 to 10 ms; we did not separate the two flags. The first is now the default
+(cd662e3), and with less garbage as well, the pauses are 2 to 3 ms.
 
 ## One-core listeners
 
@@ -68,9 +69,71 @@ take some 900 feed packets and 450 apply steps a second. Two things were wrong.
 
 After both, 90 such listeners served 200,000 reads/s with a p50 of 29 ms, and 252 served 400,000 with a p99 of 96 ms.
 
-## What limits it now
+## The machines' own floor
 
-The best p99 on four-core machines was 14 ms over nine seconds and 19 ms over fifty, against a floor of 10. A read
-crosses the network at least twice, and an idle check alone had a p99 of 2 to 7 ms. Beyond that come young collections
-on the listener, its follower and the leader, and the apply step, which still took 25 to 38% of a core. The next things to
-try are an apply step that allocates less, and a network whose packets are cheap.
+To learn what was left to gain, we timed a C program that does nothing but a read's two round trips: plain TCP, 1 KiB
+messages, and a relay on each of 14 listeners' machines that holds a request until an echo, started afterwards and at most
+every 2.5 ms, has come back from the leader's machine. The range is over four generators.
+
+| | p50 | p99 |
+|---|---|---|
+| One round trip, idle machines, 12,000 a second | 1.6-2.1 | 3.4-4.3 |
+| Two round trips, the same | 4.2-4.7 | 7.5-8.1 |
+| Two round trips, 800 a second, beside the benchmark | 3.8-4.3 | 7.8-8.2 |
+| The benchmark's reads in that run | 7.0 | 17 (11.4 in its best second) |
+
+So the floor of 10 ms leaves 2 ms for everything that we do. We found no one place where the 3 ms at the median go.
+Timers in a scratch build gave 2.0 to 3.1 ms for a check, where the bare round trip took 1.3 to 1.8, and up to 0.4 ms more
+until its entry was applied. The generator holds requests for 0.5 ms on average. The rest is TLS and hand-overs between threads.
+The leader's machine was 65 to 80% busy, and its tunnels took more of that than the node.
+
+## A second round on checks
+
+With a share of the leader and a bare quorum ([read-checks.md](read-checks.md#when-packets-are-dear)), we switched
+settings every ten seconds again. Each row is the median of 18 seconds, and only rows of one run can be compared.
+
+| Run | Setting | Read p50, p99 | Write p50, p99 |
+|---|---|---|---|
+| 14 listeners, 400,000 reads/s | Direct, 8,000 probes/s, a bare quorum | 6.7, 15.3 | 10.2, 18.5 |
+| | The same, asking all five | 6.8, 18.3 | 9.3, 14.2 |
+| | 16,000 probes/s | 6.1, 16.4 | 9.6, 15.2 |
+| | 8,000, and the client hedges at 1.5 times the mean instead of 3, up to one read in ten | 6.5, 13.8 | 9.4, 14.5 |
+| | The follower gathers, asking all five | 9.6, 27.7 | 9.3, 14.1 |
+| The same, with 280 connections in all instead of 1,120 | Direct, 8,000 | 6.9, 15.1 | 10.8, 20.7 |
+| | 16,000 | 7.1, 15.7 | 12.0, 21.2 |
+| | 16,000, and a client stays on a connection for 8 ms instead of 2 | 6.9, 15.9 | 10.9, 17.5 |
+| | 16,000, and the early hedge | 6.9, 14.8 | 11.7, 19.2 |
+| | 16,000, and listeners get no separate news of commits | 6.9, 15.9 | 11.8, 19.6 |
+| 19 listeners, five sixths of the load | Direct, 8,000 | 8.4, 15.9 | 13.5, 23.9 |
+| | 12,000 | 7.9, 15.6 | 13.1, 23.2 |
+| | Direct, one check a round trip, 6,000 | 8.6, 15.7 | 11.7, 19.8 |
+| | The follower gathers, from a bare quorum | 8.7, 14.8 | 9.7, 15.9 |
+
+Nothing came near 10 ms. A hedge cannot: it starts late, and then needs both round trips again. We left it alone, since it
+gained about a millisecond for up to a tenth more reads.
+
+With all the listeners there, direct asking gained reads nothing and cost writes half as much again at the p99, because
+the leader's machine was already full. In the model, where it is not, only direct asking meets the floor. **Chosen
+(a765735):** the leader says whether its machine is more than 55% busy, and then followers gather. We had meant to
+switch on queueing, but a follower's checks took 2.0 to 2.3 ms at the median, too close to the bare round trip to be a signal.
+
+## A leader's first time
+
+A voter that had never led took up to 1.5 s to work off a transfer, with the write path still in the interpreter. A
+busy follower now decides 60,000 made-up writes once, and discards them (bce0e76). On four cores of one busy machine, at 15,000
+writes/s, the slowest write after the first transfer was 2.1 s without that and 0.13 s with it; in another pair of runs, noise hid any
+difference. On separate machines, two first transfers then cost 276 ms each.
+
+It is not the whole cure. A first-time leader after a cut took 2.0 s, and stayed slow for 18 s. Two first transfers after a power
+cut took 0.7 and 0.9 s. In those two the machine was 80 to 95% busy, the optimising compiler still took up to 0.85 cores, and the
+rows that writes are decided on came from the disk, at 10 to 16 MB/s: a follower never reads them. The slowest write of 2.3 s
+once seen when a voter was emptied did not recur (156 ms), and we never traced it.
+
+## Filling small listeners
+
+While the log still reaches back to its first entry, an empty listener replays it instead of copying a checkpoint. That
+was a surprise, and the slower way for a crowd: 241 one-core listeners took a median of 70 s, and 188 s at worst, against 52 and 58 s
+once the log had been cut. The slowest spent over a third of its core on compaction. Preferring a checkpoint has not been tried.
+
+Twenty such listeners that got 100,000 reads/s while they were still filling never recovered within the minute: the p99
+was 7 s, and 15,187 reads timed out. Filled first, they served 85,000 with a p99 of 42 ms.
