@@ -10,7 +10,7 @@ The floor is a p99 of 25 ms at 20,000 reads/s. We took the strict reading: one t
 and applies 20,000 writes/s, and a memory cgroup caps its process and page cache together at a quarter of its 3.1 GiB
 of state. The log is not counted as data. `bench/capped.sh` does that.
 
-At `93f6315` the heap grew towards its fixed 2 GiB, and the kernel killed the listener after about three minutes. The heap
+At `93f6315` the heap grew towards its fixed 2 GiB, and the kernel killed the listener under three minutes after its start. The heap
 is now a quarter of the limit, and every cache and buffer follows from that (`ee67eed`). Of 776 MiB, the heap then takes
 200, RocksDB's indexes and filters 130, its write buffers up to 96 and the JVM about 100. That leaves 200 to 270 MiB of
 page cache, or a thirteenth of the files. The listener also survived a cap of 560 MiB, a sustained overload, and copying
@@ -67,7 +67,33 @@ but RocksDB's Java build has no `io_uring`, and it does not tell which block a k
 - **Merging level 0 at two files instead of four** saved 6% of the lists' CPU, and doubled the bytes written.
 - The apply thread used to ask RocksDB for its flushed index, which may wait for the disk. Another thread does now.
 
-@FINAL@
+### Giving a backlog the CPU
+
+At `9b7d936` two idle cores still missed the floor, with a p99 of 98, 274 and 243 ms, and 31 ms at 15,000 reads/s. At
+saturation the workers had only three fifths of the CPU. Settings that can change in a running process were then taken in
+turn for a second each, five times over, in one overloaded run on the busy machine. The doubled second needs about 30,000.
+
+| | Blocks read per second, with a list's counted as 0.55 | Workers' cores |
+|---|---|---|
+| As before | 29,800 | 1.31 |
+| Checks start 4 ms later while every worker is busy | 33,000 | 1.33 |
+| and batches are three times as large then | 34,200 | 1.37 |
+| Workers pinned to cores | 34,000 | 1.37 |
+| Background threads at niceness 14 instead of 7 | 31,800 | 1.38 |
+| Workers at niceness 2 instead of 5 | 36,400 | 1.41 |
+| All but the last together | 34,600 | 1.45 |
+
+The first row was always measured first, and had the most compiling, so the gains are overstated. We kept the later checks,
+the larger batches and a niceness of 3, which leaves the apply step more than 2 does (`e33c2a6`).
+[The figures](../docs/performance.md#a-listener-with-little-memory).
+
+### The limit that remains
+
+CPU in the doubled second. A stat that goes to the disk costs 40 to 60 µs here and a list 200 to 300, and about half of a
+stat's cost is the kernel and the hypervisor. The next steps would be to submit reads in batches, which needs a RocksDB
+built with `io_uring` or table files that we read ourselves, and a filter that lets a list skip the runs that have
+nothing in its directory. At two billion keys a quarter of the data would leave most of the cap to the page cache;
+here the process itself takes two thirds of it.
 
 ## The cost of a read that finds its block in the page cache
 
@@ -102,4 +128,9 @@ One delete in 2,048 starts a trial of one cell, and a stretch that loses a 64th 
 At first, trials and extensions shared a short queue that dropped its oldest, and a test in random order found 1.6% of
 the deletes uncovered. Trials now start only when no extension is waiting.
 
-@DELETES@
+One of the first five real runs in random order still took 640 ms. An earlier job had left a cell over a range with few
+keys, the next job's million keys all arrived in it, and its survivors kept it from ever becoming empty. A cell is now
+forgotten once 512 keys have arrived in it (`88ce784`), and a test repeats that case.
+
+The median list now takes 2 ms, which is mostly its check. The worst of each run is 7 to 14 ms, so the goal of 5 ms is
+missed; but ordinary reads in the same runs had a p99 of 8 to 16 ms, and the bench does not time the first list apart.
