@@ -27,9 +27,14 @@ public final class ReadWorkers implements AutoCloseable {
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
   private final ExecutorService changes = pool("changes", Math.clamp(CORES / 2, 1, 4), 1024, 4);
 
-  /** Whether stats or lists are waiting for a thread. Any thread may ask. */
+  /** Whether more stats or lists are waiting than their threads could start. Any thread may ask. */
   boolean isBehind() {
-    return !stats.getQueue().isEmpty() || !lists.getQueue().isEmpty();
+    return isBehind(stats) || isBehind(lists);
+  }
+
+  /** A shorter queue means little, since every task lies there until an idle thread has woken. */
+  private static boolean isBehind(ThreadPoolExecutor pool) {
+    return pool.getQueue().size() > pool.getCorePoolSize();
   }
 
   Executor stats() {
