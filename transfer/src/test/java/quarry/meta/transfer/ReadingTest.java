@@ -29,7 +29,7 @@ class ReadingTest {
       logs, c,0,def,STANDARD,2025-03-01T10:00:00Z
       """;
   private static final List<String> ROWS =
-      List.of("logs|a,b é|42|abc|GLACIER|1740823200000", "logs| c|0|def||1740823200000");
+      List.of("logs|a,b é|42|abc|GLACIER|1740823200000", "logs| c|0|def|STANDARD|1740823200000");
 
   @TempDir private Path dir;
   private final List<String> notices = new ArrayList<>();
@@ -114,10 +114,21 @@ class ReadingTest {
         {"bucket":"logs","key":"\\ud800","size":1}
         {"bucket":"logs","key":" c","size":0,"etag":"def","lastModified":"Sat, 01 Mar 2025 10:00:00 GMT","body":null}
         """;
-    assertThat(read("k.jsonl", text.getBytes(UTF_8))).isEqualTo(ROWS);
+    assertThat(read("k.jsonl", text.getBytes(UTF_8)))
+        .containsExactly(ROWS.getFirst(), "logs| c|0|def||1740823200000");
     assertThat(notices)
         .extracting(notice -> notice.replaceAll(".*k.jsonl:([0-9]+):.*", "$1"))
         .containsExactly("3", "4");
+  }
+
+  @Test
+  void onlyInAnExportDoesAMissingClassMeanStandard() throws IOException {
+    String row = "{\"bucket\":\"logs\",\"key\":\"a\",\"size\":1}\n";
+    String start = "{\"format\":\"quarry-meta-export\",\"version\":1}\n";
+    String end = "{\"end\":\"quarry-meta-export\",\"rows\":1}\n";
+    assertThat(read("k.jsonl", row.getBytes(UTF_8))).containsExactly("logs|a|1|||0");
+    assertThat(read("e.jsonl", (start + row + end).getBytes(UTF_8)))
+        .containsExactly("logs|a|1||STANDARD|0");
   }
 
   @Test
@@ -191,7 +202,7 @@ class ReadingTest {
             record.getKey().toStringUtf8(),
             record.getSize(),
             record.getEtag(),
-            record.getStorageClass().replaceFirst("^STANDARD$", ""),
+            record.getStorageClass(),
             record.getModifiedMs());
   }
 
