@@ -85,6 +85,10 @@ turn for a second each, five times over, in one overloaded run on the busy machi
 
 The first row was always measured first, and had the most compiling, so the gains are overstated. We kept the later checks,
 the larger batches and a niceness of 3, which leaves the apply step more than 2 does (`e33c2a6`).
+
+That commit took any queued task for a backlog, though every task lies in the queue until a worker wakes. Checks were then
+late in ordinary seconds too, and three busy runs had a median of 34, 6.2 and 5.7 ms and a p99 of 1,081, 354 and 114. A
+backlog now means more tasks than threads (`de51db6`). The table above was measured with the looser test.
 [The figures](../docs/performance.md#a-listener-with-little-memory).
 
 ### The limit that remains
