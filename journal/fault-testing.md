@@ -33,6 +33,38 @@ copy passed.
 
 The lag limit was caught by a single read, so the short run could miss it. Long runs cut nodes off for longer.
 
+## A workload large enough for the fast paths
+
+The usual workload has 16,000 keys and batches of at most eight. A listener then never builds its copy of all rows, no
+batch is paced, and no table file is ingested: a 30-minute run showed none of them. `--large` keeps those clients and adds
+a bucket of 160,000 objects, batches of 36 keys that collide with single writes, and a job that empties and refills 8,000
+keys at a time. Nodes get four different memory budgets.
+
+The first version still ingested nothing, since a second's rows never filled even a 1 MiB write buffer. Padding a quarter
+of the records with metadata that compresses well fixed that without outrunning the log's retention. Its check was also
+stopped unfinished, because the checker counted the whole namespace for every page. That history passes with the faster one.
+
+The evidence comes from polling each listener's `resident` metric and reading RocksDB's own logs, outside the rig. The rig
+itself does not fail if a later change of limits stops it from reaching these paths.
+
+| In 30 minutes at a765735 | Usual | `--large` |
+|---|---|---|
+| Listeners with the copy | 0 of 6 | 3 of 6, in 95% or more of the polls that they answered |
+| Table files ingested | 0 | 408 |
+| Flushes | 1,838 | 5,321 |
+| Rehearsals by followers | 112 | 197 |
+
+One budget is meant to make the copy overflow. Nothing reports an overflow, so that is not shown.
+
+Four guards on these paths were removed from a copy of the product, and each got one run of 75 s:
+
+| Guard removed | Violations reported |
+|---|---|
+| An edit in place does not stamp its page | P6 77 |
+| An old view jumps over a gap that opened later | P6 15 |
+| Pending rows retire while a bulk batch is still being read | P4 9, progress |
+| An ingested table leaves out its deletes | P6 33, progress |
+
 ## Failures
 
 | Seen | What happened | Cause | Outcome |
@@ -69,6 +101,22 @@ shared a 32-core machine whose load average was 40 to 150, so their timings are 
 | e5a4a63 | 12 | 3 + 2 | Disks, catch-up | 615 | 94 | 1,374,005 | Passed |
 | b1bd6af | 101 | 5 + 5 | All | **1,816** | **361** | 3,664,822 | Passed |
 | cd78a4f | 202 | 5 + 6, 2 children | All | **1,803** | **448** | 7,443,507 | Passed |
+| 7831761 | 301 | 3 + 4, `--large`, first version | All but `full-disk` | 162 | 36 | 408,140 | Passed |
+| 01e7a31 | 304 | 5 + 6, `--large` | All | 424 | 84 | 932,791 | Passed |
+| a765735 | 15527 | 5 + 6, 2 children | All | **1,809** | **362** | 4,104,292 | Passed |
+| a765735 | 7830 | 5 + 6, 2 children, `--large` | All | **1,824** | **388** | 6,632,423 | Passed |
+| a765735 | 21758 | 3 + 9, 8 children, `--large`, optimizing compiler on | All but `full-disk` | 672 | 65 | 1,220,259 | Passed |
+| 2f0408e | 23824 | 3 + 4, `--large` | All but `full-disk` | 438 | 84 | 1,139,054 | Passed |
+
+Two more short `--large` runs, seeds 302 and 305, served to size the workload, and passed. The last long run was:
+
+```sh
+QUARRY_META_JAVA_OPTS=-Xmx20g ./quarry-meta faults run --dir run --large --voters 5 --listeners 6 --max-children 2 \
+  --seed 7830 --seconds 1800 --rate 4000 --tmpfs
+```
+
+In it 18,454 writes had an unknown outcome, and 8,414 of them took effect. After healing, the cluster was whole in 3.5 s at
+the median and 9.4 s at worst. Beside it the simulator passed seeds 2,000,000 to 2,199,999 at the same commit.
 
 In the 30-minute run on b1bd6af, 21,692 writes had an unknown outcome and 8,736 of them took effect. Nodes installed 126
 checkpoints, and views were rebuilt 30 times. One node met a damaged block while opening, and recovered. After healing, the cluster was whole
@@ -76,3 +124,16 @@ in 3.8 s at the median and 11.6 s at worst.
 
 One claim lies outside the rig's limit of a minority of bad disks, and was tried by a script at 8f7ee6c. With three of five
 voters emptied, the cluster refused reads and writes and said why, with and without `--trust-disk`.
+
+## Review of the tuning, 93f6315 to 2f0408e
+
+A model-labelled review read the changes to the in-memory tree, the write buffers and ingestion, the caches, the gaps, the
+bulk lane, the checks and the log's tail for wrong answers and lost data. It found none. It also compared every changed test
+with its old form:
+
+| Test | Verdict |
+|---|---|
+| `ReadingTest`, changed after it failed | Looser: it took a missing storage class and `STANDARD` for one, just when imports began to tell them apart. a2acbe0 expects each exactly |
+| `RocksStoreTest.deletesInNearlyListingOrderMergeIntoOneGap` | Deleted with the class that it tested. `CensusTest` asks more of the successor, but on a store in memory |
+| `ArchitectureTest` | Allows the new module `files`, which may know nothing else |
+| The others | As strict: they only add checks, or follow a signature, a name or a move |
