@@ -52,7 +52,7 @@ itself does not fail if a later change of limits stops it from reaching these pa
 | Listeners with the copy | 0 of 6 | 3 of 6, in 95% or more of the polls that they answered |
 | Table files ingested | 0 | 408 |
 | Flushes | 1,838 | 5,321 |
-| Rehearsals by followers | 112 | 197 |
+| Rehearsals by followers | 82 | 150 |
 
 One budget is meant to make the copy overflow. Nothing reports an overflow, so that is not shown.
 
@@ -116,7 +116,8 @@ QUARRY_META_JAVA_OPTS=-Xmx20g ./quarry-meta faults run --dir run --large --voter
 ```
 
 In it 18,454 writes had an unknown outcome, and 8,414 of them took effect. After healing, the cluster was whole in 3.5 s at
-the median and 9.4 s at worst. Beside it the simulator passed seeds 2,000,000 to 2,199,999 at the same commit.
+the median and 9.4 s at worst. Every block that failed its checksum, in either long run, was traced to a bit that the rig
+had flipped. Beside it the simulator passed seeds 2,000,000 to 2,199,999 at the same commit.
 
 In the 30-minute run on b1bd6af, 21,692 writes had an unknown outcome and 8,736 of them took effect. Nodes installed 126
 checkpoints, and views were rebuilt 30 times. One node met a damaged block while opening, and recovered. After healing, the cluster was whole
