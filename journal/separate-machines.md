@@ -124,7 +124,8 @@ busy follower now decides 60,000 made-up writes once, and discards them (bce0e76
 writes/s, the slowest write after the first transfer was 2.1 s without that and 0.13 s with it; in another pair of runs, noise hid any
 difference. On separate machines, two first transfers then cost 276 ms each.
 
-It is not the whole cure. A first-time leader after a cut took 2.0 s, and stayed slow for 18 s. Two first transfers after a power
+It is not the whole cure. A first-time leader after a cut took 2.0 s, and in a second run 3.1 s, and stayed slow until it was killed 17 s later. Both
+times it was the machine that needed half as much CPU again as the others for a follower's work; another leader took 0.8 s. Two first transfers after a power
 cut took 0.7 and 0.9 s. In those two the machine was 80 to 95% busy, the optimising compiler still took up to 0.85 cores, and the
 rows that writes are decided on came from the disk, at 10 to 16 MB/s: a follower never reads them. The slowest write of 2.3 s
 once seen when a voter was emptied did not recur (156 ms), and we never traced it.
@@ -137,3 +138,12 @@ once the log had been cut. The slowest spent over a third of its core on compact
 
 Twenty such listeners that got 100,000 reads/s while they were still filling never recovered within the minute: the p99
 was 7 s, and 15,187 reads timed out. Filled first, they served 85,000 with a p99 of 42 ms.
+
+## What limits it now
+
+| Target missed | Why, as far as we know | Not yet tried |
+|---|---|---|
+| A read p99 of 10 ms | The two round trips alone take 8 ms here, and a busy leader adds a third | Machines whose packets are cheap, where the model gives 8.6 ms |
+| 1.5 s when a slow machine takes over | It has almost no capacity above 20,000 writes/s, so a backlog stays | Handing over when a backlog lasts; followers reading the rows that writes touch |
+| 2,000,000 reads/s at 40 ms on small nodes | Three levels, each paced at 10 ms, give a median of 27 ms at any load | Eight children to a listener, or a shorter pace |
+| Commits under a capped link | They were slowed only while the history's 80 clients ran. Some of those read from the leader, which we suspect but did not show | Sending such readers elsewhere |
