@@ -124,7 +124,10 @@ busy follower now decides 60,000 made-up writes once, and discards them (bce0e76
 writes/s, the slowest write after the first transfer was 2.1 s without that and 0.13 s with it; in another pair of runs, noise hid any
 difference. On separate machines, two first transfers then cost 276 ms each.
 
-It is not the whole cure. A first-time leader after a cut took 2.0 s, and in a second run 3.1 s, and stayed slow until it was killed 17 s later. Both
+The evidence is thin: an earlier rehearsal, run as the voter started (c7bb58e), was removed because its gain was lost in
+the noise (b4c102f), and separate machines never ran the same code with and without this one.
+
+Nor is it the whole cure. A first-time leader after a cut took 2.0 s, and in a second run 3.1 s, and stayed slow until it was killed 17 s later. Both
 times it was the machine that needed half as much CPU again as the others for a follower's work; another leader took 0.8 s. Two first transfers after a power
 cut took 0.7 and 0.9 s. In those two the machine was 80 to 95% busy, the optimising compiler still took up to 0.85 cores, and the
 rows that writes are decided on came from the disk, at 10 to 16 MB/s: a follower never reads them. The slowest write of 2.3 s
