@@ -98,6 +98,26 @@ every slot that the client had. The backlog now waits in the client (d2fcb2e), a
   and 34 at once, but a read cost about 15% more for good. So a listener's first two or three bursts remain slower.
 - **Compact object headers** changed nothing that we could measure.
 
+## A restart under load
+
+The alternating runs started 100,000 reads/s as soon as the cluster was up, and 300,000 a minute later. All three overloaded,
+and one for over two minutes. Our own runs had waited for the copy in memory, and so had never shown it. The explanation
+fits the CPU figures, but was not traced. Until the copy is whole, every read goes to RocksDB on some thirty workers, and the one
+thread that fills the copy gets a small share of the cores beside them. So the overload prolongs its own cause. One
+restarted listener among several should be spared, since clients prefer the less loaded. It is not mended. Reading from the
+part of the copy that is already there would make the cost fall steadily instead of at the end.
+
+## Beside the peer
+
+[Cheaper writes](apply-step.md) doubled the peak of writes. Reads per CPU-second hardly moved, from 504,000 to 518,000,
+against a goal of about 620,000. We had blamed the wait for memory in the row cache, and the cost of storing writes. Fetching
+sixteen cached rows at once and halving the apply step show that guess to have been mostly wrong.
+
+A profile of a listener at its peak (`2f0408e`) has the row cache at 20%, over half of it in the method that takes a shard's
+lock, parsing at 11%, building keys and replies at 13%, sockets and waking at about 15%, and the apply step at only 2.5%. The
+compiler still took 10%, since the peak is measured within a minute of the start. A cache that reads without a lock is the
+next thing to try. Two runs on another machine, without the peer beside them, gave 635,000 and 625,000.
+
 ## What limits it now
 
 The goal of 600,000 means 400,000 reads/s on each listener in the doubled second. At 283,000, with 40,000 writes/s, a
