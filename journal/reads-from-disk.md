@@ -89,6 +89,8 @@ the larger batches and a niceness of 3, which leaves the apply step more than 2 
 That commit took any queued task for a backlog, though every task lies in the queue until a worker wakes. Checks were then
 late in ordinary seconds too, and three busy runs had a median of 34, 6.2 and 5.7 ms and a p99 of 1,081, 354 and 114. A
 backlog now means more tasks than threads (`de51db6`). The table above was measured with the looser test.
+
+With all of this, two idle cores gave a p99 of 64, 111 and 17 ms (`2f0408e`), so the floor is still missed in two runs of three.
 [The figures](../docs/performance.md#a-listener-with-little-memory).
 
 ### The limit that remains
