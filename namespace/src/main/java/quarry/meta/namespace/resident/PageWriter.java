@@ -7,7 +7,7 @@ import quarry.meta.namespace.store.Row;
 /**
  * Writes ascending entries over one page, and on into new ones if they do not fit. A page ends a
  * little early if a shorter key parts it from the next there, as between two directories. That
- * gives branches several times as many children, and the tree fewer levels.
+ * gives branches more children, and the tree fewer levels.
  */
 final class PageWriter {
   /** A page may be filled to the brim. */
