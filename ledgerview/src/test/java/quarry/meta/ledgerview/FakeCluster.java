@@ -13,6 +13,8 @@ import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -211,14 +213,19 @@ final class FakeCluster implements Source {
         range.getTo().isEmpty()
             ? objectsAt(index).tailMap(range.getFrom())
             : objectsAt(index).subMap(range.getFrom(), range.getTo());
+    UsageWriter usage = new UsageWriter();
     for (Map.Entry<ByteString, Item> each : objects.entrySet()) {
       if (page.getBucketsCount() == PAGE_ITEMS) {
-        return page.setNext(each.getKey()).build();
+        page.setNext(each.getKey());
+        break;
       }
       Item item = each.getValue();
+      byte[] position = each.getKey().toByteArray();
+      usage.add(
+          position, 0, position.length, item.record.getSize(), StorageClasses.of(item.record));
       page.addBuckets(BucketObjects.newBuilder().setBucket(item.bucket).addObjects(item.record));
     }
-    return page.build();
+    return (range.getUsageOnly() ? page.clearBuckets().setUsage(usage.finish()) : page).build();
   }
 
   private String pick(List<String> choices) {

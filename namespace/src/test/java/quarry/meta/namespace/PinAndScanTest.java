@@ -15,6 +15,8 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.UsageReader;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -108,6 +110,33 @@ class PinAndScanTest {
   }
 
   @Test
+  void aScanOfUsageAgreesWithAScanOfRecords() {
+    List<String> classes = List.of("", "GLACIER", "TAPE", "STANDARD");
+    List<String> etags = List.of("e", "abcd", "0".repeat(32));
+    for (String bucket : List.of("buck", "bucket-2")) {
+      node.write(Requests.createBucket().setBucket(bucket));
+      for (int i = 0; i < 60; i++) {
+        var write = put("é/\0".repeat(i % 7) + i, etags.get(i % 3)).setBucket(bucket);
+        write
+            .getPutBuilder()
+            .getRecordBuilder()
+            .setSize(1L << i)
+            .setStorageClass(classes.get(i % 4));
+        node.write(write);
+      }
+    }
+    List<String> records = new ArrayList<>();
+    scanUsage(Scan.newBuilder(), records);
+
+    assertThat(records).hasSize(123);
+    for (int maxBytes : List.of(1, 100, 0)) {
+      List<String> usage = new ArrayList<>();
+      scanUsage(Scan.newBuilder().setUsageOnly(true).setMaxBytes(maxBytes), usage);
+      assertThat(usage).isEqualTo(records);
+    }
+  }
+
+  @Test
   void theAuditFindsALostAChangedAndAnExtraRow() {
     assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
     byte[] record = Records.encode(ObjectRecord.getDefaultInstance(), 1, 1);
@@ -135,13 +164,24 @@ class PinAndScanTest {
   }
 
   private void scan(Scan.Builder scan, List<String> seen) {
+    scan(scan, (bucket, key, _, _) -> seen.add(bucket + " " + key.toStringUtf8()));
+  }
+
+  private void scanUsage(Scan.Builder scan, List<String> seen) {
+    scan(scan, (bucket, key, size, name) -> seen.add(bucket + key.toStringUtf8() + size + name));
+  }
+
+  private void scan(Scan.Builder scan, UsageReader.Objects objects) {
     do {
       ScanPage page =
           body(node.read(Request.newBuilder().setScan(scan).build()), ScanPage.parser());
+      assertThat(page.hasUsage()).isEqualTo(scan.getUsageOnly());
+      UsageReader.read(page.getUsage(), objects);
       for (BucketObjects bucket : page.getBucketsList()) {
-        bucket
-            .getObjectsList()
-            .forEach(o -> seen.add(bucket.getBucket() + " " + o.getKey().toStringUtf8()));
+        for (ObjectRecord each : bucket.getObjectsList()) {
+          objects.accept(
+              bucket.getBucket(), each.getKey(), each.getSize(), StorageClasses.of(each));
+        }
       }
       scan.setFrom(page.getNext());
     } while (!scan.getFrom().isEmpty());

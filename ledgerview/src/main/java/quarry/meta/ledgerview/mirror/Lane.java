@@ -47,7 +47,10 @@ final class Lane {
     this.pending = new RowChanges(view);
     this.committed = committed;
     this.index = committed.index();
-    this.scan = committed.scan() == null ? null : new ParallelScan(source, committed.scan());
+    this.scan =
+        committed.scan() == null
+            ? null
+            : new ParallelScan(source, view.needsOnlyUsage(), committed.scan());
     this.feed = new ChangeFeed(source, index);
     this.currentAtMs = committed.freshness().currentAtMs();
   }
@@ -125,6 +128,10 @@ final class Lane {
       // Nothing is covered yet, so no earlier entry matters.
       index = page.index();
       feed = new ChangeFeed(source, index);
+    }
+    if (feed.fetchedIndex() < pages.newestIndex()) {
+      // The entries travel while older pages are folded.
+      feed.fetch();
     }
     if (index == page.index()) {
       scan = pages.remove(page.body(), pending.add(page.body())) ? pages : null;

@@ -21,15 +21,18 @@ final class ParallelScan {
   private static final int RANGES = 16;
 
   private final SourceReader source;
+  private final boolean usageOnly;
 
   /** The one that has waited longest comes first, and so wins among pages of the same index. */
   private final List<Range> ranges = new ArrayList<>();
 
   private ScanProgress progress;
   private long expectedObjects;
+  private long newestIndex;
   private @Nullable Call<Pin> splits;
 
-  ParallelScan(SourceReader source, ScanProgress progress) {
+  ParallelScan(SourceReader source, boolean usageOnly, ScanProgress progress) {
+    this.usageOnly = usageOnly;
     this.source = source;
     this.progress = progress;
     this.expectedObjects = progress.expectedObjects();
@@ -41,6 +44,11 @@ final class ParallelScan {
   /** What the pages that have been removed cover. */
   ScanProgress progress() {
     return progress;
+  }
+
+  /** The highest index of any page that has come. */
+  long newestIndex() {
+    return newestIndex;
   }
 
   boolean isAtStart() {
@@ -114,16 +122,17 @@ final class ParallelScan {
       if (page != null) {
         return true;
       }
-      Call<ScanPage> call = inFlight != null ? inFlight : source.scan(unread, minIndex);
+      Call<ScanPage> call = inFlight != null ? inFlight : source.scan(unread, usageOnly, minIndex);
       inFlight = call.isDone() ? null : call;
       if (inFlight != null) {
         return false;
       }
       Answer<ScanPage> answer = call.get();
       if (!answer.body().getNext().isEmpty()) {
-        inFlight = source.scan(after(answer.body()), answer.index());
+        inFlight = source.scan(after(answer.body()), usageOnly, answer.index());
       }
       page = answer;
+      newestIndex = Math.max(newestIndex, answer.index());
       return true;
     }
 

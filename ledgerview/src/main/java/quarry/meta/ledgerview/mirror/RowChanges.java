@@ -9,6 +9,7 @@ import quarry.meta.ledgerview.view.StoredObject;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.UsageReader;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -35,7 +36,10 @@ public final class RowChanges {
 
   /** Adds every object of a page, and returns how many there were. */
   public int add(ScanPage page) {
-    int count = 0;
+    int count =
+        UsageReader.read(
+            page.getUsage(),
+            (bucket, key, size, name) -> map(StoredObject.usage(bucket, key, size, name), 1));
     for (BucketObjects bucket : page.getBucketsList()) {
       for (ObjectRecord record : bucket.getObjectsList()) {
         map(bucket.getBucket(), record.getKey(), record, 1);
@@ -78,15 +82,23 @@ public final class RowChanges {
   }
 
   private void map(String bucket, ByteString key, ObjectRecord record, int sign) {
-    StoredObject object =
-        new StoredObject(
-            bucket,
-            key,
-            record.getSize(),
-            record.getEtag(),
-            StorageClasses.of(record),
-            record.getModifiedMs(),
-            record.getVersion());
+    long size = record.getSize();
+    String storageClass = StorageClasses.of(record);
+    map(
+        view.needsOnlyUsage()
+            ? StoredObject.usage(bucket, key, size, storageClass)
+            : new StoredObject(
+                bucket,
+                key,
+                size,
+                record.getEtag(),
+                storageClass,
+                record.getModifiedMs(),
+                record.getVersion()),
+        sign);
+  }
+
+  private void map(StoredObject object, int sign) {
     if (table.kind() == Table.Kind.TOTALS) {
       view.map(object, cells -> addToTotals(cells, sign));
     } else {

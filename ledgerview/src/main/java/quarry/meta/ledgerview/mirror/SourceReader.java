@@ -59,9 +59,9 @@ public final class SourceReader {
   }
 
   /** The page is exact at whatever index its reply names. */
-  Call<ScanPage> scan(Scan range, long minIndex) {
-    return call(
-        stale(minIndex).setScan(range.toBuilder().setMaxBytes(PAGE_BYTES)), ScanPage.parser());
+  Call<ScanPage> scan(Scan range, boolean usageOnly, long minIndex) {
+    Scan.Builder scan = range.toBuilder().setMaxBytes(PAGE_BYTES).setUsageOnly(usageOnly);
+    return call(stale(minIndex).setScan(scan), ScanPage.parser());
   }
 
   /** Asks where to divide the namespace. The pin that comes with the answer is left to expire. */

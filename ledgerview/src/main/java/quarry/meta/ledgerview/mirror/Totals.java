@@ -5,11 +5,22 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import quarry.meta.ledgerview.view.Table;
 
 /** One batch of exact running sums for the rows of a table of totals. For one thread. */
 final class Totals {
+  /** A power of two. A scan meets the same few rows many times before it moves on. */
+  private static final int RECENT_ROWS = 256;
+
+  /** Multiplying by it carries every bit of a hash into the top ones. */
+  private static final int GOLDEN_RATIO = 0x9E3779B9;
+
+  /** The key cells of recent rows, side by side, and those rows' numbers plus one. */
+  private final Object[] recentKeys;
+
+  private final int[] recentRows = new int[RECENT_ROWS];
   private final PackedKeys keys;
   private final int keyCells;
   private final int sumsPerRow;
@@ -20,6 +31,7 @@ final class Totals {
   Totals(Table table) {
     keys = new PackedKeys(table.key());
     keyCells = table.key().size();
+    recentKeys = new Object[RECENT_ROWS * keyCells];
     sumsPerRow = table.values().size();
   }
 
@@ -29,7 +41,7 @@ final class Totals {
 
   /** Counts an object in, or with a sign of -1 out. The cells are the key and then the amounts. */
   void add(Object[] cells, int sign) {
-    int row = keys.numberOf(cells);
+    int row = rowOf(cells);
     if (at(row, 0) == parts.length) {
       parts = Arrays.copyOf(parts, at(2 * row + 1, 0));
     }
@@ -54,6 +66,22 @@ final class Totals {
         return order.size();
       }
     };
+  }
+
+  /** Comparing cells is much cheaper than packing them. */
+  private int rowOf(Object[] cells) {
+    int hash = 0;
+    for (int i = 0; i < keyCells; i++) {
+      hash = (hash + Objects.hashCode(cells[i])) * GOLDEN_RATIO;
+    }
+    int slot = hash >>> Integer.numberOfLeadingZeros(RECENT_ROWS - 1);
+    int from = slot * keyCells;
+    if (recentRows[slot] == 0
+        || !Arrays.equals(recentKeys, from, from + keyCells, cells, 0, keyCells)) {
+      recentRows[slot] = keys.numberOf(cells) + 1;
+      System.arraycopy(cells, 0, recentKeys, from, keyCells);
+    }
+    return recentRows[slot] - 1;
   }
 
   private void add(int at, long amount) {

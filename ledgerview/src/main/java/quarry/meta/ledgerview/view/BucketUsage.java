@@ -14,6 +14,11 @@ public final class BucketUsage implements View {
   }
 
   @Override
+  public boolean needsOnlyUsage() {
+    return true;
+  }
+
+  @Override
   public void map(StoredObject object, Rows rows) {
     rows.emit(object.bucket(), object.storageClass(), object.size());
   }

@@ -47,6 +47,11 @@ public final class PrefixUsage implements View {
   }
 
   @Override
+  public boolean needsOnlyUsage() {
+    return true;
+  }
+
+  @Override
   public void map(StoredObject object, Rows rows) {
     ByteString key = object.keyBytes();
     long depth = 0;

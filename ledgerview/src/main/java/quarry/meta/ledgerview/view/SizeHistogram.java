@@ -20,6 +20,11 @@ public final class SizeHistogram implements View {
   }
 
   @Override
+  public boolean needsOnlyUsage() {
+    return true;
+  }
+
+  @Override
   public void map(StoredObject object, Rows rows) {
     long size = object.size();
     if (size == 0) {

@@ -16,6 +16,14 @@ public interface View {
     return "";
   }
 
+  /**
+   * Whether {@link #map} looks only at an object's bucket, key, size and storage class. If so, a
+   * build fetches only those, which is several times faster, and the other fields are always blank.
+   */
+  default boolean needsOnlyUsage() {
+    return false;
+  }
+
   /** Emits the object's rows, if it has any. */
   void map(StoredObject object, Rows rows);
 

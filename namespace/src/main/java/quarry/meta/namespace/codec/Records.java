@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -107,6 +108,21 @@ public final class Records {
     if (full && (flags & HAS_BODY) != 0) {
       out.bytesField(ObjectRecord.BODY_FIELD_NUMBER, stored, in.position(), in.remaining());
     }
+  }
+
+  /** Adds the object with this record, whose scan position is {@code key[from..to)}. */
+  public static void writeUsage(
+      byte[] stored, int length, byte[] key, int from, int to, UsageWriter out) {
+    ByteReader in = new ByteReader(stored, length);
+    int flags = in.u8();
+    in.varint();
+    in.varint();
+    long size = in.varint();
+    in.skip(etagLength(flags, in));
+    int number = flags >>> CLASS_SHIFT;
+    String name =
+        number < CLASSES.size() ? CLASSES.get(number) : new String(className(number, in), UTF_8);
+    out.add(key, from, to, size, name);
   }
 
   /** Returns the protobuf form of the whole record, without a key. */

@@ -10,6 +10,7 @@ import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ListBuckets;
@@ -58,17 +59,11 @@ final class Scans {
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
-    ByteWriter out = new ByteWriter(limit + PAGE_SLACK_BYTES);
     try (Cursor cursor = view.rows().cursor(from, to)) {
-      boolean more = cursor.next();
-      while (more && out.size() < limit) {
-        more = writeBucket(cursor, request.getFullRecords(), limit, out);
-      }
-      if (more) {
-        out.bytesField(ScanPage.NEXT_FIELD_NUMBER, cursor.keyBuffer(), 1, cursor.keyLength() - 1);
-      }
+      return request.getUsageOnly()
+          ? usagePage(cursor, limit)
+          : recordPage(cursor, request.getFullRecords(), limit);
     }
-    return out.finish();
   }
 
   /** Returns positions that cut the objects into at most {@code ranges} similar parts. */
@@ -77,6 +72,33 @@ final class Scans {
         .filter(key -> key.length > 1 && key[0] == Keys.OBJECT)
         .map(key -> ByteString.copyFrom(key, 1, key.length - 1))
         .toList();
+  }
+
+  private static ByteString usagePage(Cursor cursor, int limit) {
+    UsageWriter usage = new UsageWriter();
+    boolean more = cursor.next();
+    for (; more && !usage.isFull(limit); more = cursor.next()) {
+      byte[] key = cursor.keyBuffer();
+      Records.writeUsage(
+          cursor.valueBuffer(), cursor.valueLength(), key, 1, cursor.keyLength(), usage);
+    }
+    ScanPage.Builder page = ScanPage.newBuilder().setUsage(usage.finish());
+    if (more) {
+      page.setNext(ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1));
+    }
+    return page.build().toByteString();
+  }
+
+  private static ByteString recordPage(Cursor cursor, boolean full, int limit) {
+    ByteWriter out = new ByteWriter(limit + PAGE_SLACK_BYTES);
+    boolean more = cursor.next();
+    while (more && out.size() < limit) {
+      more = writeBucket(cursor, full, limit, out);
+    }
+    if (more) {
+      out.bytesField(ScanPage.NEXT_FIELD_NUMBER, cursor.keyBuffer(), 1, cursor.keyLength() - 1);
+    }
+    return out.finish();
   }
 
   /** Writes objects until their bucket or the page ends. Returns whether the cursor is on a row. */
