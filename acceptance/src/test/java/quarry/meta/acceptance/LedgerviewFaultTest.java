@@ -205,7 +205,8 @@ class LedgerviewFaultTest {
       String query =
           "SELECT (SELECT applied_index FROM view_progress WHERE view_name = '%s'), %s FROM %1$s"
               .formatted(view, sums);
-      try (Connection connection = DriverManager.getConnection(url);
+      boolean apart = view.equals("objects") && url.startsWith("jdbc:sqlite:");
+      try (Connection connection = DriverManager.getConnection(apart ? url + "-objects" : url);
           Statement statement = connection.createStatement();
           ResultSet row = statement.executeQuery(query)) {
         row.next();

@@ -16,7 +16,6 @@ import quarry.meta.ledgerview.host.MirrorMetrics;
 import quarry.meta.ledgerview.host.MirrorThreads;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.Dialect;
-import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
 /** Runs the mirror. It has no orderly stop, since being killed at any moment is just as good. */
@@ -55,8 +54,7 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<View> views = viewOptions.toRun(prefixDepth, inventory);
-    boolean totalsOnly = views.stream().allMatch(view -> view.table().kind() == Table.Kind.TOTALS);
-    Dialect dialect = totalsOnly ? database() : database().withInventory();
+    Dialect dialect = database();
     MirrorMetrics metrics = new MirrorMetrics();
     try (Closeable _ = metricsPort == null ? null : metrics.serve(metricsHost, metricsPort);
         ClientSource source = awaitCluster();

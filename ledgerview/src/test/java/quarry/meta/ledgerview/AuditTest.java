@@ -90,7 +90,9 @@ class AuditTest extends OnEachEngine {
         rig.url,
         "UPDATE ledgerview_rows_bucket_usage SET bytes = bytes + 1",
         "DELETE FROM ledgerview_rows_prefix_usage WHERE prefix = 'b/'",
-        "INSERT INTO ledgerview_rows_size_histogram VALUES (1, 'ghost', 0, 0, 0, 0.5)",
+        "INSERT INTO ledgerview_rows_size_histogram VALUES (1, 'ghost', 0, 0, 0, 0.5)");
+    Engine.execute(
+        Engine.inventoryOf(rig.url),
         "UPDATE ledgerview_rows_objects SET etag = 'x' WHERE size = 10");
     cluster.write(put("c", 100));
 

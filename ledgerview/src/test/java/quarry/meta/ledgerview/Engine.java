@@ -43,6 +43,11 @@ enum Engine {
 
   abstract void drop(String url) throws SQLException;
 
+  /** The URL at which a database keeps its tables with a row per object. */
+  static String inventoryOf(String url) {
+    return url.startsWith("jdbc:sqlite:") ? url + "-objects" : url;
+  }
+
   /** Runs the statements in one transaction. */
   static void execute(String url, String... statements) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url);

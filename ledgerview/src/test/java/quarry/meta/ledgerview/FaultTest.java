@@ -3,10 +3,12 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static quarry.meta.ledgerview.FakeCluster.Op.put;
 
 import example.UsageByExtension;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +17,8 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.view.Table;
+import quarry.meta.ledgerview.view.View;
 
 /** Faults of the database, of the source, and of whoever runs the mirror. */
 class FaultTest extends OnEachEngine {
@@ -171,9 +175,7 @@ class FaultTest extends OnEachEngine {
   void goesOnFromADatabaseThatIsRestoredUnderIt() throws Exception {
     MirrorProcess mirror = rig.startBuilt();
     long backedUpAt = cluster.head();
-    List<String> tables = new ArrayList<>(List.of("ledgerview_generations"));
-    Rig.VIEWS.forEach(view -> tables.add("ledgerview_rows_" + view.table().name()));
-    forEach(tables, "CREATE TABLE old_%1$s AS SELECT * FROM %1$s");
+    forEachTable("CREATE TABLE old_%1$s AS SELECT * FROM %1$s");
     rig.restored = true;
 
     for (boolean compacted : List.of(false, true)) {
@@ -182,7 +184,7 @@ class FaultTest extends OnEachEngine {
       if (compacted) {
         cluster.compact();
       }
-      forEach(tables, "DELETE FROM %1$s; INSERT INTO %1$s SELECT * FROM old_%1$s");
+      forEachTable("DELETE FROM %1$s; INSERT INTO %1$s SELECT * FROM old_%1$s");
       assertThat(rig.step().values()).containsOnly(backedUpAt);
       rig.traffic(5, mirror);
       rig.settle(mirror);
@@ -196,7 +198,7 @@ class FaultTest extends OnEachEngine {
     Map<String, Long> before = rig.step();
     FakeCluster other = new FakeCluster("cluster-b", rig.random);
     other.writeRandom(60);
-    for (var view : List.of(Rig.VIEWS.getFirst(), new UsageByExtension())) {
+    for (var view : List.of(Rig.VIEWS.getFirst(), Rig.VIEWS.getLast(), new UsageByExtension())) {
       try (MirrorProcess mirror = new MirrorProcess(rig.url, other, List.of(view))) {
         assertThatThrownBy(() -> rig.step(mirror))
             .isInstanceOf(WrongDatabaseException.class)
@@ -207,6 +209,30 @@ class FaultTest extends OnEachEngine {
   }
 
   @Test
+  void theTotalsGoOnWhileTheInventoryIsInsideATransaction() throws Exception {
+    MirrorProcess mirror = rig.startBuilt();
+    MirrorProcess totals = rig.start(Rig.VIEWS.subList(0, 3));
+    MirrorProcess inventory = rig.start(List.of(Rig.VIEWS.getLast()));
+    mirror.close();
+    Map<String, Long> meanwhile = new HashMap<>();
+    inventory.hook =
+        (step, _) -> {
+          for (int i = 0; step.equals("executeBatch") && i < 20; i++) {
+            meanwhile.putAll(rig.step(totals));
+          }
+        };
+    long before = cluster.head();
+    cluster.write(put("k", 1));
+    while (meanwhile.isEmpty()) {
+      rig.step(inventory);
+    }
+    assertThat(meanwhile)
+        .containsEntry("bucket_usage", before + 1)
+        .containsEntry("objects", before);
+    assertThat(totals.failures).isEmpty();
+  }
+
+  @Test
   void refusesAnUnknownFormat() throws Exception {
     Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 2");
     assertThatThrownBy(() -> rig.step(rig.start()))
@@ -214,7 +240,18 @@ class FaultTest extends OnEachEngine {
         .hasMessageContaining("format");
   }
 
-  private void forEach(List<String> tables, String statements) throws SQLException {
-    Engine.execute(rig.url, tables.stream().map(statements::formatted).toArray(String[]::new));
+  private void forEachTable(String statements) throws SQLException {
+    Map<String, List<String>> byUrl = new HashMap<>();
+    for (View view : Rig.VIEWS) {
+      boolean perObject = view.table().kind() == Table.Kind.PER_OBJECT;
+      byUrl
+          .computeIfAbsent(
+              perObject ? Engine.inventoryOf(rig.url) : rig.url,
+              _ -> new ArrayList<>(List.of(statements.formatted("ledgerview_generations"))))
+          .add(statements.formatted("ledgerview_rows_" + view.table().name()));
+    }
+    for (var each : byUrl.entrySet()) {
+      Engine.execute(each.getKey(), each.getValue().toArray(String[]::new));
+    }
   }
 }

@@ -95,6 +95,7 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
                 hook.at("committed", real);
               }
               return switch (result) {
+                case Dialect inventory -> hooked(Dialect.class, inventory);
                 case Connection connection -> hooked(Connection.class, connection);
                 case PreparedStatement statement -> hooked(PreparedStatement.class, statement);
                 case null, default -> result;

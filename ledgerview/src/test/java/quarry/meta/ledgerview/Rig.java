@@ -49,6 +49,7 @@ final class Rig implements AutoCloseable {
     url = engine.create(folder);
     try (Database database = new Database(dialect())) {
       database.store(VIEWS.getFirst().table()).load(cluster.clusterId());
+      database.store(VIEWS.getLast().table()).load(cluster.clusterId());
     }
     reader = new SqlReader(url, cluster);
     Thread.ofPlatform().name("sql-reader").start(concurrentReader);

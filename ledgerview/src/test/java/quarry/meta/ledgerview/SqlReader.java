@@ -24,8 +24,23 @@ final class SqlReader implements AutoCloseable {
     connection = DriverManager.getConnection(url);
     if (url.startsWith("jdbc:postgresql")) {
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    } else {
+      attachInventory(url);
     }
     connection.setAutoCommit(false);
+  }
+
+  /** Makes SQLite's two files look like one database. */
+  private void attachInventory(String url) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      String file = Engine.inventoryOf(url).substring("jdbc:sqlite:".length());
+      statement.execute("ATTACH '" + file + "' AS inventory");
+      for (String name : List.of("view_progress", "ledgerview_generations")) {
+        statement.execute(
+            "CREATE TEMP VIEW %1$s AS SELECT * FROM main.%1$s UNION ALL SELECT * FROM inventory.%1$s"
+                .formatted(name));
+      }
+    }
   }
 
   /** Checks every view in one transaction, and returns their indexes. */

@@ -120,7 +120,7 @@ class ViewsTest extends OnEachEngine {
     rig.requestRebuild(Rig.VIEWS.getLast());
     rig.requestRebuild(Rig.VIEWS.getLast());
     Engine.execute(
-        rig.url,
+        Engine.inventoryOf(rig.url),
         """
         WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 12000)
         INSERT INTO ledgerview_rows_objects SELECT 2, 'b' || n, 'k', 0, '', '', 0, 0 FROM numbers

@@ -82,7 +82,7 @@ public final class Verifier {
     Path scratch = Files.createTempDirectory(scratchParent, "ledgerview-verify-");
     try (ExecutorService copier = Executors.newSingleThreadExecutor()) {
       Future<?> copied = copier.submit(() -> setAside(cut, stored, scratch));
-      Dialect expected = Dialect.of(scratch.resolve("expected.db").toString()).withInventory();
+      Dialect expected = Dialect.of(scratch.resolve("expected.db").toString());
       long objects = recompute(pin, expected);
       copied.get();
       Map<String, Long> rows = compare(scratch, expected);

@@ -53,9 +53,13 @@ final class Catalog {
     this.sql = sql;
   }
 
+  boolean exists() throws SQLException {
+    return sql.exists("ledgerview_meta");
+  }
+
   /** Creates the tables for this cluster if there are none, and refuses another cluster's. */
   void claim(String clusterId) throws SQLException {
-    if (!sql.exists("ledgerview_meta")) {
+    if (!exists()) {
       Dialect dialect = sql.dialect();
       for (String statement : SCHEMA) {
         sql.update(
@@ -66,11 +70,15 @@ final class Catalog {
       }
       sql.update("INSERT INTO ledgerview_meta VALUES (?, ?)", FORMAT, clusterId);
     }
+    checkCluster(clusterId);
+  }
+
+  void checkCluster(String clusterId) throws SQLException {
     WrongDatabaseException.checkCluster(clusterId(), clusterId);
   }
 
   String clusterId() throws SQLException {
-    if (!sql.exists("ledgerview_meta")) {
+    if (!exists()) {
       throw new WrongDatabaseException(
           sql.dialect() + " holds no views; `ledgerview run` creates them");
     }

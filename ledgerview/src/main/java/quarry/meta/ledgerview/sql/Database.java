@@ -11,26 +11,33 @@ import quarry.meta.ledgerview.view.Table;
  */
 public final class Database implements AutoCloseable {
   private final Dialect dialect;
-  private final Session shared;
   private final List<Session> sessions = new ArrayList<>();
+  private final Session main;
+
+  /** The same as {@link #main}, unless tables with a row per object are kept apart. */
+  private final Session inventory;
 
   public Database(Dialect dialect) {
+    Dialect apart = dialect.inventory();
     this.dialect = dialect;
-    this.shared = newSession();
+    this.main = newSession(dialect);
+    this.inventory = apart == null ? main : newSession(apart);
   }
 
   public ViewStore store(Table table) {
-    Session session = dialect.writesInParallel() ? newSession() : shared;
-    return new SqlViewStore(session, shared, table.name(), new RowTable(table, dialect));
+    Session shared = table.kind() == Table.Kind.PER_OBJECT ? inventory : main;
+    Session own = dialect.writesInParallel() ? newSession(dialect) : shared;
+    return new SqlViewStore(own, shared, main, table.name(), new RowTable(table, dialect));
   }
 
-  /** Asks whichever mirror keeps this view to build it afresh. */
+  /** Asks whichever mirror keeps this view, which the database must hold, to build it afresh. */
   public void startBuild(String view, String definition) {
-    SqlViewStore.startBuild(shared, view, definition);
+    boolean inMain = main.transact(sql -> new Catalog(sql).states().containsKey(view));
+    SqlViewStore.startBuild(inMain ? main : inventory, view, definition);
   }
 
-  private Session newSession() {
-    Session session = new Session(dialect);
+  private Session newSession(Dialect place) {
+    Session session = new Session(place);
     sessions.add(session);
     return session;
   }

@@ -1,41 +1,64 @@
 package quarry.meta.ledgerview.sql;
 
-import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.view.Table;
 
-/** The database as it was at one moment, read as any SQL reader would. For one thread. */
+/**
+ * Each view as it was at one moment, read as any SQL reader would. An inventory that is kept apart
+ * has a moment of its own. For one thread.
+ */
 public final class DatabaseSnapshot implements AutoCloseable {
   private static final int FETCH_ROWS = 10_000;
 
-  private final Sql sql;
-  private final String clusterId;
-  private final Map<String, ViewState> states;
+  private final List<Sql> connections = new ArrayList<>();
+  private final Map<String, ViewState> states = new TreeMap<>();
+  private final Map<String, Sql> homes = new HashMap<>();
+  private String clusterId = "";
 
-  private DatabaseSnapshot(Sql sql) throws SQLException {
-    this.sql = sql;
-    sql.connection().setAutoCommit(false);
-    Catalog catalog = new Catalog(sql);
-    this.clusterId = catalog.clusterId();
-    this.states = catalog.states();
-  }
+  private DatabaseSnapshot() {}
 
   public static DatabaseSnapshot open(Dialect dialect) {
+    DatabaseSnapshot snapshot = new DatabaseSnapshot();
     try {
-      Connection connection = dialect.connectReader();
-      try {
-        return new DatabaseSnapshot(new Sql(connection, dialect));
-      } catch (SQLException | RuntimeException e) {
-        connection.close();
-        throw e;
+      snapshot.add(dialect);
+      Dialect inventory = dialect.inventory();
+      if (inventory != null && inventory.mayExist()) {
+        snapshot.add(inventory);
       }
+      return snapshot;
+    } catch (RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  private void add(Dialect dialect) {
+    try {
+      Sql sql = new Sql(dialect.connectReader(), dialect);
+      connections.add(sql);
+      sql.connection().setAutoCommit(false);
+      Catalog catalog = new Catalog(sql);
+      if (connections.size() == 1) {
+        clusterId = catalog.clusterId();
+      } else if (catalog.exists()) {
+        catalog.checkCluster(clusterId);
+      } else {
+        return; // A mirror is just creating it.
+      }
+      Map<String, ViewState> found = catalog.states();
+      states.putAll(found);
+      found.keySet().forEach(view -> homes.put(view, sql));
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     }
@@ -70,16 +93,17 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   /** Streams a view's published rows. The cursor lasts until the snapshot is closed. */
   public RowCursor rows(Table table) {
+    Sql sql = homes.getOrDefault(table.name(), connections.getFirst());
     try {
       Statement statement = sql.connection().createStatement();
       statement.setFetchSize(FETCH_ROWS);
-      return cursor(table, statement.executeQuery(RowTable.selectPublished(table)));
+      return cursor(sql, table, statement.executeQuery(RowTable.selectPublished(table)));
     } catch (SQLException e) {
       throw new DatabaseException(sql.dialect(), e);
     }
   }
 
-  private RowCursor cursor(Table table, ResultSet results) {
+  private static RowCursor cursor(Sql sql, Table table, ResultSet results) {
     Cells cells = new Cells(sql.dialect());
     return () -> {
       try {
@@ -96,10 +120,12 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      sql.connection().close();
-    } catch (SQLException e) {
-      throw new DatabaseException(sql.dialect(), e);
+    for (Sql sql : connections) {
+      try {
+        sql.connection().close();
+      } catch (SQLException e) {
+        throw new DatabaseException(sql.dialect(), e);
+      }
     }
   }
 }

@@ -27,9 +27,17 @@ public interface Dialect {
   /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
   Connection connectReader() throws SQLException;
 
-  /** The same database, to be laid out for a row per object if it does not exist yet. */
-  default Dialect withInventory() {
-    return this;
+  /**
+   * Where the tables with a row per object are kept, with a catalog of their own; null if they are
+   * kept here. They write so much that the totals must not share a single writer with them.
+   */
+  default @Nullable Dialect inventory() {
+    return null;
+  }
+
+  /** False only if it is known, without connecting, that no writer has created the database. */
+  default boolean mayExist() {
+    return true;
   }
 
   /** Whether views gain from a connection each, because they can write at the same time. */

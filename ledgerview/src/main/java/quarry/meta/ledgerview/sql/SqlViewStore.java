@@ -11,22 +11,40 @@ import quarry.meta.ledgerview.mirror.ViewStore;
 final class SqlViewStore implements ViewStore {
   private final Session session;
   private final Session schemaSession;
+  private final Session mainSession;
   private final String view;
   private final RowTable rows;
 
   /** Where the deletion of retired rows has got to. Only speed depends on it. */
   private List<Object> deletedUpTo = List.of();
 
-  /** Views share {@code schemaSession}, so that they do not race to create the catalog. */
-  SqlViewStore(Session session, Session schemaSession, String view, RowTable rows) {
+  private boolean mainClaimed;
+
+  /**
+   * Views share {@code schemaSession}, so that they do not race to create the catalog. Readers
+   * begin at {@code mainSession}'s catalog, so it is created first even if the view is not kept
+   * there.
+   */
+  SqlViewStore(
+      Session session, Session schemaSession, Session mainSession, String view, RowTable rows) {
     this.session = session;
     this.schemaSession = schemaSession;
+    this.mainSession = mainSession;
+    this.mainClaimed = mainSession.equals(schemaSession);
     this.view = view;
     this.rows = rows;
   }
 
   @Override
   public ViewState load(String clusterId) {
+    if (!mainClaimed) {
+      mainClaimed =
+          mainSession.transact(
+              sql -> {
+                new Catalog(sql).claim(clusterId);
+                return true;
+              });
+    }
     return schemaSession.transact(
         sql -> {
           Catalog catalog = new Catalog(sql);

@@ -47,8 +47,13 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public Dialect withInventory() {
-    return new SqliteDialect(file, INVENTORY_PAGE_BYTES);
+  public Dialect inventory() {
+    return new SqliteDialect(Path.of(file + "-objects"), INVENTORY_PAGE_BYTES);
+  }
+
+  @Override
+  public boolean mayExist() {
+    return !Files.notExists(file);
   }
 
   @Override
@@ -88,7 +93,7 @@ final class SqliteDialect implements Dialect {
 
   @Override
   public Connection connectReader() throws SQLException {
-    if (Files.notExists(file)) {
+    if (!mayExist()) {
       throw new SQLException("no such database; `ledgerview run` creates one");
     }
     SQLiteConfig config = config();
