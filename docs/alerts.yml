@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lags by over a second, and is close to refusing reads."
 
+      - alert: QuarryMetaOutgrowingMemory
+        expr: quarry_meta_index_memory_ratio > 0.8
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has nearly as many keys as its memory can index. Give it more."
+
       - alert: QuarryMetaFrequentElections
         expr: max(quarry_meta_term) - max(quarry_meta_term offset 15m) > 5
         labels: {severity: ticket}

@@ -38,6 +38,7 @@ import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
+import quarry.meta.storage.rocks.StoreOptions;
 
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
 class FixtureTest {
@@ -67,8 +68,7 @@ class FixtureTest {
             id,
             voter,
             LogOptions.forRetention(0, 0, voter),
-            16 << 20,
-            0,
+            StoreOptions.SMALL,
             temp.resolve("marks"));
     var host = new ReplicaStorage.Host(Runnable::run, store -> {}, Throwable::printStackTrace);
     try (ReplicaStorage storage = new ReplicaStorage(options, host)) {

@@ -55,7 +55,8 @@ final class FrontEnds {
     discovery = new Discovery(replica, config.self());
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
-    metrics.registerResidence(() -> host.state.namespace().isResident());
+    metrics.registerMemory(
+        () -> host.state.namespace().isResident(), () -> host.storage.store().indexShare());
     changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     Dispatcher.Parts parts =

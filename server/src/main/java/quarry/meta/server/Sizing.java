@@ -11,6 +11,7 @@ import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.StoreOptions;
 
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
@@ -47,9 +48,17 @@ final class Sizing {
         config.id(),
         isVoter(),
         LogOptions.forRetention(tuning.logRetentionBytes(), tailBytes, isVoter()),
-        isVoter() ? Math.min(tuning.memoryBytes(), VOTER_STORE_BYTES) : tuning.memoryBytes(),
-        storeBatchBytes(),
+        store(),
         StorageOptions.defaultMarkFolder());
+  }
+
+  private StoreOptions store() {
+    long buffers =
+        Math.min(tuning.memoryBytes(), isVoter() ? VOTER_STORE_BYTES : RocksStore.MAX_MEMORY_BYTES);
+    long spare = machineBytes() - heapBytes - RUNTIME_BYTES - buffers;
+    // A node too small to spare anything by this sum also runs in less than RUNTIME_BYTES.
+    long indexes = Math.max(spare, machineBytes() / 16);
+    return new StoreOptions(buffers, storeBatchBytes(), indexes, !isVoter());
   }
 
   /**

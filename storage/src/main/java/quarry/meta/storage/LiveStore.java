@@ -21,7 +21,7 @@ final class LiveStore implements LiveState, AutoCloseable {
   static void create(Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
       throws IOException {
     Path first = StateFolder.create(disk, root);
-    try (RocksStore store = RocksStore.create(first, options.storeMemoryBytes())) {
+    try (RocksStore store = RocksStore.create(first, options.store())) {
       contents.writeTo(store);
       store.flush();
     } catch (StoreException e) {
@@ -75,6 +75,11 @@ final class LiveStore implements LiveState, AutoCloseable {
   @Override
   public void switchTo(Path next) throws IOException {
     RocksStore old = store;
+    double nextShare = (double) RocksStore.readIndexBytes(next) / options.store().indexBytes();
+    if (old.indexShare() + nextShare > 1) {
+      // The pointer already names the new store, so the node opens that one next.
+      throw new IOException("the indexes of two stores do not fit in memory together");
+    }
     store = open(next);
     onInstalled.accept(store);
     old.close();
@@ -86,6 +91,6 @@ final class LiveStore implements LiveState, AutoCloseable {
   }
 
   private RocksStore open(Path path) throws IOException {
-    return RocksStore.open(path, options.storeMemoryBytes(), options.storeBatchBytes());
+    return RocksStore.open(path, options.store());
   }
 }

@@ -2,12 +2,11 @@ package quarry.meta.storage;
 
 import java.nio.file.Path;
 import quarry.meta.storage.log.LogOptions;
+import quarry.meta.storage.rocks.StoreOptions;
 
 /**
  * Whose data folder to open, and with what sizes.
  *
- * @param storeMemoryBytes RocksDB's budget for its cache and write buffers
- * @param storeBatchBytes see {@code RocksStore.open}
  * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
  */
 public record StorageOptions(
@@ -16,8 +15,7 @@ public record StorageOptions(
     String nodeId,
     boolean voter,
     LogOptions log,
-    long storeMemoryBytes,
-    long storeBatchBytes,
+    StoreOptions store,
     Path markFolder) {
 
   /** The usual place for start marks: this user's folder on tmpfs. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.storage.log.Logs;
+import quarry.meta.storage.rocks.StoreOptions;
 
 /** What a voter concludes about its disk after each thing that can happen to it. */
 class ReplicaStorageTest {
@@ -31,7 +32,7 @@ class ReplicaStorageTest {
 
   private StorageOptions options(String cluster, String node) {
     return new StorageOptions(
-        data(), cluster, node, true, Logs.TINY, 16 << 20, 0, temp.resolve("marks"));
+        data(), cluster, node, true, Logs.TINY, StoreOptions.SMALL, temp.resolve("marks"));
   }
 
   private ReplicaStorage open(Disk disk) throws IOException {

@@ -54,7 +54,8 @@ public final class NodeMetrics {
     gauge("audited_index", "Index of the last clean audit, or 0", auditedIndex::getAsLong);
   }
 
-  public void registerResidence(BooleanSupplier resident) {
+  public void registerMemory(BooleanSupplier resident, DoubleSupplier indexShare) {
+    gauge("index_memory_ratio", "Indexes and filters against their room", indexShare);
     gauge("resident", "1 if all records are in memory", () -> resident.getAsBoolean() ? 1 : 0);
   }
 

@@ -23,6 +23,15 @@ final class RocksSettings {
 
   private static final int MAX_LEVEL_ZERO_FILES = 8;
 
+  /** RocksDB adds a level above the others once the first would be larger than this. */
+  private static final long FIRST_LEVEL_BYTES = 256 * MIB;
+
+  /** A cursor reads a block from every level, and filters cannot spare it any. */
+  private static final long FIRST_LEVEL_BYTES_FOR_LISTS = 512 * MIB;
+
+  /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
+  private static final int FEW_OPEN_FILES = 20;
+
   /** This many deletes in a row are worth an early flush or compaction. */
   private static final int DENSE_DELETES = 10_000;
 
@@ -31,9 +40,9 @@ final class RocksSettings {
 
   private RocksSettings() {}
 
-  static Options options(long memoryBytes) {
+  static Options options(StoreOptions store) {
     long bufferBytes =
-        Math.clamp(memoryBytes, 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / WRITE_BUFFERS;
+        Math.clamp(store.bufferBytes(), 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / WRITE_BUFFERS;
     return withoutSetters()
         .setTableFormatConfig(tables())
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -42,6 +51,8 @@ final class RocksSettings {
         .setMaxWriteBufferNumber(WRITE_BUFFERS)
         .setLevel0FileNumCompactionTrigger(
             (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
+        .setMaxBytesForLevelBase(
+            store.servesLists() ? FIRST_LEVEL_BYTES_FOR_LISTS : FIRST_LEVEL_BYTES)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setAllowConcurrentMemtableWrite(false)
@@ -53,6 +64,11 @@ final class RocksSettings {
         .setBytesPerSync(MIB)
         .setMaxLogFileSize(4 * MIB)
         .setKeepLogFileNum(2);
+  }
+
+  /** Keeps few tables open, since their indexes would otherwise be in memory a second time. */
+  static Options forInspection() {
+    return options(StoreOptions.SMALL).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
   }
 
   private static BlockBasedTableConfig tables() {

@@ -26,6 +26,7 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.UnusableFolderException;
 
 /**
  * An {@link OrderedStore} in one folder. RocksDB's own write-ahead log is off, because the Raft log
@@ -57,6 +58,7 @@ public final class RocksStore implements OrderedStore {
   private final Options options;
   private final RocksDB db;
   private final CursorPool cursors;
+  private final IndexMemory indexes;
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
@@ -67,41 +69,52 @@ public final class RocksStore implements OrderedStore {
   /** The last flush that was asked for. */
   private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
 
-  /** Guarded by this, which keeps a close from overlapping a checkpoint. */
+  /**
+   * Set under this, which keeps a close from overlapping a checkpoint, and under {@link #indexes},
+   * which does the same for a caller that must not wait for a checkpoint.
+   */
   private boolean closed;
 
-  private RocksStore(Options options, RocksDB db, long batchBytes) {
+  private RocksStore(Options options, RocksDB db, StoreOptions store) {
     this.options = options;
     this.db = db;
     this.cursors = new CursorPool(db);
+    this.indexes = new IndexMemory(db, store.indexBytes());
     this.writer = new BatchWriter(db, options);
-    this.recent = new WriteBehind(new RocksView(db, cursors), batchBytes, this::writeBatch);
+    this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
   }
 
-  /**
-   * Makes an empty store in a folder that holds none.
-   *
-   * @param memoryBytes native memory for write buffers
-   */
-  public static RocksStore create(Path folder, long memoryBytes) throws IOException {
+  /** Makes an empty store in a folder that holds none. */
+  public static RocksStore create(Path folder, StoreOptions store) throws IOException {
     Files.createDirectories(folder);
-    return start(folder, memoryBytes, 0, Mode.CREATE);
+    return start(folder, store, Mode.CREATE);
   }
 
   /**
    * Opens a store or a checkpoint. Never creates one.
    *
-   * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much
-   *     may be in use. More makes writes cheaper, and 0 makes cursors cheapest
    * @throws DamagedDataException if its files are missing or corrupt
+   * @throws UnusableFolderException if its indexes and filters do not fit
    */
-  public static RocksStore open(Path folder, long memoryBytes, long batchBytes) throws IOException {
-    return start(folder, memoryBytes, batchBytes, Mode.OPEN);
+  public static RocksStore open(Path folder, StoreOptions store) throws IOException {
+    IndexMemory.requireRoom(folder, readIndexBytes(folder), store.indexBytes());
+    RocksStore opened = start(folder, store, Mode.OPEN);
+    opened.indexes.warnIfNearlyFull();
+    return opened;
+  }
+
+  /** Returns the memory that a closed store's indexes and filters will take once it is open. */
+  public static long readIndexBytes(Path folder) throws IOException {
+    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
+      return IndexMemory.neededBytes(store.db);
+    } catch (RocksDBException e) {
+      throw unreadable("inspect " + folder, e);
+    }
   }
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
   public static byte[] readBasis(Path folder) throws IOException {
-    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, 0, Mode.READ_ONLY)) {
+    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
       throw asIoException(e);
@@ -110,10 +123,17 @@ public final class RocksStore implements OrderedStore {
 
   /** Reads every block of a checkpoint or a closed store against its checksum. */
   public static void verify(Path folder) throws IOException {
-    try (RocksStore store = start(folder, SMALL_MEMORY_BYTES, 0, Mode.READ_ONLY)) {
+    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
       store.db.verifyChecksum();
     } catch (RocksDBException e) {
-      throw asIoException(failure("verify " + folder, e));
+      throw unreadable("verify " + folder, e);
+    }
+  }
+
+  /** Returns how much of {@link StoreOptions#indexBytes} is in use; 0 once closed. Any thread. */
+  public double indexShare() {
+    synchronized (indexes) {
+      return closed ? 0 : indexes.usedShare();
     }
   }
 
@@ -194,7 +214,9 @@ public final class RocksStore implements OrderedStore {
   @Override
   public synchronized void close() {
     if (!closed) {
-      closed = true;
+      synchronized (indexes) {
+        closed = true;
+      }
       recent.close();
       cursors.clear();
       writer.close();
@@ -210,6 +232,7 @@ public final class RocksStore implements OrderedStore {
     if (bytesSinceSweep >= BYTES_PER_CURSOR_SWEEP) {
       bytesSinceSweep = 0;
       cursors.clear();
+      indexes.warnIfNearlyFull();
     }
     return new RocksView(db, cursors);
   }
@@ -232,12 +255,12 @@ public final class RocksStore implements OrderedStore {
         "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
   }
 
-  private static RocksStore start(Path folder, long memoryBytes, long batchBytes, Mode mode)
-      throws IOException {
+  private static RocksStore start(Path folder, StoreOptions store, Mode mode) throws IOException {
     if (mode != Mode.CREATE && !Files.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
-    Options options = RocksSettings.options(memoryBytes);
+    Options options =
+        mode == Mode.READ_ONLY ? RocksSettings.forInspection() : RocksSettings.options(store);
     options.setCreateIfMissing(mode == Mode.CREATE).setErrorIfExists(mode == Mode.CREATE);
     try {
       String path = folder.toString();
@@ -246,15 +269,18 @@ public final class RocksStore implements OrderedStore {
           mode == Mode.READ_ONLY
               ? RocksDB.openReadOnly(options, path)
               : RocksDB.open(options, path),
-          batchBytes);
+          store);
     } catch (RocksDBException e) {
       options.close();
-      StoreException failure = failure("open " + folder, e);
-      if (String.valueOf(e.getMessage()).contains("No such file")) {
-        throw new DamagedDataException(String.valueOf(failure.getMessage()), e);
-      }
-      throw asIoException(failure);
+      throw unreadable("open " + folder, e);
     }
+  }
+
+  private static IOException unreadable(String action, RocksDBException cause) {
+    StoreException failure = failure(action, cause);
+    return String.valueOf(cause.getMessage()).contains("No such file")
+        ? new DamagedDataException(String.valueOf(failure.getMessage()), cause)
+        : asIoException(failure);
   }
 
   /** Keeps the difference between damage and any other failure. */

@@ -31,7 +31,7 @@ class LargeBatchTest {
   @BeforeEach
   void create() throws IOException {
     live = folder.resolve("live");
-    RocksStore.create(live, MEMORY).close();
+    RocksStore.create(live, StoreOptions.SMALL).close();
   }
 
   @Test
@@ -99,7 +99,7 @@ class LargeBatchTest {
   }
 
   private static RocksStore open(Path path) throws IOException {
-    return RocksStore.open(path, MEMORY, 64 << 20);
+    return RocksStore.open(path, new StoreOptions(MEMORY, 64 << 20, Long.MAX_VALUE, false));
   }
 
   private static void awaitWritten(RocksStore store) {

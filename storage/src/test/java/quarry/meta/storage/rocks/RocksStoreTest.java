@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,9 +23,10 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.UnusableFolderException;
 
 class RocksStoreTest {
-  private static final long MEMORY = RocksStore.SMALL_MEMORY_BYTES;
+  private static final int ROWS_PER_TABLE = 20_000;
 
   @TempDir Path folder;
 
@@ -32,7 +34,7 @@ class RocksStoreTest {
   void oldAndNewViewsAgreeWithTheMemoryStore() throws IOException {
     Random random = new Random(1);
     MemoryStore model = new MemoryStore();
-    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
       for (int round = 0; round < 600; round++) {
         try (StoreView old = store.view()) {
           StoreView oldModel = model.view();
@@ -57,7 +59,7 @@ class RocksStoreTest {
   @Test
   void aFlushMakesEveryEarlierWriteDurableBeforeItReturns() throws IOException {
     byte[] key = Keys.numbered((byte) 1, 1);
-    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
       store.write(List.of(new Row(key, key)));
       store.flush();
       assertThat(store.getFlushed(key)).isEqualTo(key);
@@ -67,7 +69,7 @@ class RocksStoreTest {
   @Test
   void aCheckpointHoldsUnflushedWritesAndIsReadWithoutChange() throws IOException {
     Path checkpoint = folder.resolve("checkpoint");
-    RocksStore store = RocksStore.create(folder.resolve("live"), MEMORY);
+    RocksStore store = RocksStore.create(folder.resolve("live"), StoreOptions.SMALL);
     try (Namespace namespace = namespace(store)) {
       namespace.apply(List.of(), 7, new byte[] {7});
       assertThat(namespace.flushedIndex()).isZero();
@@ -79,7 +81,7 @@ class RocksStoreTest {
 
     assertThat(RocksStore.readBasis(checkpoint)).containsExactly(7);
     assertThat(files(checkpoint)).isEqualTo(files);
-    try (Namespace copy = namespace(RocksStore.open(checkpoint, MEMORY, 0))) {
+    try (Namespace copy = namespace(RocksStore.open(checkpoint, StoreOptions.SMALL))) {
       assertThat(copy.appliedIndex()).isEqualTo(7);
     }
     assertThatThrownBy(() -> store.checkpoint(folder.resolve("late")))
@@ -88,11 +90,57 @@ class RocksStoreTest {
 
   @Test
   void aMissingStoreOrTableIsDamage() throws IOException {
-    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY, 0))
+    assertThatThrownBy(() -> RocksStore.open(folder, StoreOptions.SMALL))
         .isInstanceOf(DamagedDataException.class);
     Files.delete(writeOneTable());
-    assertThatThrownBy(() -> RocksStore.open(folder, MEMORY, 0))
+    assertThatThrownBy(() -> RocksStore.open(folder, StoreOptions.SMALL))
         .isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void aStoreWhoseIndexesDoNotFitIsRefusedAndLeftAsItWas() throws IOException {
+    writeTables(1);
+    long needed = RocksStore.readIndexBytes(folder);
+    List<Path> files = files(folder);
+
+    assertThatThrownBy(() -> RocksStore.open(folder, withRoomFor(needed - 1)))
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("more memory");
+    assertThat(files(folder)).isEqualTo(files);
+    try (RocksStore store = RocksStore.open(folder, withRoomFor(needed))) {
+      assertThat(store.indexShare()).as("the estimate is what it then takes").isBetween(0.9, 1.2);
+    }
+  }
+
+  @Test
+  void theIndexShareGrowsWithTheKeys() throws IOException {
+    RocksStore store = RocksStore.create(folder, withRoomFor(ROWS_PER_TABLE));
+    try (store) {
+      assertThat(store.indexShare()).isZero();
+      writeTable(store, 0);
+      assertThat(store.indexShare()).as("a filter has over a byte a key").isGreaterThan(1);
+    }
+    assertThat(store.indexShare()).isZero();
+  }
+
+  @Test
+  void inspectionFindsDamageInATableThatItDoesNotKeepOpen() throws IOException {
+    writeTables(30);
+    RocksStore.verify(folder);
+    List<Path> tables = files(folder).stream().filter(f -> f.toString().endsWith(".sst")).toList();
+    assertThat(tables).hasSize(30);
+
+    for (Path table : List.of(tables.getFirst(), tables.getLast())) {
+      byte[] whole = Files.readAllBytes(table);
+      Files.write(table, Arrays.copyOf(whole, whole.length / 2));
+      assertThatThrownBy(() -> RocksStore.verify(folder)).isInstanceOf(DamagedDataException.class);
+      assertThatThrownBy(() -> RocksStore.open(folder, StoreOptions.SMALL))
+          .isInstanceOf(DamagedDataException.class);
+      Files.delete(table);
+      assertThatThrownBy(() -> RocksStore.open(folder, StoreOptions.SMALL))
+          .isInstanceOf(DamagedDataException.class);
+      Files.write(table, whole);
+    }
   }
 
   @Test
@@ -102,7 +150,7 @@ class RocksStoreTest {
     bytes[20] ^= 1;
     Files.write(table, bytes);
 
-    try (RocksStore store = RocksStore.open(folder, MEMORY, 0);
+    try (RocksStore store = RocksStore.open(folder, StoreOptions.SMALL);
         StoreView view = store.view();
         Cursor cursor = view.cursor(new byte[0], new byte[] {9})) {
       for (Runnable read : List.<Runnable>of(() -> view.get(new byte[] {1}), cursor::next)) {
@@ -112,8 +160,29 @@ class RocksStoreTest {
     }
   }
 
+  private static StoreOptions withRoomFor(long indexBytes) {
+    return new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, indexBytes, true);
+  }
+
+  /** Their keys do not overlap, so compaction only moves them. */
+  private void writeTables(int count) throws IOException {
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
+      for (int table = 0; table < count; table++) {
+        writeTable(store, table);
+      }
+    }
+  }
+
+  private static void writeTable(RocksStore store, int table) {
+    store.write(
+        IntStream.range(table * ROWS_PER_TABLE, (table + 1) * ROWS_PER_TABLE)
+            .mapToObj(row -> new Row(Keys.numbered((byte) 1, row), new byte[] {1}))
+            .toList());
+    store.flush();
+  }
+
   private Path writeOneTable() throws IOException {
-    try (RocksStore store = RocksStore.create(folder, MEMORY)) {
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
       byte[] value = new byte[100];
       new Random(1).nextBytes(value);
       store.write(List.of(new Row(new byte[] {1}, value)));
