@@ -7,8 +7,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node for a read: the less loaded of two, from a bounded subset of the listeners.
- * Followers serve only while no listener can, and the leader only while no follower can.
+ * Chooses the node for a read: of a few from a bounded subset of the listeners, the one likely to
+ * answer soonest. Followers serve only while no listener can, and the leader only while no follower
+ * can.
  */
 final class Balancer {
   /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
@@ -25,6 +26,12 @@ final class Balancer {
 
   /** The same for a follower that stands in for listeners. It reads slowly, and commits need it. */
   private static final int MAX_OWED_BY_STAND_IN = 64;
+
+  /** Comparing all would crowd reads onto so few nodes that each one's hiccups showed in the p99. */
+  private static final int MAX_COMPARED = 4;
+
+  /** A node that owes this many reads is taken to be twice as slow as it has been. */
+  private static final int OWED_TO_DOUBLE = 256;
 
   /** A full subset swaps one member in one refresh out of this many, so new listeners get work. */
   private static final int SWAP_ONE_IN = 8;
@@ -130,16 +137,15 @@ final class Balancer {
     return node.firstLink() != null && !node.isSilent() && !node.isRefusing(now);
   }
 
-  /**
-   * Compares the first two nodes making progress, from a random start; else takes a stalled one.
-   */
+  /** Compares the first few nodes making progress, from a random start; else takes a stalled one. */
   private @Nullable Remote bestOf(
       List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
     int count = nodes.size();
     int start = count == 0 ? 0 : random.nextInt(count);
-    Remote first = null;
+    int toCompare = Math.max(2, Math.min(MAX_COMPARED, count / 2));
+    Remote best = null;
     Remote stalled = null;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count && toCompare > 0; i++) {
       Remote node = nodes.get((start + i) % count);
       node.connect(connections, now);
       if (node.equals(avoid) || !canServe(node, now)) {
@@ -147,13 +153,19 @@ final class Balancer {
       }
       if (hedging.isStalled(node, now)) {
         stalled = stalled == null || node.load() < stalled.load() ? node : stalled;
-      } else if (first == null) {
-        first = node;
       } else {
-        return node.load() < first.load() ? node : first;
+        best = best == null || cost(node, now) < cost(best, now) ? node : best;
+        toCompare--;
       }
     }
-    return first != null ? first : stalled;
+    return best != null ? best : stalled;
+  }
+
+  /** In proportion to how long a read would take. Nothing, for a node that is due to be tried. */
+  private long cost(Remote node, long now) {
+    return node.load() == 0 && node.latency.isStale(now)
+        ? 0
+        : node.latency.meanNanosOr(hedging.meanNanos()) * (OWED_TO_DOUBLE + node.load());
   }
 
   private void updateSubset(long now) {

@@ -183,8 +183,12 @@ public final class Dispatcher {
         if (call.isPrompt()) {
           remote.onServed(now);
         }
-        if (call.kind == Call.Kind.QUICK_READ && !call.done) {
-          hedging.onAnswered(now - attempt.sentAt);
+        if (call.kind == Call.Kind.QUICK_READ) {
+          // Capped, so that one pause does not have the node shunned for long.
+          remote.latency.add(Math.min(now - attempt.sentAt, hedging.delayNanos()), now);
+          if (!call.done) {
+            hedging.onAnswered(now - attempt.sentAt);
+          }
         }
         call.finish(reply, remote.address);
       }

@@ -42,6 +42,11 @@ final class Hedging {
     rescues.earn();
   }
 
+  /** Over all nodes. */
+  long meanNanos() {
+    return meanNanos;
+  }
+
   long delayNanos() {
     return Math.max(MIN_DELAY_NANOS, meanNanos * SLOW_FACTOR);
   }

@@ -18,6 +18,7 @@ final class Remote {
   private static final long FIRST_CONTACT_NANOS = MILLISECONDS.toNanos(1000);
 
   final String address;
+  final Latency latency = new Latency();
   private final Network network;
   private final Link.Observer observer;
   private final List<Link> links = new ArrayList<>();

@@ -31,6 +31,26 @@ class ReadRoutingTest {
   }
 
   @Test
+  void slowerListenersGetFewReadsUntilTheyAreQuickAgain() {
+    ScriptedCluster uneven = new ScriptedCluster(20, DEFAULTS);
+    List<Node> slower = List.of(uneven.node("l3"), uneven.node("l11"));
+    slower.forEach(node -> node.answersEveryMs = 3);
+    uneven.stream(STAT, 1000, 20);
+    slower.forEach(node -> node.reads.clear());
+    uneven.stream(STAT, 3000, 20);
+    assertThat(slower).allMatch(node -> node.reads.size() > 0 && node.reads.size() < 600);
+
+    slower.forEach(node -> node.answersEveryMs = 1);
+    uneven.nodes.values().stream()
+        .filter(node -> !slower.contains(node))
+        .forEach(node -> node.answersEveryMs = 3);
+    uneven.stream(STAT, 3000, 20);
+    slower.forEach(node -> node.reads.clear());
+    uneven.stream(STAT, 3000, 20);
+    assertThat(slower).allMatch(node -> node.reads.size() > 6000);
+  }
+
+  @Test
   void thousandListenersCostABoundedNumberOfConnections() {
     ScriptedCluster large = new ScriptedCluster(1000, DEFAULTS);
     large.stream(STAT, 200, 10);
