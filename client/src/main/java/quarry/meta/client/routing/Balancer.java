@@ -24,7 +24,7 @@ final class Balancer {
    */
   private static final int MAX_OWED = 4096;
 
-  /** The same for a follower that stands in for listeners. It reads slowly, and commits need it. */
+  /** The same for a voter that stands in for listeners. It reads slowly, and commits need it. */
   private static final int MAX_OWED_BY_STAND_IN = 64;
 
   /** Comparing all would crowd reads onto so few nodes that each one's hiccups showed in the p99. */
@@ -119,10 +119,10 @@ final class Balancer {
       }
     }
     best = bestOf(followers, avoid, options.connectionsPerNode(), now);
-    if (best != null || leader == null || isWorthWaitingFor(followers, now)) {
-      return unlessOwing(best, subset.isEmpty() ? MAX_OWED : MAX_OWED_BY_STAND_IN);
+    if (best == null && leader != null && !isWorthWaitingFor(followers, now)) {
+      best = bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
     }
-    return bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
+    return unlessOwing(best, subset.isEmpty() ? MAX_OWED : MAX_OWED_BY_STAND_IN);
   }
 
   private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {

@@ -168,6 +168,21 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aBacklogDoesNotBuryTheLeaderWhenItIsFirstToServeAgain() {
+    cluster.stream(STAT, 100, 30);
+    List.of("l1", "l2", "l3", "v2", "v3")
+        .forEach(name -> cluster.node(name).script = request -> Replies.unavailable("cut off"));
+    cluster.node("v1").script = request -> null;
+    for (int ms = 0; ms < 500; ms++) {
+      for (int i = 0; i < 40; i++) {
+        cluster.start(STAT);
+      }
+      cluster.run(1);
+    }
+    assertThat(cluster.node("v1").reads).hasSizeBetween(1, 200);
+  }
+
+  @Test
   void leaderServesWhenNobodyElseCan() {
     ScriptedCluster alone = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
     alone.node("v2").kill();
