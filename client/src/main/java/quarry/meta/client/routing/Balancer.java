@@ -27,7 +27,9 @@ final class Balancer {
   /** The same for a voter that stands in for listeners. It reads slowly, and commits need it. */
   private static final int MAX_OWED_BY_STAND_IN = 64;
 
-  /** Comparing all would crowd reads onto so few nodes that each one's hiccups showed in the p99. */
+  /**
+   * Comparing all would crowd reads onto so few nodes that each one's hiccups showed in the p99.
+   */
   private static final int MAX_COMPARED = 4;
 
   /** A node that owes this many reads is taken to be twice as slow as it has been. */
@@ -137,7 +139,9 @@ final class Balancer {
     return node.firstLink() != null && !node.isSilent() && !node.isRefusing(now);
   }
 
-  /** Compares the first few nodes making progress, from a random start; else takes a stalled one. */
+  /**
+   * Compares the first few nodes making progress, from a random start; else takes a stalled one.
+   */
   private @Nullable Remote bestOf(
       List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
     int count = nodes.size();

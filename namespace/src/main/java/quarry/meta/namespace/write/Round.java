@@ -6,10 +6,13 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 
-/** Writes whose rows are read together, by one task. Rounds are read in parallel. */
+/** Writes that are decided together, once their rows are read. Rounds are read in parallel. */
 final class Round {
-  /** A millisecond or so of reads from memory: short enough to spread a burst over threads. */
+  /** Few enough that the front of a backlog is decided while the rest is read. */
   static final int MAX_KEYS = 128;
+
+  /** A task's reads wait for the disk in turn, and a task for each would cost too many wake-ups. */
+  private static final int WRITES_PER_TASK = 16;
 
   /** The applied index when the round began. Each of its reads reflects at least this. */
   final long floorIndex;
@@ -17,8 +20,7 @@ final class Round {
   /** One bulk write, or any number of ordinary ones. */
   final List<Attempt> attempts;
 
-  private final List<Attempt> unread = new ArrayList<>();
-  private boolean finished;
+  private int unfinishedTasks;
   private boolean failed;
 
   Round(List<Attempt> attempts, long floorIndex) {
@@ -30,24 +32,26 @@ final class Round {
     return attempts.getFirst().isBulk();
   }
 
-  /** Reads a few rows from the cache at once, and starts a task for anything else. */
+  /** Reads a few rows from the cache at once, and starts tasks for anything else. */
   void start(AppliedState state, PipelineHost host, int heldKeys) {
-    finished = !isBulk() && readCached(state);
-    if (!finished) {
-      host.runRead(() -> read(state, host, heldKeys));
+    List<Attempt> unread = isBulk() ? attempts : readCached(state);
+    for (int from = 0; from < unread.size(); from += WRITES_PER_TASK) {
+      List<Attempt> part = unread.subList(from, Math.min(unread.size(), from + WRITES_PER_TASK));
+      unfinishedTasks++;
+      host.runRead(() -> read(part, state, host, heldKeys));
     }
   }
 
   boolean isFinished() {
-    return finished;
+    return unfinishedTasks == 0;
   }
 
   boolean hasFailed() {
     return failed;
   }
 
-  /** Returns whether the cache had everything. */
-  private boolean readCached(AppliedState state) {
+  /** Returns the writes for which the cache did not have everything. */
+  private List<Attempt> readCached(AppliedState state) {
     List<RowKey> keys = new ArrayList<>(attempts.size());
     for (Attempt attempt : attempts) {
       for (int i = 1; i < attempt.keys.length; i++) {
@@ -56,6 +60,7 @@ final class Round {
     }
     state.rowCache().prefetch(keys);
     long index = state.views().position().index();
+    List<Attempt> unread = new ArrayList<>();
     Attempt previous = null;
     for (Attempt attempt : attempts) {
       if (!attempt.readCached(state.rowCache(), index, previous)) {
@@ -63,21 +68,30 @@ final class Round {
       }
       previous = attempt;
     }
-    return unread.isEmpty();
+    return unread;
   }
 
-  private void read(AppliedState state, PipelineHost host, int heldKeys) {
-    failed = true;
+  private void read(List<Attempt> part, AppliedState state, PipelineHost host, int heldKeys) {
+    boolean succeeded = false;
     try (View view = state.views().acquire()) {
       if (isBulk()) {
         readCached(state);
       }
       if (view != null) {
-        unread.forEach(attempt -> attempt.readStored(state, view, heldKeys));
-        failed = false;
+        part.forEach(attempt -> attempt.readStored(state, view, heldKeys));
+        succeeded = true;
       }
     } finally {
-      host.runOnPipeline(() -> finished = true);
+      host.runOnPipeline(succeeded ? this::onTaskDone : this::onTaskFailed);
     }
+  }
+
+  private void onTaskDone() {
+    unfinishedTasks--;
+  }
+
+  private void onTaskFailed() {
+    failed = true;
+    onTaskDone();
   }
 }

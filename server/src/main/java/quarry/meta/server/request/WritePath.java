@@ -40,6 +40,12 @@ public final class WritePath implements AutoCloseable {
   /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
   private static final int WRITES_PER_POLL = 1024;
 
+  /**
+   * A new leader finds its rows on the disk, as does any leader of a large namespace. At 0.3 ms a
+   * read, this many threads do 100,000 a second.
+   */
+  private static final int READERS = 32;
+
   private static final Reply NOT_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
   private static final Reply OVERLOADED = Replies.unavailable("too many writes are waiting");
@@ -54,9 +60,7 @@ public final class WritePath implements AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final PolledLoop decider;
   private final ExecutorService readers =
-      Executors.newFixedThreadPool(
-          Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
-          new DefaultThreadFactory("write-read", true));
+      Executors.newFixedThreadPool(READERS, new DefaultThreadFactory("read-for-write", true));
   private final ExecutorService encoder =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
   private final WriteInbox inbox;
