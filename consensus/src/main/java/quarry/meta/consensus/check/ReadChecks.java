@@ -16,6 +16,7 @@ import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.wire.CheckAnswer;
 import quarry.meta.consensus.wire.CheckMessage;
 import quarry.meta.consensus.wire.CheckRequest;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -129,7 +130,7 @@ public final class ReadChecks {
       }
       case ANSWER -> {
         if (ours && parent != null && parent.id().equals(from.id())) {
-          onAnswered(message.getCheckId(), message.getAnswer().getCommit());
+          onParentAnswer(message.getCheckId(), message.getAnswer());
         }
       }
       case KIND_NOT_SET -> {}
@@ -209,9 +210,16 @@ public final class ReadChecks {
   }
 
   private void onChildRequest(Peer child, CheckMessage message) {
-    children.add(child, message, gate.ticket());
+    children.add(child, message, gate.ticket(), pacer.timingAt(host.clock().nanos()));
     if (!message.getRequest().getIdle()) {
-      pacer.request();
+      pacer.requestForChild(host.clock().nanos());
+    }
+  }
+
+  private void onParentAnswer(long checkId, CheckAnswer answer) {
+    CheckStart check = onAnswered(checkId, answer.getCommit());
+    if (check != null) {
+      pacer.align(check, answer);
     }
   }
 
@@ -223,13 +231,14 @@ public final class ReadChecks {
     }
   }
 
-  private void onAnswered(long checkId, Position commit) {
+  /** Returns the newest check that this answers for the first time, if any. */
+  private @Nullable CheckStart onAnswered(long checkId, Position commit) {
     CheckStart newest = null;
     while (!unanswered.isEmpty() && unanswered.getFirst().id() <= checkId) {
       newest = unanswered.removeFirst();
     }
     if (newest == null) {
-      return;
+      return null;
     }
     lastAnsweredNanos = host.clock().nanos();
     pacer.answered(newest, lastAnsweredNanos);
@@ -241,6 +250,7 @@ public final class ReadChecks {
     if (commit.getIndex() > newestAnswer.getIndex()) {
       newestAnswer = commit;
     }
+    return newest;
   }
 
   /** Histories fork only if an operator vouched for a disk that was old. Reads then stop. */

@@ -32,7 +32,10 @@ class MergedChecksTest {
 
   private void ask(String child, long checkId, long ticket) {
     checks.add(
-        new Peer(child, child), CheckMessage.newBuilder().setCheckId(checkId).build(), ticket);
+        new Peer(child, child),
+        CheckMessage.newBuilder().setCheckId(checkId).build(),
+        ticket,
+        quarry.meta.consensus.wire.CheckAnswer.getDefaultInstance());
   }
 
   private List<String> answersAfter(long ownCheckId) {

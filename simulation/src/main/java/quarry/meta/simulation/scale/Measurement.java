@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
  * @param checks started by all listeners together
  * @param listenerMessagesPerSecond the mean that a listener receives
  * @param leaderLoad the share of its core thread's time that the leader spent on messages
+ * @param listenerLoad the same for the busiest listener; on one core, with all its other work
  * @param depth of the deepest listener, at the end
  */
 record Measurement(
@@ -19,6 +20,7 @@ record Measurement(
     long listenerMessagesPerSecond,
     long leaderBytesPerSecond,
     double leaderLoad,
+    double listenerLoad,
     int depth) {
 
   @Override
@@ -26,7 +28,8 @@ record Measurement(
     return String.format(
         Locale.ROOT,
         "read p50 %.1f p99 %.1f max %.1f ms, %d refused, %.1f reads a check; write p99 %.1f ms;"
-            + " leader %.1f MB/s, %.0f%% busy; %d messages/s to a listener; depth %d",
+            + " leader %.1f MB/s, %.0f%% busy; %d messages/s to a listener,"
+            + " the busiest %.0f%% busy; depth %d",
         readMicros.getValueAtPercentile(50) / 1e3,
         readMicros.getValueAtPercentile(99) / 1e3,
         readMicros.getMaxValue() / 1e3,
@@ -36,6 +39,7 @@ record Measurement(
         leaderBytesPerSecond / 1e6,
         leaderLoad * 100,
         listenerMessagesPerSecond,
+        listenerLoad * 100,
         depth);
   }
 }

@@ -10,7 +10,8 @@ import quarry.meta.simulation.world.World;
  * @param linkMbit what each machine can send
  * @param bytesPerWrite in the log, as relayed
  * @param readsPerSecond over all listeners
- * @param paceMillis of every listener; zero for none
+ * @param paceMillis of every listener; zero for none. Paced listeners run on one slow core
+ * @param firstContactMillis the mean delay between machines that have not spoken for a while
  */
 public record Model(
     int listeners,
@@ -19,7 +20,8 @@ public record Model(
     int linkMbit,
     int bytesPerWrite,
     int readsPerSecond,
-    int paceMillis) {
+    int paceMillis,
+    int firstContactMillis) {
   static final int VOTERS = 5;
   static final int WRITES_PER_SECOND = 20_000;
   static final int WRITES_PER_ENTRY = 20;
@@ -36,17 +38,35 @@ public record Model(
   static final long CPU_NANOS_PER_MESSAGE = 10 * World.MICROS;
 
   static final long CPU_NANOS_PER_BYTE = 2;
+
+  /** Clocks are off by one part in this many at most, as the worst that NTP corrects. */
+  static final int DRIFT_DIVISOR = 2_000;
+
   static final long SYNC_NANOS = World.MILLIS;
   static final long APPLY_NANOS_PER_ENTRY = WRITES_PER_ENTRY * 5 * World.MICROS;
+
+  /** On one core, the hand-overs between threads and the write to the log for each batch. */
+  static final long APPLY_STEP_NANOS = 150 * World.MICROS;
+
+  static final long READ_NANOS = 10 * World.MICROS;
   static final long RETENTION_BYTES = 4 << 20;
 
   /** Five million keys. */
   static final long CHECKPOINT_BYTES = 400 << 20;
 
-  static final long CHECKPOINT_BYTES_PER_SECOND = 48 << 20;
-
   /** Eight children to a follower and four to a listener, on gigabit links. */
   public static Model of(int listeners, int readsPerSecond) {
-    return new Model(listeners, 8, 4, 1000, 150, readsPerSecond, 0);
+    return new Model(listeners, 8, 4, 1000, 150, readsPerSecond, 0, 0);
+  }
+
+  Machines machines(boolean voter) {
+    if (paceMillis == 0) {
+      return Machines.IDEAL;
+    }
+    return voter ? Machines.FOUR_CORES : Machines.ONE_CORE;
+  }
+
+  long checkpointBytesPerSecond(boolean voter) {
+    return paceMillis == 0 ? 48 << 20 : (voter ? 4 : 1) * (24L << 20);
   }
 }

@@ -34,7 +34,7 @@ final class ModelCluster {
     this.world = new World(seed, null);
     world.scaleEventLimit(1 + model.listeners());
     this.random = world.dice().fork();
-    this.network = new ModelNetwork(world, model.linkMbit());
+    this.network = new ModelNetwork(world, model);
     this.voterPeers =
         IntStream.rangeClosed(1, Model.VOTERS).mapToObj(n -> peer("voter-" + n)).toList();
     voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true)));
@@ -62,11 +62,11 @@ final class ModelCluster {
     return listeners.stream().filter(ModelNode::isAlive).toList();
   }
 
-  /** Starts every listener at once, empty, and knowing only the first voter's address. */
+  /** Starts every listener at once, empty, and knowing only the voters' addresses. */
   void startListeners() {
-    List<Peer> seed = List.of(new Peer("", voterPeers.getFirst().address()));
+    List<Peer> seeds = voterPeers.stream().map(voter -> new Peer("", voter.address())).toList();
     for (int n = 1; n <= model.listeners(); n++) {
-      listeners.add(start(peer("listener-" + n), seed, false));
+      listeners.add(start(peer("listener-" + n), seeds, false));
     }
   }
 
@@ -118,6 +118,7 @@ final class ModelCluster {
     long cpuBefore = leader.cpuNanos();
     long checksBefore = checksStarted();
     long messagesBefore = messagesReceived();
+    long[] listenerCpuBefore = listeners.stream().mapToLong(ModelNode::cpuNanos).toArray();
     world.runFor(nanos);
     return new Measurement(
         readMicros.copy(),
@@ -130,6 +131,10 @@ final class ModelCluster {
             / Math.max(1, listeners.size()),
         (leader.sentBytes() - bytesBefore) * World.SECONDS / nanos,
         (leader.cpuNanos() - cpuBefore) / (double) nanos,
+        IntStream.range(0, listeners.size())
+            .mapToDouble(i -> (listeners.get(i).cpuNanos() - listenerCpuBefore[i]) / (double) nanos)
+            .max()
+            .orElse(0),
         listeners().stream().mapToInt(l -> l.replica().status().self().getDepth()).max().orElse(0));
   }
 
@@ -176,11 +181,11 @@ final class ModelCluster {
             Model.RETENTION_BYTES,
             Duration.ofSeconds(2),
             voter ? model.voterChildren() : model.listenerChildren(),
-            Model.CHECKPOINT_BYTES_PER_SECOND,
+            model.checkpointBytesPerSecond(voter),
             ReplicaSettings.DEFAULT_BATCH_BYTES,
             Duration.ofMillis(voter ? 0 : model.paceMillis()),
             ReplicaSettings.DEFAULT_PROBES_PER_SECOND);
-    ModelNode node = new ModelNode(this, settings, voter);
+    ModelNode node = new ModelNode(this, settings, voter, model.machines(voter));
     network.attach(node);
     return node;
   }

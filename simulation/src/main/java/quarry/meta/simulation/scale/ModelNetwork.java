@@ -26,14 +26,16 @@ final class ModelNetwork {
   private final World world;
   private final RandomGenerator random;
   private final int linkMbit;
+  private final Dialling dialling;
   private final Map<String, ModelNode> nodes = new HashMap<>();
   private final Map<ModelNode, Port> ports = new HashMap<>();
   private final Map<Connection, Long> lastArrivals = new LinkedHashMap<>();
 
-  ModelNetwork(World world, int linkMbit) {
+  ModelNetwork(World world, Model model) {
     this.world = world;
     this.random = world.dice().fork();
-    this.linkMbit = linkMbit;
+    this.linkMbit = model.linkMbit();
+    this.dialling = new Dialling(world, model.firstContactMillis() * World.MILLIS);
   }
 
   void attach(ModelNode node) {
@@ -46,10 +48,15 @@ final class ModelNetwork {
   }
 
   /** Sends a message that will be ready at the given time. */
-  void send(ModelNode from, Peer peer, Lane lane, PeerMessage message, long readyAt) {
+  void send(
+      ModelNode from, Peer peer, Lane lane, PeerMessage message, long readyAt, boolean ownPacket) {
     ModelNode to = Objects.requireNonNull(nodes.get(peer.address()));
     if (to.refusesConnections()) {
       world.after(2 * oneWayNanos(), () -> from.disconnected(peer));
+      return;
+    }
+    long openAt = dialling.openAt(from, to, lane);
+    if (openAt == Dialling.NEVER) {
       return;
     }
     Port port = Objects.requireNonNull(ports.get(from));
@@ -64,8 +71,9 @@ final class ModelNetwork {
       sentAt = port.freeAt;
     }
     long arrival =
-        lastArrivals.merge(new Connection(from, to, lane), sentAt + oneWayNanos(), Math::max);
-    world.after(arrival - world.now(), () -> to.receive(from, message));
+        lastArrivals.merge(
+            new Connection(from, to, lane), Math.max(sentAt, openAt) + oneWayNanos(), Math::max);
+    world.after(arrival - world.now(), () -> to.receive(from, message, ownPacket));
   }
 
   /** Tells every machine that has sent to a dead process that its connection has closed. */

@@ -3,6 +3,9 @@ package quarry.meta.simulation.scale;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.ListenerReplica;
 import quarry.meta.consensus.Log;
@@ -31,31 +34,41 @@ final class ModelNode implements ReplicaEvents {
 
   private record Read(long ticket, long arrivedAt, long committedAtArrival) {}
 
+  private record Route(Peer to, Lane lane) {}
+
   private final ModelCluster cluster;
   private final World world;
   private final Peer peer;
+  private final Machines machine;
   private final SimProcess process;
   private final ModelState state;
   private final Replica replica;
   private final Deque<Read> parked = new ArrayDeque<>();
+  private final Set<Route> usedInTurn = new HashSet<>();
   private boolean refusesConnections;
   private long epoch;
 
   /** The work of the current turn of the core thread. */
   private long turnNanos;
 
+  /** Work of other threads on the same core, which follows the turn. */
+  private long otherNanos;
+
+  private long stallNanos;
+  private long handshakes;
   private long cpuNanos;
   private long sentBytes;
   private long messagesReceived;
   private long lastServedAt;
 
-  ModelNode(ModelCluster cluster, ReplicaSettings settings, boolean voter) {
+  ModelNode(ModelCluster cluster, ReplicaSettings settings, boolean voter, Machines machine) {
+    this.machine = machine;
     this.cluster = cluster;
     this.world = cluster.world();
     this.peer = settings.self();
-    MachineClock clock = new MachineClock(world);
+    MachineClock clock = new MachineClock(world, Model.DRIFT_DIVISOR);
     this.process = new SimProcess(world, clock, WAKE_NANOS);
-    this.state = new ModelState(world, process);
+    this.state = new ModelState(world, process, this::chargeOtherThread);
     Drive drive =
         new Drive(world, peer.id(), process, new Disk(world, peer.id()), Model.SYNC_NANOS);
     Log log = new SimLog(drive, CACHED_ENTRIES, _ -> {}, _ -> {});
@@ -69,6 +82,9 @@ final class ModelNode implements ReplicaEvents {
                 RaftOptions.defaults(peer, settings.seeds(), false))
             : new ListenerReplica(settings, host);
     process.start(this::poll);
+    if (machine.stallEveryNanos() > 0) {
+      stallNowAndThen(world.dice().fork());
+    }
   }
 
   static long wireBytes(PeerMessage message) {
@@ -81,6 +97,10 @@ final class ModelNode implements ReplicaEvents {
 
   Replica replica() {
     return replica;
+  }
+
+  boolean isVoter() {
+    return replica instanceof VoterReplica;
   }
 
   boolean isAlive() {
@@ -121,12 +141,21 @@ final class ModelNode implements ReplicaEvents {
     }
   }
 
-  void receive(ModelNode from, PeerMessage message) {
+  long handshakes() {
+    return handshakes;
+  }
+
+  void shakeHands() {
+    handshakes++;
+    process.run(() -> otherNanos += machine.handshakeNanos());
+  }
+
+  void receive(ModelNode from, PeerMessage message, boolean ownPacket) {
     process.run(
         () -> {
           messagesReceived++;
-          charge(message);
-          replica.onMessage(from.peer, from.replica instanceof VoterReplica, message);
+          charge(message, ownPacket);
+          replica.onMessage(from.peer, from.isVoter(), message);
         });
   }
 
@@ -181,6 +210,7 @@ final class ModelNode implements ReplicaEvents {
             state.flushedIndex() >= read.committedAtArrival(),
             "P2 fresh reads",
             () -> peer.id() + " answered without entry " + read.committedAtArrival());
+        chargeOtherThread(Model.READ_NANOS);
         lastServedAt = read.arrivedAt();
         cluster.served(world.now() - read.arrivedAt());
       }
@@ -189,23 +219,46 @@ final class ModelNode implements ReplicaEvents {
 
   private long poll() {
     long deadline = replica.poll();
-    if (turnNanos > 0) {
-      process.pause(turnNanos, false);
-      cpuNanos += turnNanos;
-      turnNanos = 0;
+    long busyNanos = turnNanos + otherNanos;
+    if (busyNanos + stallNanos > 0) {
+      process.work(busyNanos + stallNanos);
     }
+    cpuNanos += busyNanos;
+    turnNanos = 0;
+    otherNanos = 0;
+    stallNanos = 0;
+    usedInTurn.clear();
     return deadline;
   }
 
+  private void stallNowAndThen(RandomGenerator random) {
+    process.after(
+        (long) (random.nextExponential() * machine.stallEveryNanos()),
+        () -> {
+          stallNanos += (long) (random.nextExponential() * machine.stallNanos());
+          stallNowAndThen(random);
+        });
+  }
+
   private void send(Peer to, Lane lane, PeerMessage message) {
-    charge(message);
+    boolean ownPacket = usedInTurn.add(new Route(to, lane));
+    charge(message, ownPacket);
+    turnNanos +=
+        machine.oneCore() || !message.hasCatchUp()
+            ? message.getSerializedSize() * machine.sendByteNanos()
+            : 0;
     sentBytes += wireBytes(message);
-    cluster.network().send(this, to, lane, message, world.now() + turnNanos);
+    cluster.network().send(this, to, lane, message, world.now() + turnNanos, ownPacket);
   }
 
   /** Checkpoint files are encrypted and copied on another thread. */
-  private void charge(PeerMessage message) {
+  private void charge(PeerMessage message, boolean ownPacket) {
     long bytes = message.hasCatchUp() ? 0 : message.getSerializedSize();
     turnNanos += Model.CPU_NANOS_PER_MESSAGE + bytes * Model.CPU_NANOS_PER_BYTE;
+    turnNanos += ownPacket ? machine.packetNanos() : 0;
+  }
+
+  private void chargeOtherThread(long nanos) {
+    otherNanos += machine.oneCore() ? nanos : 0;
   }
 }

@@ -3,6 +3,7 @@ package quarry.meta.simulation.scale;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.StateMachine;
@@ -24,12 +25,14 @@ final class ModelState implements StateMachine, Snapshots {
 
   private final World world;
   private final SimProcess process;
+  private final LongConsumer onWork;
   private Basis opened = Basis.getDefaultInstance();
   private Basis applied = opened;
   private Basis staged = opened;
   private long applierFreeAt;
 
-  ModelState(World world, SimProcess process) {
+  ModelState(World world, SimProcess process, LongConsumer onWork) {
+    this.onWork = onWork;
     this.world = world;
     this.process = process;
   }
@@ -41,8 +44,9 @@ final class ModelState implements StateMachine, Snapshots {
 
   @Override
   public void apply(List<Entry> entries, Basis after, Runnable done) {
-    applierFreeAt =
-        Math.max(applierFreeAt, world.now()) + entries.size() * Model.APPLY_NANOS_PER_ENTRY;
+    long workNanos = entries.size() * Model.APPLY_NANOS_PER_ENTRY;
+    onWork.accept(workNanos + Model.APPLY_STEP_NANOS);
+    applierFreeAt = Math.max(applierFreeAt, world.now()) + workNanos;
     process.after(
         applierFreeAt - world.now(),
         () -> {

@@ -11,9 +11,9 @@ import quarry.meta.simulation.world.World;
 public final class ScaleStudy {
   private static final String USAGE =
       "usage: ScaleStudy steady|failures|crowd LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
-          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS]";
+          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS [FIRST_CONTACT_MS]]";
 
-  private static final long LIMIT_NANOS = 300 * World.SECONDS;
+  private static final long LIMIT_NANOS = 200 * World.SECONDS;
 
   /** Long enough for nodes that joined too deep to climb. */
   private static final long SETTLE_NANOS = 20 * World.SECONDS;
@@ -21,11 +21,11 @@ public final class ScaleStudy {
   private ScaleStudy() {}
 
   public static void main(String[] args) {
-    if (args.length != 8 && args.length != 9) {
+    if (args.length < 8 || args.length > 10) {
       throw new IllegalArgumentException(USAGE);
     }
-    int[] n = Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray();
-    Model model = new Model(n[0], n[1], n[2], n[3], n[4], n[5], n.length > 7 ? n[7] : 0);
+    int[] n = Arrays.copyOf(Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray(), 9);
+    Model model = new Model(n[0], n[1], n[2], n[3], n[4], n[5], n[7], n[8]);
     ModelCluster cluster = new ModelCluster(model, n[6]);
     System.out.println(model);
     switch (args[0]) {
@@ -67,7 +67,8 @@ public final class ScaleStudy {
 
   private static void steady(ModelCluster cluster) {
     warmUp(cluster, SETTLE_NANOS);
-    System.out.println(cluster.measure(2 * World.SECONDS));
+    cluster.world().runFor(3 * World.SECONDS);
+    System.out.println(cluster.measure(4 * World.SECONDS));
   }
 
   private static void failures(ModelCluster cluster) {
@@ -93,5 +94,10 @@ public final class ScaleStudy {
     System.out.printf(
         "checkpoints installed: %d, at most %d by one node%n",
         installs.getSum(), installs.getMax());
+    System.out.printf(
+        "connections: %d to the leader, at most %d to a listener, %d in all%n",
+        cluster.leader().handshakes(),
+        cluster.listeners().stream().mapToLong(ModelNode::handshakes).max().orElse(0),
+        cluster.listeners().stream().mapToLong(ModelNode::handshakes).sum());
   }
 }

@@ -13,9 +13,14 @@ public final class MachineClock implements Clock {
   private long wallOffset;
 
   public MachineClock(World world) {
+    this(world, DRIFT_DIVISOR);
+  }
+
+  /** A clock that runs at most one part in {@code driftDivisor} fast or slow. */
+  public MachineClock(World world, int driftDivisor) {
     this.world = world;
     Dice dice = world.dice();
-    rate = dice.chance(0.5) ? 1 : 1 + dice.between(-100, 100) / 100.0 / DRIFT_DIVISOR;
+    rate = dice.chance(0.5) ? 1 : 1 + dice.between(-100, 100) / 100.0 / driftDivisor;
     monotonicOffset = dice.around(1_000 * World.SECONDS) - 1_000 * World.SECONDS;
     wallOffset = 1_800_000_000L * World.SECONDS + dice.around(World.SECONDS);
   }

@@ -68,11 +68,19 @@ public final class SimProcess {
   public void pause(long nanos, boolean suspended) {
     if (isRunning()) {
       paused = true;
-      world.after(nanos, () -> resume(suspended ? nanos : 0));
+      world.after(nanos, () -> resume(suspended ? nanos : 0, true));
     }
   }
 
-  private void resume(long missedNanos) {
+  /** Keeps the process busy. It then takes all that has arrived before it polls. */
+  public void work(long nanos) {
+    if (isRunning()) {
+      paused = true;
+      world.after(nanos, () -> resume(0, false));
+    }
+  }
+
+  private void resume(long missedNanos, boolean mayPollFirst) {
     if (!alive) {
       return;
     }
@@ -80,7 +88,7 @@ public final class SimProcess {
       clock.missed(missedNanos);
     }
     paused = false;
-    if (world.dice().chance(0.5)) {
+    if (mayPollFirst && world.dice().chance(0.5)) {
       poll();
     }
     while (!paused && !heldByPause.isEmpty()) {

@@ -21,7 +21,7 @@ class ScaleStudyTest {
 
   @Test
   void listenersAskTheLeaderThemselvesOnlyWhileItHasTimeToSpare() {
-    ModelCluster cluster = new ModelCluster(new Model(16, 4, 4, 1000, 150, 100_000, 0), 1);
+    ModelCluster cluster = new ModelCluster(new Model(16, 4, 4, 1000, 150, 100_000, 0, 0), 1);
     ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
     Measurement busy = withLeaderBusy(cluster, true);
     Measurement calm = withLeaderBusy(cluster, false);
@@ -32,7 +32,7 @@ class ScaleStudyTest {
 
   @Test
   void aPacedListenerGetsAFewHundredMessagesASecond() {
-    Measurement paced = steady(new Model(40, 4, 4, 1000, 150, 400_000, 10));
+    Measurement paced = steady(new Model(40, 4, 4, 1000, 150, 400_000, 10, 0));
 
     assertThat(paced.refusedReads()).isZero();
     assertThat(paced.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
