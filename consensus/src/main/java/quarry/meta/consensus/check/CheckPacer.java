@@ -2,8 +2,6 @@ package quarry.meta.consensus.check;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import quarry.meta.consensus.wire.CheckAnswer;
-
 /**
  * Decides when the next check starts.
  *
@@ -33,12 +31,6 @@ final class CheckPacer {
 
   private final long idleIntervalNanos;
   private final long paceNanos;
-  private static final boolean BEAT = Boolean.getBoolean("beat");
-  private static final int PARTS = Integer.getInteger("parts", 1);
-  private static final int LATE_ONE_IN = Integer.getInteger("late", 0);
-  private static final long MARGIN_NANOS = Integer.getInteger("margin", 1000) * 1000L;
-  private long beatNanos;
-  private boolean forChild;
   private long lastStartNanos;
   private long lastStartedId;
   private long awaitedId;
@@ -58,31 +50,6 @@ final class CheckPacer {
   void request() {
     atOnce |= paceNanos == 0 && !isAwaited();
     requested = true;
-  }
-
-  void requestForChild(long now) {
-    request();
-    forChild = true;
-  }
-
-  CheckAnswer timingAt(long now) {
-    return paceNanos == 0
-        ? CheckAnswer.getDefaultInstance()
-        : CheckAnswer.newBuilder()
-            .setLeadMicros((int) (Math.floorMod(beatNanos - now, paceNanos) / 1000))
-            .build();
-  }
-
-  void align(CheckStart check, CheckAnswer answer) {
-    if (paceNanos > 0 && answer.hasLeadMicros()) {
-      long ideal = check.nanos() + answer.getLeadMicros() * 1000L - MARGIN_NANOS;
-      long error = Math.floorMod(ideal - beatNanos + paceNanos / 2, paceNanos) - paceNanos / 2;
-      long step = paceNanos / 200;
-      beatNanos +=
-          LATE_ONE_IN == 0
-              ? Math.clamp(error, -2 * step, 2 * step)
-              : error > 0 ? step / 2 : -step / 2 * (LATE_ONE_IN - 1);
-    }
   }
 
   /** The checks in flight went to a node that will not answer them. */
@@ -115,11 +82,6 @@ final class CheckPacer {
       return now;
     }
     if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
-      if (paceNanos > 0) {
-        long period = forChild ? paceNanos / PARTS : paceNanos;
-        long after = lastStartNanos + paceNanos / 10;
-        return BEAT ? after + Math.floorMod(beatNanos - after, period) : lastStartNanos + period;
-      }
       long gap = Math.max(leastGapNanos, roundTripNanos / CHECKS_PER_ROUND_TRIP);
       return lastStartNanos + Math.max(paceNanos, Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS));
     }
@@ -133,7 +95,6 @@ final class CheckPacer {
       awaitedId = check.id();
     }
     requested = false;
-    forChild = false;
     atOnce = false;
   }
 

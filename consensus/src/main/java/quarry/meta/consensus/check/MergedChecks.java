@@ -16,7 +16,7 @@ final class MergedChecks {
   /** Children's pacing keeps far fewer in flight. The oldest go first, as newer ones cover them. */
   private static final int MAX_WAITING = 1024;
 
-  private record Waiting(Peer child, CheckMessage request, long ticket, CheckAnswer timing) {}
+  private record Waiting(Peer child, CheckMessage request, long ticket) {}
 
   private record Answer(Waiting waiting, Position commit) {}
 
@@ -24,11 +24,11 @@ final class MergedChecks {
   private final Map<String, Answer> unsent = new LinkedHashMap<>();
 
   /** The ticket is the first check that had not started when the request arrived. */
-  void add(Peer child, CheckMessage request, long ticket, CheckAnswer timing) {
+  void add(Peer child, CheckMessage request, long ticket) {
     if (waiting.size() == MAX_WAITING) {
       waiting.removeFirst();
     }
-    waiting.addLast(new Waiting(child, request, ticket, timing));
+    waiting.addLast(new Waiting(child, request, ticket));
   }
 
   void onAnswered(long checkId, Position commit) {
@@ -47,8 +47,8 @@ final class MergedChecks {
   /** Sends each child one answer, to the last of its checks that is covered. */
   void flush(BiConsumer<Peer, CheckMessage> send) {
     for (Answer answer : unsent.values()) {
+      CheckAnswer.Builder body = CheckAnswer.newBuilder().setCommit(answer.commit());
       Waiting covered = answer.waiting();
-      CheckAnswer.Builder body = covered.timing().toBuilder().setCommit(answer.commit());
       send.accept(covered.child(), covered.request().toBuilder().setAnswer(body).build());
     }
     unsent.clear();

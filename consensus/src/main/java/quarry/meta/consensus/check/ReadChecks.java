@@ -16,7 +16,6 @@ import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
-import quarry.meta.consensus.wire.CheckAnswer;
 import quarry.meta.consensus.wire.CheckMessage;
 import quarry.meta.consensus.wire.CheckRequest;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -130,7 +129,7 @@ public final class ReadChecks {
       }
       case ANSWER -> {
         if (ours && parent != null && parent.id().equals(from.id())) {
-          onParentAnswer(message.getCheckId(), message.getAnswer());
+          onAnswered(message.getCheckId(), message.getAnswer().getCommit());
         }
       }
       case KIND_NOT_SET -> {}
@@ -210,16 +209,9 @@ public final class ReadChecks {
   }
 
   private void onChildRequest(Peer child, CheckMessage message) {
-    children.add(child, message, gate.ticket(), pacer.timingAt(host.clock().nanos()));
+    children.add(child, message, gate.ticket());
     if (!message.getRequest().getIdle()) {
-      pacer.requestForChild(host.clock().nanos());
-    }
-  }
-
-  private void onParentAnswer(long checkId, CheckAnswer answer) {
-    CheckStart check = onAnswered(checkId, answer.getCommit());
-    if (check != null) {
-      pacer.align(check, answer);
+      pacer.request();
     }
   }
 
@@ -231,14 +223,13 @@ public final class ReadChecks {
     }
   }
 
-  /** Returns the newest check that this answers for the first time, if any. */
-  private @Nullable CheckStart onAnswered(long checkId, Position commit) {
+  private void onAnswered(long checkId, Position commit) {
     CheckStart newest = null;
     while (!unanswered.isEmpty() && unanswered.getFirst().id() <= checkId) {
       newest = unanswered.removeFirst();
     }
     if (newest == null) {
-      return null;
+      return;
     }
     lastAnsweredNanos = host.clock().nanos();
     pacer.answered(newest, lastAnsweredNanos);
@@ -250,7 +241,6 @@ public final class ReadChecks {
     if (commit.getIndex() > newestAnswer.getIndex()) {
       newestAnswer = commit;
     }
-    return newest;
   }
 
   /** Histories fork only if an operator vouched for a disk that was old. Reads then stop. */

@@ -32,10 +32,7 @@ class MergedChecksTest {
 
   private void ask(String child, long checkId, long ticket) {
     checks.add(
-        new Peer(child, child),
-        CheckMessage.newBuilder().setCheckId(checkId).build(),
-        ticket,
-        quarry.meta.consensus.wire.CheckAnswer.getDefaultInstance());
+        new Peer(child, child), CheckMessage.newBuilder().setCheckId(checkId).build(), ticket);
   }
 
   private List<String> answersAfter(long ownCheckId) {
