@@ -41,13 +41,18 @@ public final class ListenerReplica extends AbstractReplica {
     parts.tree().onDisconnected(peer);
   }
 
+  /** Takes, once a second, the share of it for which this machine was busy. It sets the pace. */
+  public void onLoad(double load) {
+    parts.tree().onLoad(load);
+  }
+
   @Override
   public long poll() {
     RelayTree tree = parts.tree();
     ReadChecks checks = parts.checks();
     if (tree.parent() != null) {
       route = tree.checkRoute();
-      checks.keepApart(route == CheckRoute.VOTERS ? tree.probeGapNanos() : 0);
+      checks.keepApart(tree.checkGapNanos());
     }
     checks.route(tree.parent(), route);
     checks.send(host.clock().nanos());

@@ -20,6 +20,9 @@ public interface Log {
   /** Returns the position at an index from the base to the last entry, without reading the disk. */
   Position positionAt(long index);
 
+  /** About how many bytes the entries held up to any index take, without reading the disk. */
+  long bytesUpTo(long index);
+
   /** The membership entries held, oldest first, without reading the disk. */
   List<Entry> membershipEntries();
 

@@ -14,7 +14,8 @@ import java.util.List;
  * @param batchBytes the size of a checkpoint chunk, and the most in a feed or an apply of more than
  *     one entry; windows are multiples of it
  * @param pace zero, or for a listener short of processor time, how far apart to keep its checks and
- *     its batches of entries. It trades that much latency at each level for far fewer packets.
+ *     its batches of entries when busiest. It trades that much latency at each level for far fewer
+ *     packets.
  * @param probesPerSecond how often all busy listeners together may ask the leader
  */
 public record ReplicaSettings(

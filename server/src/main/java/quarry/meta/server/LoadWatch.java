@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /**
  * Says once a second whether this machine is short of processor time. It counts the whole machine,
@@ -23,15 +24,32 @@ final class LoadWatch implements AutoCloseable {
           Thread.ofPlatform().name("load-watch").daemon().factory());
   private boolean busy;
 
-  /** Calls back on a thread of its own. */
-  LoadWatch(Consumer<Boolean> onSample) {
+  private LoadWatch() {}
+
+  /** Says whether a voter's machine is busy. Calls back on a thread of its own. */
+  static LoadWatch ofVoter(Consumer<Boolean> onSample) {
+    LoadWatch watch = new LoadWatch();
+    watch.start(
+        load -> {
+          watch.busy = load > (watch.busy ? CALM_BELOW : BUSY_ABOVE);
+          onSample.accept(watch.busy);
+        });
+    return watch;
+  }
+
+  /** Gives a listener's {@link UrgentLoad} in the same way, but only on Linux. */
+  static LoadWatch ofListener(DoubleConsumer onSample) {
+    LoadWatch watch = new LoadWatch();
+    UrgentLoad urgent = new UrgentLoad();
+    watch.start(load -> onSample.accept(urgent.of(load)));
+    return watch;
+  }
+
+  private void start(DoubleConsumer onLoad) {
     Runnable sample =
-        () -> {
-          double load =
-              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
-          busy = load > (busy ? CALM_BELOW : BUSY_ABOVE);
-          onSample.accept(busy);
-        };
+        () ->
+            onLoad.accept(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
     var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
   }
 

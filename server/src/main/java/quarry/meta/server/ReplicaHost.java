@@ -91,7 +91,9 @@ final class ReplicaHost {
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     if (replica instanceof VoterReplica watched) {
-      lifetime.keep(new LoadWatch(busy -> core.execute(() -> watched.setBusy(busy))));
+      lifetime.keep(LoadWatch.ofVoter(busy -> core.execute(() -> watched.setBusy(busy))));
+    } else if (replica instanceof ListenerReplica paced && sizing.replica().pace().isPositive()) {
+      lifetime.keep(LoadWatch.ofListener(load -> core.execute(() -> paced.onLoad(load))));
     }
   }
 

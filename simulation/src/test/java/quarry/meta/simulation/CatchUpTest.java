@@ -112,6 +112,27 @@ class CatchUpTest {
     assertThat(Tree.statusOf(story.leader()).counters().snapshotBytesSent()).isZero();
   }
 
+  @OnManySeeds
+  void aLogThatIsStillWholeIsReplayedOnlyByAListenerThatHasMostOfIt(long seed) {
+    Story story = new Story(seed, Setup.plain(3, 2).withCatchUp(200_000, 4_000, 1_000_000));
+    Machine emptied = story.cluster.machine("l1");
+    Machine behind = story.cluster.machine("l2");
+    keepWriting(story);
+    story.world.runFor(22 * SECONDS);
+    emptied.kill();
+    emptied.disk().wipe();
+    behind.kill();
+    story.world.runFor(12 * SECONDS);
+    emptied.start();
+    behind.start();
+    story.read(emptied);
+    story.read(behind);
+
+    assertThat(story.cluster.voters()).allMatch(m -> Tree.statusOf(m).logBaseIndex() == 0);
+    assertThat(Tree.statusOf(emptied).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(behind).counters().snapshotsInstalled()).isZero();
+  }
+
   private static void assertOneCheckpointIsEnough(Story story, Machine machine) {
     comeBackEmpty(story, List.of(machine));
     long start = story.world.now();

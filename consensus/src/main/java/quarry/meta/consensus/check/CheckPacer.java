@@ -40,10 +40,11 @@ final class CheckPacer {
   private boolean requested;
   private boolean atOnce = true;
 
-  /** With a pace that is not zero, no request starts a check sooner than that after the last. */
+  /** With a pace that is not zero, even a lone caller waits out the gap, which starts that long. */
   CheckPacer(long idleIntervalNanos, long paceNanos) {
     this.idleIntervalNanos = idleIntervalNanos;
     this.paceNanos = paceNanos;
+    this.leastGapNanos = paceNanos;
   }
 
   /** A read, here or below, needs a check that has not started yet. */
@@ -83,7 +84,8 @@ final class CheckPacer {
     }
     if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
       long gap = Math.max(leastGapNanos, roundTripNanos / CHECKS_PER_ROUND_TRIP);
-      return lastStartNanos + Math.max(paceNanos, Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS));
+      return lastStartNanos
+          + (paceNanos > 0 ? leastGapNanos : Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS));
     }
     return lastStartNanos + (isAwaited() ? RETRY_NANOS + 4 * paceNanos : idleIntervalNanos);
   }

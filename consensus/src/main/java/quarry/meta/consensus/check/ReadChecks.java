@@ -112,7 +112,7 @@ public final class ReadChecks {
     route = newRoute;
   }
 
-  /** Takes this node's share of the probes that the leader can bear, as a gap between checks. */
+  /** Takes the gap between checks that the leader can bear, or for a paced node, its pace now. */
   public void keepApart(long nanos) {
     pacer.keepApart(nanos);
   }

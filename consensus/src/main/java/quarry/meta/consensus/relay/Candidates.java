@@ -1,6 +1,8 @@
 package quarry.meta.consensus.relay;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,8 +85,11 @@ final class Candidates {
     return other.getVacancies() > one.getVacancies() ? other : one;
   }
 
+  /** In no fixed order, so that a crowd does not all greet one voter. */
   private @Nullable Peer nextSeed() {
-    for (Peer seed : node.settings().seeds()) {
+    List<Peer> seeds = new ArrayList<>(node.settings().seeds());
+    Collections.shuffle(seeds, node.host().random());
+    for (Peer seed : seeds) {
       if (triedAddresses.add(seed.address())) {
         return seed;
       }

@@ -43,6 +43,10 @@ final class Child {
     return toldRank <= lastFollow.getRank() && lastFollow.getRank() < rank;
   }
 
+  boolean isPaced() {
+    return lastFollow.getPaceMicros() != 0;
+  }
+
   boolean holdsPlace() {
     return !voter && !displaced;
   }

@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
@@ -36,9 +37,6 @@ final class Children {
 
   /** Many pings long, since dropping a child that has only paused gains nothing. */
   private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
-
-  /** Bounds the children being fed, displaced ones included, as a multiple of the limit. */
-  private static final int OVERFLOW_FACTOR = 2;
 
   private final TreeNode node;
   private final Supplier<NodeInfo> self;
@@ -96,8 +94,7 @@ final class Children {
   }
 
   int vacancies() {
-    long taken = children.values().stream().filter(Child::holdsPlace).count();
-    return isOpen() ? (int) Math.max(0, node.settings().maxChildren() - taken) : 0;
+    return isOpen() ? freePlaces() : 0;
   }
 
   /** Zero if no child could be displaced. */
@@ -221,7 +218,12 @@ final class Children {
             && (!follow.getOnlyIfServing() || self.get().getServing())
             && (follow.getBelowDepth() == 0 || path.size() < follow.getBelowDepth())
             && (!newcomer || hasPlace(fromVoter, follow));
-    return suits ? ChildFeed.obstacle(node, follow.getLast()) : FeedRefusal.Reason.UNSUITABLE;
+    if (!suits) {
+      return FeedRefusal.Reason.UNSUITABLE;
+    }
+    return follow.getMayCopy() && restartPoint.beatsReplayAfter(follow.getLast().getIndex())
+        ? FeedRefusal.Reason.BEHIND
+        : ChildFeed.obstacle(node, follow.getLast());
   }
 
   private boolean hasPlace(boolean forVoter, Follow follow) {
@@ -231,14 +233,29 @@ final class Children {
     if (forVoter) {
       return node.progress().isVoter();
     }
+    long displaced = listeners().filter(child -> child.displaced).count();
     return !isFull()
-        || (listeners().count() < (long) OVERFLOW_FACTOR * node.settings().maxChildren()
+        || (displaced < node.settings().maxChildren()
             && displaces(follow.getSubtreeSize(), smallestSubtree()));
   }
 
   private boolean isFull() {
-    return children.values().stream().filter(Child::holdsPlace).count()
-        >= node.settings().maxChildren();
+    return freePlaces() == 0;
+  }
+
+  /**
+   * A paced child takes half a place at a voter, since it costs few packets there and none at the
+   * leader. That keeps a thousand small listeners within three levels.
+   */
+  private int freePlaces() {
+    boolean voter = node.progress().isVoter();
+    int halves = 0;
+    for (Child child : children.values()) {
+      if (child.holdsPlace()) {
+        halves += voter && child.isPaced() ? 1 : 2;
+      }
+    }
+    return Math.max(0, node.settings().maxChildren() - halves / 2);
   }
 
   private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
@@ -275,6 +292,7 @@ final class Children {
             .setCommitIndex(node.progress().commitIndex())
             .setMergesChecks(mergesChecks(probeGapMicros))
             .setProbeGapMicros((int) Math.min(probeGapMicros, MAX_PROBE_GAP_MICROS))
+            .setPaceMicros((int) NANOSECONDS.toMicros(node.pace().ownNanos()))
             .setMove(child.displaced || handingOver)
             .setVoters(node.voters().view());
     node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));

@@ -84,6 +84,10 @@ final class ParentLink {
     return MICROSECONDS.toNanos(newest.getProbeGapMicros());
   }
 
+  long paceNanos() {
+    return node.pace().nanosBelow(newest);
+  }
+
   boolean isAskedToMove() {
     return newest.getMove();
   }

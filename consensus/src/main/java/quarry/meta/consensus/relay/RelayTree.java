@@ -45,7 +45,7 @@ public final class RelayTree {
 
   public RelayTree(
       ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Owner owner) {
-    this.node = new TreeNode(settings, host, progress, voters);
+    this.node = new TreeNode(settings, host, progress, voters, new Pace(settings.pace().toNanos()));
     this.owner = owner;
     this.rootPath = List.of(node.id());
     this.children = new Children(node, this::self, owner::isLeaderBusy);
@@ -67,10 +67,18 @@ public final class RelayTree {
     return link.mergesChecks() ? CheckRoute.PARENT_THEN_VOTERS : CheckRoute.VOTERS;
   }
 
-  /** How far apart the parent wants this node's probes of the voters. */
-  public long probeGapNanos() {
+  /** How far apart to keep busy checks, to spare the leader, or this machine and its parent. */
+  public long checkGapNanos() {
     ParentLink link = uplink.parent();
-    return link == null ? 0 : link.probeGapNanos();
+    if (node.settings().pace().isPositive()) {
+      return link == null ? node.pace().ownNanos() : link.paceNanos();
+    }
+    return link != null && checkRoute() == CheckRoute.VOTERS ? link.probeGapNanos() : 0;
+  }
+
+  /** Takes the share of the last second for which this machine was busy. */
+  public void onLoad(double load) {
+    node.pace().onLoad(load);
   }
 
   public List<Peer> children() {

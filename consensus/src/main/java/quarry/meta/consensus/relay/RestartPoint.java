@@ -2,6 +2,7 @@ package quarry.meta.consensus.relay;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Position;
 
 /**
@@ -11,6 +12,9 @@ import quarry.meta.consensus.wire.Position;
 final class RestartPoint {
   /** The point is one to two of these old, which covers the spread in a crowd's start. */
   private static final long SAMPLE_NANOS = SECONDS.toNanos(4);
+
+  /** Less than this part of the retention is replayed in the time that a copy takes to set up. */
+  private static final int WORTH_COPYING_DIVISOR = 16;
 
   private final TreeNode node;
   private long olderIndex;
@@ -28,6 +32,22 @@ final class RestartPoint {
       olderIndex = newerIndex;
       newerIndex = node.progress().commitIndex();
     }
+  }
+
+  /**
+   * Whether a child that has the entries up to an index had better copy a checkpoint than replay
+   * the log. A log that is whole is at least as large as the state, and a byte takes longer to
+   * apply than to copy, so it had if it can skip more than it has. A log that has been cut is
+   * bounded by its retention, and says nothing of the state's size.
+   */
+  boolean beatsReplayAfter(long index) {
+    Log log = node.log();
+    if (log.base().getIndex() > 0) {
+      return false;
+    }
+    long held = log.bytesUpTo(index);
+    long skipped = log.bytesUpTo(position().getIndex()) - held;
+    return skipped > Math.max(held, node.settings().logRetentionBytes() / WORTH_COPYING_DIVISOR);
   }
 
   Position position() {

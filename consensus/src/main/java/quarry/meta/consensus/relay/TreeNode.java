@@ -12,7 +12,8 @@ import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.RelayMessage;
 
 /** What every part of the tree knows about the local node, and its way of sending. */
-record TreeNode(ReplicaSettings settings, Host host, Progress progress, KnownVoters voters) {
+record TreeNode(
+    ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Pace pace) {
   String id() {
     return settings.self().id();
   }

@@ -223,7 +223,9 @@ final class Uplink {
   private Follow.Builder demand() {
     Follow.Builder follow = follow();
     ParentLink link = parent;
-    if (link != null) {
+    if (link == null) {
+      follow.setMayCopy(!node.progress().needsSnapshot());
+    } else {
       follow.setMinCommitIndex(judge.overdueIndex());
       if (motive == Motive.SLOW) {
         follow.setLeavingId(link.peer().id());

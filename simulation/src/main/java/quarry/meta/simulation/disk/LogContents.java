@@ -11,10 +11,15 @@ final class LogContents {
   private Position base = Position.getDefaultInstance();
   private final List<Entry> entries = new ArrayList<>();
 
+  /** A running total of bytes, at the base and after each entry. */
+  private final List<Long> totals = new ArrayList<>(List.of(0L));
+
   LogContents copy() {
     LogContents copy = new LogContents();
     copy.base = base;
     copy.entries.addAll(entries);
+    copy.totals.clear();
+    copy.totals.addAll(totals);
     return copy;
   }
 
@@ -38,25 +43,33 @@ final class LogContents {
     return index == base.getIndex() ? base : Chain.positionOf(get(index));
   }
 
+  long bytesUpTo(long index) {
+    return totals.get(Math.clamp(index - base.getIndex(), 0, entries.size())) - totals.getFirst();
+  }
+
   void append(Entry entry) {
     if (entry.getIndex() != lastIndex() + 1) {
       throw new IllegalArgumentException(entry.getIndex() + " does not follow " + lastIndex());
     }
     entries.add(entry);
+    totals.add(totals.getLast() + entry.getSerializedSize());
   }
 
   void truncateAfter(long index) {
     entries.subList(countUpTo(index), entries.size()).clear();
+    totals.subList(countUpTo(index) + 1, totals.size()).clear();
   }
 
   void dropUpTo(long index) {
     Position newBase = positionAt(index);
     entries.subList(0, countUpTo(index)).clear();
+    totals.subList(0, countUpTo(index)).clear();
     base = newBase;
   }
 
   void reset(Position newBase) {
     entries.clear();
+    totals.subList(1, totals.size()).clear();
     base = newBase;
   }
 

@@ -74,6 +74,11 @@ public final class SimLog implements Log {
   }
 
   @Override
+  public long bytesUpTo(long index) {
+    return log.bytesUpTo(index);
+  }
+
+  @Override
   public List<Entry> membershipEntries() {
     return log.entries().stream().filter(e -> e.getKind() == Entry.Kind.MEMBERSHIP).toList();
   }
@@ -106,11 +111,12 @@ public final class SimLog implements Log {
 
   @Override
   public void compact(long upToIndex, long keepBytes) {
-    long index = log.lastIndex();
-    for (long kept = 0; index > log.base().getIndex() && kept < keepBytes; index--) {
-      kept += log.get(index).getSerializedSize();
+    long spare = log.bytesUpTo(log.lastIndex()) - keepBytes;
+    long index = log.base().getIndex();
+    while (index < Math.min(upToIndex, log.lastIndex()) && log.bytesUpTo(index + 1) <= spare) {
+      index++;
     }
-    long upTo = Math.min(index, upToIndex);
+    long upTo = index;
     if (upTo > log.base().getIndex()) {
       drive.hit(Probe.LOG_COMPACTED);
       log.dropUpTo(upTo);

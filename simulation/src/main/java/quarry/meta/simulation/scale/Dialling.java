@@ -16,7 +16,7 @@ final class Dialling {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final long PATH_LIFE_NANOS = 30 * World.SECONDS;
-  private static final long CONNECT_TIMEOUT_NANOS = Long.getLong("ct", 1) * World.SECONDS;
+  private static final long CONNECT_TIMEOUT_NANOS = World.SECONDS;
 
   /** TCP's and TLS's handshakes. */
   private static final long OPENING_NANOS = 4 * World.MILLIS;
@@ -56,10 +56,9 @@ final class Dialling {
 
   private long dial(ModelNode from, ModelNode to, Lane lane, Path path) {
     long waitNanos = Math.max(0, path.foundAt - world.now());
-    long timeout = to.isVoter() ? World.SECONDS : CONNECT_TIMEOUT_NANOS;
-    if (waitNanos > timeout) {
+    if (waitNanos > CONNECT_TIMEOUT_NANOS) {
       world.after(
-          timeout,
+          CONNECT_TIMEOUT_NANOS,
           () -> {
             path.openAt.remove(lane);
             from.disconnected(to.peer());

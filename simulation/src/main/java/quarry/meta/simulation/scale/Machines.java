@@ -24,15 +24,9 @@ record Machines(
 
   /** A virtual machine whose packets go through tunnels, mostly on its other cores. */
   static final Machines FOUR_CORES =
-      new Machines(30 * MICROS, 2, false, Long.getLong("ve", 300) * MILLIS, 2 * MILLIS, 2 * MILLIS);
+      new Machines(30 * MICROS, 2, false, 300 * MILLIS, 2 * MILLIS, 2 * MILLIS);
 
   /** The same with one core, which sends 41 MiB/s at most. Its stalls are fitted to real runs. */
   static final Machines ONE_CORE =
-      new Machines(
-          Long.getLong("pk", 90) * MICROS,
-          21,
-          true,
-          Long.getLong("se", 120) * MILLIS,
-          Long.getLong("sl", 4) * MILLIS,
-          20 * MILLIS);
+      new Machines(90 * MICROS, 21, true, 120 * MILLIS, 4 * MILLIS, 20 * MILLIS);
 }

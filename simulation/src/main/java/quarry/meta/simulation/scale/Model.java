@@ -49,7 +49,7 @@ public record Model(
   static final long APPLY_STEP_NANOS = 150 * World.MICROS;
 
   static final long READ_NANOS = 10 * World.MICROS;
-  static final long RETENTION_BYTES = 4 << 20;
+  static final long RETENTION_BYTES = 32 << 20;
 
   /** Five million keys. */
   static final long CHECKPOINT_BYTES = 400 << 20;

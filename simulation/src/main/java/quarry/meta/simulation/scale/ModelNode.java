@@ -82,6 +82,9 @@ final class ModelNode implements ReplicaEvents {
                 RaftOptions.defaults(peer, settings.seeds(), false))
             : new ListenerReplica(settings, host);
     process.start(this::poll);
+    if (replica instanceof ListenerReplica listener && machine.oneCore()) {
+      watchLoad(listener);
+    }
     if (machine.stallEveryNanos() > 0) {
       stallNowAndThen(world.dice().fork());
     }
@@ -229,6 +232,16 @@ final class ModelNode implements ReplicaEvents {
     stallNanos = 0;
     usedInTurn.clear();
     return deadline;
+  }
+
+  private void watchLoad(ListenerReplica listener) {
+    long cpuBefore = cpuNanos;
+    process.after(
+        World.SECONDS,
+        () -> {
+          listener.onLoad((cpuNanos - cpuBefore) / (double) World.SECONDS);
+          watchLoad(listener);
+        });
   }
 
   private void stallNowAndThen(RandomGenerator random) {

@@ -13,10 +13,13 @@ public final class ScaleStudy {
       "usage: ScaleStudy steady|failures|crowd LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
           + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS [FIRST_CONTACT_MS]]";
 
-  private static final long LIMIT_NANOS = 200 * World.SECONDS;
+  private static final long LIMIT_NANOS = 300 * World.SECONDS;
 
   /** Long enough for nodes that joined too deep to climb. */
   private static final long SETTLE_NANOS = 20 * World.SECONDS;
+
+  /** Long enough under load for each paced listener to find its pace. */
+  private static final long ADAPT_NANOS = 4 * World.SECONDS;
 
   private ScaleStudy() {}
 
@@ -67,12 +70,13 @@ public final class ScaleStudy {
 
   private static void steady(ModelCluster cluster) {
     warmUp(cluster, SETTLE_NANOS);
-    cluster.world().runFor(3 * World.SECONDS);
-    System.out.println(cluster.measure(4 * World.SECONDS));
+    cluster.world().runFor(ADAPT_NANOS);
+    System.out.println(cluster.measure(3 * World.SECONDS));
   }
 
   private static void failures(ModelCluster cluster) {
     warmUp(cluster, SETTLE_NANOS);
+    cluster.world().runFor(ADAPT_NANOS);
     report("a tenth of the listeners lose power", cluster, () -> killTenth(cluster));
     report("the leader is killed", cluster, () -> cluster.leader().kill(false));
     report("the next leader loses power", cluster, () -> cluster.leader().kill(true));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import quarry.meta.consensus.ListenerReplica;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.simulation.world.World;
 
@@ -31,12 +32,32 @@ class ScaleStudyTest {
   }
 
   @Test
-  void aPacedListenerGetsAFewHundredMessagesASecond() {
-    Measurement paced = steady(new Model(40, 4, 4, 1000, 150, 400_000, 10, 0));
+  void aPacedListenerGetsAFewHundredMessagesASecondWhenBusyAndIsQuickerWhenNot() {
+    ModelCluster cluster = new ModelCluster(new Model(40, 4, 4, 1000, 150, 400_000, 10, 0), 1);
+    ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
+    Measurement calm = cluster.measure(500 * World.MILLIS);
+    for (int second = 0; second < 4; second++) {
+      cluster.listeners().forEach(node -> ((ListenerReplica) node.replica()).onLoad(1));
+    }
+    Measurement busy = cluster.measure(500 * World.MILLIS);
 
-    assertThat(paced.refusedReads()).isZero();
-    assertThat(paced.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
-    assertThat(paced.listenerMessagesPerSecond()).isLessThan(400);
+    assertThat(calm.refusedReads() + busy.refusedReads()).isZero();
+    assertThat(busy.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
+    assertThat(busy.listenerMessagesPerSecond()).isLessThan(400);
+    assertThat(calm.readMicros().getMean() + 2_000).isLessThan(busy.readMicros().getMean());
+  }
+
+  @Test
+  void aFollowerTakesTwiceAsManyPacedListeners() {
+    assertThat(steady(new Model(16, 2, 4, 1000, 150, 1_000, 10, 0)).depth()).isEqualTo(1);
+    assertThat(steady(new Model(17, 2, 4, 1000, 150, 1_000, 10, 0)).depth()).isEqualTo(2);
+  }
+
+  @Test
+  void aCrowdFillsAlthoughFirstContactsOutlastTheTimeToConnect() {
+    ModelCluster cluster = new ModelCluster(new Model(20, 2, 4, 1000, 150, 1, 10, 1_500), 1);
+
+    assertThat(ScaleStudy.fillCrowd(cluster)).isLessThan(60 * World.SECONDS);
   }
 
   @Test

@@ -115,6 +115,11 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
+  public synchronized long bytesUpTo(long entryIndex) {
+    return index.bytesUpTo(entryIndex);
+  }
+
+  @Override
   public synchronized List<Entry> membershipEntries() {
     return index.membershipEntries();
   }

@@ -54,6 +54,10 @@ final class LogIndex {
     return index == last().getIndex() ? last() : segmentOf(index).positionAt(index);
   }
 
+  long bytesUpTo(long index) {
+    return segments.stream().mapToLong(segment -> segment.bytesUpTo(index)).sum();
+  }
+
   /** Adds a segment. It voids the entries after its base or, on a reset, every earlier segment. */
   void begin(Segment segment, boolean reset) {
     long baseIndex = segment.base().getIndex();

@@ -54,6 +54,11 @@ final class Segment {
     return (int) (last.getIndex() - base.getIndex());
   }
 
+  long bytesUpTo(long index) {
+    int bytes = offsets[Math.clamp(index - base.getIndex(), 0, count())] - offsets[0];
+    return bytes;
+  }
+
   long retainedBytes() {
     return Math.max(offsets[count()] - offsets[0], (long) count() * MIN_RETAINED_BYTES_PER_ENTRY);
   }

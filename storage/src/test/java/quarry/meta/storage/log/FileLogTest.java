@@ -43,6 +43,20 @@ class FileLogTest {
   }
 
   @Test
+  void bytesAreCountedAcrossSegmentsUpToAnyIndex() throws IOException {
+    try (FileLog log = Logs.create(folder)) {
+      for (int i = 0; i < 50; i++) {
+        log.append(Logs.after(log.last(), 1000, random));
+      }
+      assertThat(log.bytesUpTo(0)).isZero();
+      assertThat(log.bytesUpTo(20)).isBetween(20_000L, 21_000L);
+      assertThat(log.bytesUpTo(999)).isBetween(50_000L, 52_500L);
+      log.truncateAfter(10);
+      assertThat(log.bytesUpTo(20)).isBetween(10_000L, 10_500L);
+    }
+  }
+
+  @Test
   void anEntryLargerThanASegmentAndTheWriteBufferIsKept() throws IOException {
     List<Entry> entries = new ArrayList<>();
     try (FileLog log = Logs.create(folder)) {
