@@ -14,10 +14,10 @@ import java.util.function.DoubleConsumer;
  */
 final class LoadWatch implements AutoCloseable {
   /** Above this share, a burst or a compilation fills the machine, and writes queue. */
-  private static final double BUSY_ABOVE = 0.55;
+  private static final double BUSY_ABOVE = 0.75;
 
   /** Further below than the listeners' probes weigh, so that shedding them does not undo it. */
-  private static final double CALM_BELOW = 0.35;
+  private static final double CALM_BELOW = 0.5;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(

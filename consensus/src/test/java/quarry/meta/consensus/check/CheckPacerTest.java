@@ -3,6 +3,8 @@ package quarry.meta.consensus.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CheckPacerTest {
@@ -29,7 +31,7 @@ class CheckPacerTest {
   }
 
   @Test
-  void aBusyNodeKeepsToItsShareOfTheLeader() {
+  void aBusyNodeKeepsToItsShareOfTheLeaderOnAverage() {
     pacer.keepApart(MILLISECONDS.toNanos(3));
     pacer.request();
     assertThat(pacer.isBusy()).isFalse();
@@ -37,7 +39,12 @@ class CheckPacerTest {
     pacer.request();
 
     assertThat(pacer.isBusy()).isTrue();
-    assertThat(pacer.nextStartNanos(1)).isEqualTo(MILLISECONDS.toNanos(3));
+    List<Long> startMicros = new ArrayList<>();
+    for (int id = 2; id <= 7; id++) {
+      startMicros.add(start(id, pacer.nextStartNanos(1)).nanos() / 1000);
+      pacer.request();
+    }
+    assertThat(startMicros).containsExactly(250L, 500L, 750L, 3_000L, 6_000L, 9_000L);
   }
 
   @Test
