@@ -1,7 +1,5 @@
 package quarry.meta.server;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +8,8 @@ import java.util.function.DoubleConsumer;
 
 /**
  * Says once a second whether this machine is short of processor time. It counts the whole machine,
- * since most of a packet's cost can lie outside the process.
+ * since most of a packet's cost can lie outside the process. It needs Linux, and elsewhere says
+ * nothing.
  */
 final class LoadWatch implements AutoCloseable {
   /** Above this share, a burst or a compilation fills the machine, and writes queue. */
@@ -37,19 +36,16 @@ final class LoadWatch implements AutoCloseable {
     return watch;
   }
 
-  /** Gives a listener's {@link UrgentLoad} in the same way, but only on Linux. */
+  /** Gives a listener's load in the same way. */
   static LoadWatch ofListener(DoubleConsumer onSample) {
     LoadWatch watch = new LoadWatch();
-    UrgentLoad urgent = new UrgentLoad();
-    watch.start(load -> onSample.accept(urgent.of(load)));
+    watch.start(onSample);
     return watch;
   }
 
   private void start(DoubleConsumer onLoad) {
-    Runnable sample =
-        () ->
-            onLoad.accept(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+    UrgentLoad urgent = new UrgentLoad();
+    Runnable sample = () -> onLoad.accept(urgent.sample());
     var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
   }
 

@@ -1,8 +1,10 @@
 package quarry.meta.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,8 +24,9 @@ final class UrgentLoad {
   private long niceTicks;
   private long allTicks;
 
-  /** Returns a load, measured since the last call, less the work that could have waited. */
-  double of(double load) {
+  /** Returns the load since the last call, less the work that could have waited. */
+  double sample() {
+    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     try (BufferedReader times = Files.newBufferedReader(TIMES)) {
       return load - niceShare(times.readLine());
     } catch (IOException e) {
