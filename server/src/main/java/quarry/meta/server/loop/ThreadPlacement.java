@@ -9,6 +9,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.server.loop.LinuxScheduler.Policy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,17 +28,18 @@ public final class ThreadPlacement {
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
 
-  private record Priority(int niceness, List<String> namePrefixes) {}
+  private record Priority(int niceness, @Nullable Policy onListener, List<String> namePrefixes) {}
 
   /** The first that matches counts. */
   private static final List<Priority> PRIORITIES =
       List.of(
           // Work that can wait for a minute gets only what reads leave.
-          new Priority(19, List.of("rocksdb:low", "audit")),
+          new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
+          new Priority(7, null, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
-          new Priority(3, List.of("read-")));
+          // Nor is the end of each disk read worth an interrupt and a switch of threads.
+          new Priority(3, Policy.BATCH, List.of("read-")));
 
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -55,7 +58,7 @@ public final class ThreadPlacement {
   /**
    * Runs for the rest of the process's life.
    *
-   * @param loopsToPin how many request loops there are, or 0 to leave them free. They are also left
+   * @param loopsToPin how many request loops there are, on a listener, and 0 on a voter, which leaves them free. They are also left
    *     free if the process may run on more cores than that, as under a container's CPU quota.
    */
   public static void start(int loopsToPin) {
@@ -83,6 +86,9 @@ public final class ThreadPlacement {
     for (Priority priority : PRIORITIES) {
       if (priority.namePrefixes.stream().anyMatch(name::startsWith)) {
         scheduler.lowerPriority(thread, priority.niceness);
+        if (loopsToPin > 0 && priority.onListener != null) {
+          scheduler.setPolicy(thread, priority.onListener);
+        }
         break;
       }
     }
