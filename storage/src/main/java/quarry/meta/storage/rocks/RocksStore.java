@@ -1,7 +1,6 @@
 package quarry.meta.storage.rocks;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -45,17 +43,7 @@ public final class RocksStore implements OrderedStore {
   /** Idle cursors hold on to old files, so they are dropped every few seconds under load. */
   private static final int BYTES_PER_CURSOR_SWEEP = 16 << 20;
 
-  static {
-    RocksDB.loadLibrary();
-  }
-
-  private enum Mode {
-    CREATE,
-    OPEN,
-    READ_ONLY
-  }
-
-  private final Options options;
+  private final StoreFolder.Opened opened;
   private final RocksDB db;
   private final CursorPool cursors;
   private final IndexMemory indexes;
@@ -75,19 +63,18 @@ public final class RocksStore implements OrderedStore {
    */
   private boolean closed;
 
-  private RocksStore(Options options, RocksDB db, StoreOptions store) {
-    this.options = options;
-    this.db = db;
+  private RocksStore(StoreFolder.Opened opened, long batchBytes) {
+    this.opened = opened;
+    this.db = opened.db();
     this.cursors = new CursorPool(db);
-    this.indexes = new IndexMemory(db, store.indexBytes());
-    this.writer = new BatchWriter(db, options);
-    this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
+    this.indexes = new IndexMemory(db, opened.indexRoomBytes());
+    this.writer = new BatchWriter(db, opened.options());
+    this.recent = new WriteBehind(new RocksView(db, cursors), batchBytes, this::writeBatch);
   }
 
   /** Makes an empty store in a folder that holds none. */
   public static RocksStore create(Path folder, StoreOptions store) throws IOException {
-    Files.createDirectories(folder);
-    return start(folder, store, Mode.CREATE);
+    return new RocksStore(StoreFolder.create(folder, store), store.batchBytes());
   }
 
   /**
@@ -97,24 +84,19 @@ public final class RocksStore implements OrderedStore {
    * @throws UnusableFolderException if its indexes and filters do not fit
    */
   public static RocksStore open(Path folder, StoreOptions store) throws IOException {
-    IndexMemory.requireRoom(folder, readIndexBytes(folder), store.indexBytes());
-    RocksStore opened = start(folder, store, Mode.OPEN);
+    RocksStore opened = new RocksStore(StoreFolder.open(folder, store), store.batchBytes());
     opened.indexes.warnIfNearlyFull();
     return opened;
   }
 
   /** Returns the memory that a closed store's indexes and filters will take once it is open. */
   public static long readIndexBytes(Path folder) throws IOException {
-    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
-      return IndexMemory.neededBytes(store.db);
-    } catch (RocksDBException e) {
-      throw unreadable("inspect " + folder, e);
-    }
+    return StoreFolder.measure(folder).indexBytes();
   }
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
   public static byte[] readBasis(Path folder) throws IOException {
-    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
+    try (RocksStore store = new RocksStore(StoreFolder.inspect(folder), 0)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
       throw asIoException(e);
@@ -123,14 +105,10 @@ public final class RocksStore implements OrderedStore {
 
   /** Reads every block of a checkpoint or a closed store against its checksum. */
   public static void verify(Path folder) throws IOException {
-    try (RocksStore store = start(folder, StoreOptions.SMALL, Mode.READ_ONLY)) {
-      store.db.verifyChecksum();
-    } catch (RocksDBException e) {
-      throw unreadable("verify " + folder, e);
-    }
+    StoreFolder.verify(folder);
   }
 
-  /** Returns how much of {@link StoreOptions#indexBytes} is in use; 0 once closed. Any thread. */
+  /** Returns the share of their room that indexes and filters take; 0 once closed. Any thread. */
   public double indexShare() {
     synchronized (indexes) {
       return closed ? 0 : indexes.usedShare();
@@ -220,8 +198,8 @@ public final class RocksStore implements OrderedStore {
       recent.close();
       cursors.clear();
       writer.close();
-      List.of(db, flushedOnly, inBackground).forEach(RocksObject::close);
-      options.close();
+      opened.close();
+      List.of(flushedOnly, inBackground).forEach(RocksObject::close);
     }
   }
 
@@ -253,34 +231,6 @@ public final class RocksStore implements OrderedStore {
     boolean damaged = hasCode(cause, Status.Code.Corruption);
     return new StoreException(
         "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
-  }
-
-  private static RocksStore start(Path folder, StoreOptions store, Mode mode) throws IOException {
-    if (mode != Mode.CREATE && !Files.exists(folder.resolve("CURRENT"))) {
-      throw new DamagedDataException(folder + " holds no RocksDB store");
-    }
-    Options options =
-        mode == Mode.READ_ONLY ? RocksSettings.forInspection() : RocksSettings.options(store);
-    options.setCreateIfMissing(mode == Mode.CREATE).setErrorIfExists(mode == Mode.CREATE);
-    try {
-      String path = folder.toString();
-      return new RocksStore(
-          options,
-          mode == Mode.READ_ONLY
-              ? RocksDB.openReadOnly(options, path)
-              : RocksDB.open(options, path),
-          store);
-    } catch (RocksDBException e) {
-      options.close();
-      throw unreadable("open " + folder, e);
-    }
-  }
-
-  private static IOException unreadable(String action, RocksDBException cause) {
-    StoreException failure = failure(action, cause);
-    return String.valueOf(cause.getMessage()).contains("No such file")
-        ? new DamagedDataException(String.valueOf(failure.getMessage()), cause)
-        : asIoException(failure);
   }
 
   /** Keeps the difference between damage and any other failure. */
