@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.server.loop.LinuxScheduler.Policy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.server.loop.LinuxScheduler.Policy;
 
 /**
  * Keeps the cores for the threads that a read waits for. The others get a lower priority, so that
@@ -36,7 +36,8 @@ public final class ThreadPlacement {
           // Work that can wait for a minute gets only what reads leave.
           new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, null, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
+          new Priority(
+              7, null, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           // Nor is the end of each disk read worth an interrupt and a switch of threads.
           new Priority(3, Policy.BATCH, List.of("read-")));
@@ -58,8 +59,9 @@ public final class ThreadPlacement {
   /**
    * Runs for the rest of the process's life.
    *
-   * @param loopsToPin how many request loops there are, on a listener, and 0 on a voter, which leaves them free. They are also left
-   *     free if the process may run on more cores than that, as under a container's CPU quota.
+   * @param loopsToPin how many request loops there are, on a listener, and 0 on a voter, which
+   *     leaves them free. They are also left free if the process may run on more cores than that,
+   *     as under a container's CPU quota.
    */
   public static void start(int loopsToPin) {
     Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin));

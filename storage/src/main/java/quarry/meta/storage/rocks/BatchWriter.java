@@ -75,11 +75,9 @@ final class BatchWriter implements AutoCloseable {
     // After a crash this name may be a second link to a live table, so it is never overwritten.
     Files.deleteIfExists(incoming);
     writeTable(sorted);
-    if (!options.useDirectReads()) {
-      // RocksDB has dropped the file from the system's cache, and recent rows are soon read.
-      try (InputStream table = Files.newInputStream(incoming)) {
-        table.transferTo(OutputStream.nullOutputStream());
-      }
+    // RocksDB has dropped the file from the system's cache, and recent rows are soon read.
+    try (InputStream table = Files.newInputStream(incoming)) {
+      table.transferTo(OutputStream.nullOutputStream());
     }
     // Only a write waits for compaction that has fallen too far behind.
     insert(List.of());

@@ -30,6 +30,13 @@ final class IndexMemory {
     this.roomBytes = roomBytes;
   }
 
+  /** Returns what all the tables would take if they were open, without loading them. */
+  static long neededBytes(RocksDB db) throws RocksDBException {
+    return db.getPropertiesOfAllTables().values().stream()
+        .mapToLong(table -> table.getIndexSize() + table.getFilterSize())
+        .sum();
+  }
+
   static void requireRoom(Path folder, long neededBytes, long roomBytes)
       throws UnusableFolderException {
     if (neededBytes > roomBytes) {
@@ -55,7 +62,7 @@ final class IndexMemory {
       nextWarningPercent = percent + PERCENT_PER_WARNING;
       LOG.warn(
           "Indexes and filters take {}% of the {} MiB that the memory limit leaves them. Past 100%"
-              + " the node may be killed. {}",
+              + " the node may be killed, and will not start again. {}",
           percent, roomBytes >> 20, ADVICE);
     }
   }

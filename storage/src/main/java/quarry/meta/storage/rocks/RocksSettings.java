@@ -5,8 +5,6 @@ import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.Cache;
-import org.rocksdb.LRUCache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -31,9 +29,6 @@ final class RocksSettings {
   /** A cursor reads a block from every level, and filters cannot spare it any. */
   private static final long FIRST_LEVEL_BYTES_FOR_LISTS = 512 * MIB;
 
-  /** Blocks that were read twice keep this much of the block cache against those read once. */
-  private static final double REREAD_SHARE = 0.7;
-
   /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
   private static final int FEW_OPEN_FILES = 20;
 
@@ -45,14 +40,11 @@ final class RocksSettings {
 
   private RocksSettings() {}
 
-  /** Reads go past the system's page cache if there is a block cache, and through it if not. */
-  static Options options(StoreOptions store, long blockCacheBytes) {
-    boolean direct = blockCacheBytes > 0;
+  static Options options(StoreOptions store) {
     long bufferBytes =
         Math.clamp(store.bufferBytes(), 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / WRITE_BUFFERS;
-    return withTables(withoutSetters(), blockCacheBytes)
-        .setUseDirectReads(direct)
-        .setUseDirectIoForFlushAndCompaction(direct)
+    return withoutSetters()
+        .setTableFormatConfig(tables())
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Replicas see the same writes. With equal buffers they would all compact at one moment.
         .setWriteBufferSize(bufferBytes - ThreadLocalRandom.current().nextLong(bufferBytes / 4))
@@ -60,7 +52,7 @@ final class RocksSettings {
         .setLevel0FileNumCompactionTrigger(
             (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
         .setMaxBytesForLevelBase(
-            store.servesReads() ? FIRST_LEVEL_BYTES_FOR_LISTS : FIRST_LEVEL_BYTES)
+            store.servesLists() ? FIRST_LEVEL_BYTES_FOR_LISTS : FIRST_LEVEL_BYTES)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setAllowConcurrentMemtableWrite(false)
@@ -76,23 +68,17 @@ final class RocksSettings {
 
   /** Keeps few tables open, since their indexes would otherwise be in memory a second time. */
   static Options forInspection() {
-    return options(StoreOptions.SMALL, 0).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
+    return options(StoreOptions.SMALL).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
   }
 
-  private static Options withTables(Options options, long blockCacheBytes) {
-    BlockBasedTableConfig tables =
-        new BlockBasedTableConfig()
-            // A search ends by reading a few cache lines in a row, instead of four more at random.
-            .setIndexBlockRestartInterval(16)
-            .setFilterPolicy(FILTER);
-    if (blockCacheBytes == 0) {
-      // Between the namespace's caches and the system's, it would add only its own cost.
-      return options.setTableFormatConfig(tables.setNoBlockCache(true));
-    }
-    // The options take a reference of their own.
-    try (Cache blocks = new LRUCache(blockCacheBytes, -1, false, REREAD_SHARE)) {
-      return options.setTableFormatConfig(tables.setBlockCache(blocks));
-    }
+  private static BlockBasedTableConfig tables() {
+    return new BlockBasedTableConfig()
+        // The namespace caches rows and pages itself, so this would see only reads that rarely
+        // repeat.
+        .setNoBlockCache(true)
+        // A search ends by reading a few cache lines in a row, instead of four more at random.
+        .setIndexBlockRestartInterval(16)
+        .setFilterPolicy(FILTER);
   }
 
   /** Starts from the settings that the Java binding has no plain setter for. */

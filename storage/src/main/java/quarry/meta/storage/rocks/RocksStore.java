@@ -63,18 +63,18 @@ public final class RocksStore implements OrderedStore {
    */
   private boolean closed;
 
-  private RocksStore(StoreFolder.Opened opened, long batchBytes) {
+  private RocksStore(StoreFolder.Opened opened, StoreOptions store) {
     this.opened = opened;
     this.db = opened.db();
     this.cursors = new CursorPool(db);
-    this.indexes = new IndexMemory(db, opened.indexRoomBytes());
+    this.indexes = new IndexMemory(db, store.indexBytes());
     this.writer = new BatchWriter(db, opened.options());
-    this.recent = new WriteBehind(new RocksView(db, cursors), batchBytes, this::writeBatch);
+    this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
   }
 
   /** Makes an empty store in a folder that holds none. */
   public static RocksStore create(Path folder, StoreOptions store) throws IOException {
-    return new RocksStore(StoreFolder.create(folder, store), store.batchBytes());
+    return new RocksStore(StoreFolder.create(folder, store), store);
   }
 
   /**
@@ -84,19 +84,19 @@ public final class RocksStore implements OrderedStore {
    * @throws UnusableFolderException if its indexes and filters do not fit
    */
   public static RocksStore open(Path folder, StoreOptions store) throws IOException {
-    RocksStore opened = new RocksStore(StoreFolder.open(folder, store), store.batchBytes());
+    RocksStore opened = new RocksStore(StoreFolder.open(folder, store), store);
     opened.indexes.warnIfNearlyFull();
     return opened;
   }
 
   /** Returns the memory that a closed store's indexes and filters will take once it is open. */
   public static long readIndexBytes(Path folder) throws IOException {
-    return StoreFolder.measure(folder).indexBytes();
+    return StoreFolder.indexBytes(folder);
   }
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
   public static byte[] readBasis(Path folder) throws IOException {
-    try (RocksStore store = new RocksStore(StoreFolder.inspect(folder), 0)) {
+    try (RocksStore store = new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
       throw asIoException(e);

@@ -6,22 +6,17 @@ import java.nio.file.Path;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.DamagedDataException;
 
-/** Opens RocksDB in a folder, with the settings that suit its size and the use it is put to. */
+/** Opens RocksDB in a folder, with the settings that suit the use it is put to. */
 final class StoreFolder {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
-
   static {
     RocksDB.loadLibrary();
   }
 
-  /** An open database, and the memory that its indexes and filters may grow to. */
-  record Opened(RocksDB db, Options options, long indexRoomBytes) implements AutoCloseable {
+  /** An open database, and the options that must outlive it. */
+  record Opened(RocksDB db, Options options) implements AutoCloseable {
     @Override
     public void close() {
       db.close();
@@ -37,24 +32,13 @@ final class StoreFolder {
 
   static Opened create(Path folder, StoreOptions store) throws IOException {
     Files.createDirectories(folder);
-    Options options =
-        RocksSettings.options(store, 0).setCreateIfMissing(true).setErrorIfExists(true);
-    return start(folder, RocksDB::open, options, store.indexBytes());
+    Options options = RocksSettings.options(store).setCreateIfMissing(true).setErrorIfExists(true);
+    return start(folder, RocksDB::open, options);
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
-    Footprint footprint = measure(folder);
-    IndexMemory.requireRoom(folder, footprint.indexBytes(), store.indexBytes());
-    long cacheBytes = footprint.blockCacheBytes(store);
-    try {
-      return open(folder, store, cacheBytes);
-    } catch (IOException e) {
-      if (cacheBytes == 0 || !refusesDirectReads(e)) {
-        throw e;
-      }
-      LOG.info("Reads will use the page cache, since {}", e.getMessage());
-      return open(folder, store, 0);
-    }
+    IndexMemory.requireRoom(folder, indexBytes(folder), store.indexBytes());
+    return start(folder, RocksDB::open, RocksSettings.options(store));
   }
 
   /** Changes no file, and takes little memory. */
@@ -62,12 +46,12 @@ final class StoreFolder {
     if (!Files.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
-    return start(folder, RocksDB::openReadOnly, RocksSettings.forInspection(), Long.MAX_VALUE);
+    return start(folder, RocksDB::openReadOnly, RocksSettings.forInspection());
   }
 
-  static Footprint measure(Path folder) throws IOException {
+  static long indexBytes(Path folder) throws IOException {
     try (Opened store = inspect(folder)) {
-      return Footprint.of(store.db.getPropertiesOfAllTables().values());
+      return IndexMemory.neededBytes(store.db);
     } catch (RocksDBException e) {
       throw unreadable("measure " + folder, e);
     }
@@ -81,26 +65,13 @@ final class StoreFolder {
     }
   }
 
-  private static Opened open(Path folder, StoreOptions store, long cacheBytes) throws IOException {
-    Options options = RocksSettings.options(store, cacheBytes);
-    return start(folder, RocksDB::open, options, store.indexBytes() - cacheBytes);
-  }
-
-  private static Opened start(Path folder, Opener opener, Options options, long indexRoomBytes)
-      throws IOException {
+  private static Opened start(Path folder, Opener opener, Options options) throws IOException {
     try {
-      return new Opened(opener.open(options, folder.toString()), options, indexRoomBytes);
+      return new Opened(opener.open(options, folder.toString()), options);
     } catch (RocksDBException e) {
       options.close();
       throw unreadable("open " + folder, e);
     }
-  }
-
-  /** RocksDB tries a direct read before it changes anything. */
-  private static boolean refusesDirectReads(IOException failure) {
-    return failure.getCause() instanceof StoreException store
-        && store.getCause() instanceof RocksDBException cause
-        && RocksStore.hasCode(cause, Status.Code.InvalidArgument);
   }
 
   private static IOException unreadable(String action, RocksDBException cause) {

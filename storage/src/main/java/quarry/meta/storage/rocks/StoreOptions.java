@@ -6,12 +6,11 @@ package quarry.meta.storage.rocks;
  * @param bufferBytes native memory for write buffers
  * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much may
  *     be in use. More makes writes cheaper, and 0 makes cursors cheapest
- * @param indexBytes native memory that is left for the tables' indexes and filters, and then for
- *     their blocks
- * @param servesReads whether reads matter more than the cost of writes
+ * @param indexBytes native memory that is left for the tables' indexes and filters
+ * @param servesLists whether cheaper cursors are worth more compaction
  */
 public record StoreOptions(
-    long bufferBytes, long batchBytes, long indexBytes, boolean servesReads) {
+    long bufferBytes, long batchBytes, long indexBytes, boolean servesLists) {
 
   /** For a store that is only filled or inspected. */
   public static final StoreOptions SMALL =
