@@ -46,6 +46,31 @@ known.
 Views share a scan through a short-lived cache of replies, not through a common reader. A common reader would run at
 the pace of the slowest view, and an inventory is several times slower than the totals.
 
+## Pages of usage
+
+On separate machines, under traffic, a rebuild of 50 million keys took 67 s. A profile showed why. The three views soon
+drifted further apart than the cache of replies reaches, so the mirror received 250 bytes a key, of which one scan is
+about 95. Of its CPU, 25% went to folding, 22% to the collector, 15% to parsing records and 10% to receiving. By the code, each
+round of pages also waited a round trip for the log's entries.
+
+15 million keys, and a 512 MiB heap. One voter, one listener, the generator and the mirror shared four cores of a busy
+machine. Times include about 2 s to start the process. One run each, unless two are given.
+
+| | Seconds | Mirror's CPU, s | Listener's | Received |
+|---|---|---|---|---|
+| Whole records (profiled) | 15.7 | 39 | 9.7 | 3.7 GB |
+| Columns of key, size and class, with shared prefixes left out; entries fetched ahead | 10.6 | 23 | 7.9 | 0.7 GB |
+| **And the fold remembers 256 recent rows** (`bd6dde2`) | 7.2; 8.8 | 16; 22 | 4.2; 4.2 | 0.8; 0.7 GB |
+| At 20,000 writes/s: before | 16.7 | 31 | 11 | 2.4 GB |
+| After | 10.9; 13.5 | 20; 23 | 7.1; 11 | 0.6; 1.0 GB |
+| `rebuild` of all three at 20,000 writes/s, while the old rows follow: mirror before | 29.4 | 49 | | |
+| After | 12.6; 11.7 | 19; 19 | | |
+
+One scan is now at most 38 bytes a key, most of it the random ends of the benchmark's keys. Remembering rows is a loss on
+scattered changes, where it took 4% of the mirror's CPU in a backlog. Two options were rejected on paper. Summing on the
+listener would send almost nothing, but the nodes would have to know every view. Making the fastest view wait for the
+others would keep them in the cache, and let a slow one hold them back.
+
 ## Do the tests notice?
 
 Each guard was removed in turn, on SQLite, at `42afa65`.

@@ -101,6 +101,32 @@ the thread makes up to three more passes, and the writer copies the rest. A sync
 batches of 30,000 rows nor those with 2 KiB pages helped: the inventory's lag stayed at 2.5 to 10 s, and the totals' grew.
 What remains is 10 to 15 KB written for each change, which no layout that answers queries by key avoids.
 
+## A file for the inventory
+
+One writer cannot do both jobs. The inventory alone keeps it busy for 0.6 to 0.8 s of each second. In the same file the
+totals add 60,000 rows a second, and log each on a page of 4 KiB instead of 1. So since `08d8032` views with a row per
+object have a second file. The price is an `ATTACH` for whoever joins them with the totals.
+
+15 to 18 million keys at 20,000 writes/s, with one second doubled. The mirror shared four cores with the cluster and the
+generator, whose own write p99 was 180 to 500 ms. Commits within 1 s:
+
+| | `objects` | `bucket_usage` |
+|---|---|---|
+| 25 s, four runs | 88%, 96%, 98%, 93%; all within 2.5 s | All; 90 to 96% within 100 ms |
+| 45 s, the mirror at a raised priority, two runs | 98.4%, 98.9%; all within 2.5 s | All; 95 to 96% within 100 ms |
+| 25 s, batches of 2,000 rows instead of 10,000, two runs | 1%, and most beyond 2.5 s; 100% | All |
+| The same, and the log starts over at 64 MB | 11% | All |
+
+Small batches seem to win while the disk is quick and to lose badly when it is not, so the size stayed. No setting moved
+the inventory's top speed beyond the noise. Draining a backlog for 8 s each, in changes a second: 29,200 and 25,700 (profiled) as it
+is, 29,500 mapped into memory, 25,900 with a 1 GiB cache, 28,500 with 32 MiB, 28,100 with the smaller log, 32,300 with the smaller
+batches, and 23,600 without syncs. Four fifths of the thread's CPU is in SQLite and its system calls.
+
+PostgreSQL's backlog was profiled too: 3.9 million changes at 131,000 to 155,000 a second, with the mirror, the server and
+the cluster on those four cores. The mirror took 50 CPU-seconds and the server 20 to 24. Of the mirror's, folding was 22%, the
+compiler 18%, the collector 12%, parsing 11% and the driver 6%. Sending rows as arrays could save only a part of the
+last and of the server's, and was not built.
+
 ## Ten mirrors
 
 Three voters, two listeners, 2,000 writes/s for 20 s; the leader's own counters.
