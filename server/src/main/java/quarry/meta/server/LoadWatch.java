@@ -16,7 +16,7 @@ final class LoadWatch implements AutoCloseable {
   private static final double BUSY_ABOVE = 0.75;
 
   /** Further below than the listeners' probes weigh, so that shedding them does not undo it. */
-  private static final double CALM_BELOW = 0.5;
+  private static final double CALM_BELOW = 0.6;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
