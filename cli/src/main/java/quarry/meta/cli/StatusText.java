@@ -85,7 +85,7 @@ final class StatusText {
     } else if (node.voter() && !status.getVerified()) {
       return "unverified";
     }
-    return status.getReady() ? "ready" : "refusing reads";
+    return status.getReady() ? "ready" : "not ready";
   }
 
   private static String parent(Survey.Node node) {

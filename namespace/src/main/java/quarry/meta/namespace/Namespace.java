@@ -81,10 +81,29 @@ public final class Namespace implements AutoCloseable {
     return state.buildResident() || counted;
   }
 
+  /** The copying part of {@link #warmUp}, which any number of further threads may share. */
+  public boolean fill() {
+    return state.buildResident();
+  }
+
   /** Returns whether reads are served from a complete copy in memory. */
   public boolean isResident() {
     View view = state.views().peek();
-    return view != null && view.resident() != null;
+    return view != null && view.isAllCopied();
+  }
+
+  /** Returns whether a copy in memory has been begun, and still lacks some rows. */
+  public boolean isFilling() {
+    View view = state.views().peek();
+    return view != null && view.isPartlyCopied();
+  }
+
+  /**
+   * As {@link #isFilling}, but only for a copy that was begun on opening. Later ones follow from
+   * writes, and so are made by all listeners at once.
+   */
+  public boolean isWarmingUp() {
+    return state.isWarmingUp();
   }
 
   public long appliedIndex() {

@@ -18,7 +18,7 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 
-/** Readers fill the caches while one thread applies. Every answer must fit the index it names. */
+/** Readers fill the caches, or the copy in memory, while one thread applies. Every answer must fit the index it names. */
 class ConcurrentReadsTest {
   private static final int KEYS = 8;
   private static final int WRITES = 20_000;
@@ -26,6 +26,12 @@ class ConcurrentReadsTest {
 
   /** The bucket is created at index 1, and write number n lands at index n + 2. */
   private static final int FIRST_WRITE_INDEX = 2;
+
+  /** A replica opens with so many entries applied, so that it has rows to copy. */
+  private static final int STORED = 100;
+
+  /** The copy then takes about a third of the writes to become whole. */
+  private static final int READS_PER_FILL = 600;
 
   @Test
   void everyAnswerIsExactAtItsIndex() throws Exception {
@@ -42,8 +48,9 @@ class ConcurrentReadsTest {
   }
 
   private static void race(List<LoggedPayload> log, TestNode replica) throws Exception {
-    replica.namespace.apply(log.subList(0, 1), 1, new byte[0]);
-    replica.namespace.warmUp();
+    replica.namespace.apply(log.subList(0, STORED), STORED, new byte[0]);
+    replica.namespace.requestFlush();
+    replica.reopen();
     AtomicLong reads = new AtomicLong();
     try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
       List<Future<?>> readers = new ArrayList<>();
@@ -52,7 +59,7 @@ class ConcurrentReadsTest {
         readers.add(threads.submit(() -> readUntilClosed(replica, random, reads)));
       }
       try (Namespace namespace = replica.namespace) {
-        for (LoggedPayload logged : log.subList(1, log.size())) {
+        for (LoggedPayload logged : log.subList(STORED, log.size())) {
           while (reads.get() < logged.index() && readers.stream().noneMatch(Future::isDone)) {
             Thread.onSpinWait();
           }
@@ -82,7 +89,9 @@ class ConcurrentReadsTest {
               Requests.body(list, ObjectPage.parser()).getObjectsList().stream()
                   .map(ObjectRecord::getEtag))
           .isEqualTo(Stream.ofNullable(etagAt(k, list.getIndex())).toList());
-      reads.incrementAndGet();
+      if (reads.incrementAndGet() % READS_PER_FILL == 0) {
+        replica.namespace.fill();
+      }
     }
   }
 

@@ -108,6 +108,7 @@ class NamespaceModelTest {
     private void flushOrCrash() {
       if (random.nextInt(10) != 0) {
         node.namespace.requestFlush();
+        IntStream.range(0, random.nextInt(8)).forEach(_ -> node.namespace.fill());
         return;
       }
       node.crashAndLead(random.nextInt(3));

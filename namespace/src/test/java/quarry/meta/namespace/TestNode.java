@@ -143,12 +143,17 @@ final class TestNode implements PipelineHost {
         .limit(survivingProposals)
         .forEach(proposal -> log.add(new LoggedPayload(log.size() + 1, proposal.payload)));
     proposals.clear();
-    namespace.close();
-    store = store.crash();
-    namespace = new Namespace(store, options);
+    reopen();
     pipeline = new WritePipeline(namespace, this, limits);
     apply(log.size());
     pipeline.lead(++epoch);
+  }
+
+  /** Opens the namespace again, from what was flushed. */
+  void reopen() {
+    namespace.close();
+    store = store.crash();
+    namespace = new Namespace(store, options);
   }
 
   Audit.Verdict audit() {

@@ -16,7 +16,7 @@ final class StatusGauges {
   }
 
   void add(NodeStatus status) {
-    flag("ready", "1 if the node answers reads", status.getReady());
+    flag("ready", "1 if the node is ready for its share of the work", status.getReady());
     flag("has_leader", "1 if the node knows of a leader", !status.getLeader().getId().isEmpty());
     gauge("term", "The highest term heard of", status.getTerm());
     gauge("commit_index", "The highest index known to be committed", status.getCommitIndex());

@@ -59,7 +59,7 @@ final class DirectoryWatches {
 
   /** Ends every watch, so that changes cost nothing until the next. Never overlaps an apply. */
   synchronized void forget() {
-    for (int i = 0; i < slots.length(); i++) {
+    for (int i = 0; used && i < slots.length(); i++) {
       slots.setRelease(i, 0);
     }
     used = false;

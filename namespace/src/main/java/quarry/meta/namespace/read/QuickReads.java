@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Answers stats and short listings from memory, without waiting for anything: from the resident
- * rows if there are any, and otherwise from the caches. Any thread may call it.
+ * rows where those have been copied, and otherwise from the caches. Any thread may call it.
  */
 public final class QuickReads {
   /** Some 500 rows, or 50 microseconds. Longer listings would hold up the caller's other work. */
@@ -53,22 +53,13 @@ public final class QuickReads {
     for (int i = 0; i < keys.length; i++) {
       keys[i] = firstKey(requests.get(i));
     }
-    ResidentView resident = view.resident();
-    IntFunction<@Nullable Reply> stats;
-    if (resident == null) {
-      List<RowKey> rows = Arrays.stream(keys).map(RowKey::new).toList();
-      state.rowCache().prefetch(rows);
-      stats = i -> cachedStat(view, requests.get(i), rows.get(i));
-    } else {
-      int[] leaves = resident.locate(keys);
-      stats = i -> stat(view, requests.get(i), resident.get(leaves[i], keys[i], NoDisk.INSTANCE));
-    }
+    IntFunction<@Nullable Reply> stats = stats(view, requests, keys);
     for (int i = 0; i < keys.length; i++) {
       try {
         replies[i] =
             switch (requests.get(i).getOperationCase()) {
               case STAT -> stats.apply(i);
-              case LIST_OBJECTS -> list(view, requests.get(i).getListObjects());
+              case LIST_OBJECTS -> list(view, requests.get(i).getListObjects(), keys[i]);
               case READ_INDEX -> Replies.ok(view.index());
               default -> null;
             };
@@ -89,7 +80,7 @@ public final class QuickReads {
     for (int tries = 0; startAfter != null && tries < MAX_TRIES; tries++) {
       View view = state.views().peek();
       ResidentView resident = view == null ? null : view.resident();
-      if (view == null || resident == null) {
+      if (view == null || resident == null || !resident.isWhole()) {
         return null;
       }
       try {
@@ -109,13 +100,30 @@ public final class QuickReads {
 
   /** Returns the row that a request needs, or one that is likely to lie near its first. */
   private static byte[] firstKey(Request request) {
-    if (request.hasStat()) {
-      return Keys.object(request.getStat().getBucketBytes(), request.getStat().getKey());
-    }
-    ListObjects list = request.getListObjects();
+    return request.hasStat()
+        ? Keys.object(request.getStat().getBucketBytes(), request.getStat().getKey())
+        : firstKey(request.getListObjects());
+  }
+
+  static byte[] firstKey(ListObjects list) {
     return Keys.object(
         list.getBucketBytes(),
         list.getStartAfter().isEmpty() ? list.getPrefix() : list.getStartAfter());
+  }
+
+  /** Has the processor fetch the keys' rows, and returns what answers a stat by its position. */
+  private IntFunction<@Nullable Reply> stats(View view, List<Request> requests, byte[][] keys) {
+    ResidentView resident = view.resident();
+    if (resident == null) {
+      List<RowKey> rows = Arrays.stream(keys).map(RowKey::new).toList();
+      state.rowCache().prefetch(rows);
+      return i -> cachedStat(view, requests.get(i), rows.get(i));
+    }
+    int[] leaves = resident.locate(keys);
+    return i ->
+        resident.covers(keys[i])
+            ? stat(view, requests.get(i), resident.get(leaves[i], keys[i], NoDisk.INSTANCE))
+            : cachedStat(view, requests.get(i), new RowKey(keys[i]));
   }
 
   private @Nullable Reply cachedStat(View view, Request request, RowKey key) {
@@ -128,8 +136,8 @@ public final class QuickReads {
         view.index(), record, () -> bucketExists(view, request.getStat().getBucketBytes()));
   }
 
-  private @Nullable Reply list(View view, ListObjects request) {
-    ByteString page = request.getPinId() == 0 ? page(view, request) : null;
+  private @Nullable Reply list(View view, ListObjects request, byte[] firstKey) {
+    ByteString page = request.getPinId() == 0 ? page(view, request, firstKey) : null;
     return page == null ? null : reply(view, request, page);
   }
 
@@ -137,10 +145,10 @@ public final class QuickReads {
     return ReadReplies.page(view.index(), page, () -> bucketExists(view, request.getBucketBytes()));
   }
 
-  private @Nullable ByteString page(View view, ListObjects request) {
+  private @Nullable ByteString page(View view, ListObjects request, byte[] firstKey) {
     Listing listing = new Listing(request, tokens);
     StoreView resident = residentRows(view);
-    if (resident == null) {
+    if (resident == null || !view.isCopied(firstKey)) {
       byte[] cached = state.pageCache().get(listing.query(), view.index());
       return cached == null ? null : UnsafeByteOperations.unsafeWrap(cached);
     }

@@ -116,7 +116,7 @@ public final class Reads {
     }
     Listing listing = new Listing(request, tokens);
     ByteString page =
-        request.getPinId() == 0 && view.resident() == null
+        request.getPinId() == 0 && !view.isCopied(QuickReads.firstKey(request))
             ? throughCache(view, listing, startAfter)
             : listing.page(view.rows(), startAfter);
     return ReadReplies.page(
@@ -155,7 +155,7 @@ public final class Reads {
 
   private byte @Nullable [] objectRow(View view, ByteString bucket, ByteString name) {
     byte[] key = Keys.object(bucket, name);
-    return view.resident() == null ? state.get(view, new RowKey(key)) : view.rows().get(key);
+    return view.isCopied(key) ? view.rows().get(key) : state.get(view, new RowKey(key));
   }
 
   private static long pinId(Request request) {

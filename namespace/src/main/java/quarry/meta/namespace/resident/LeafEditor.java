@@ -29,9 +29,9 @@ final class LeafEditor {
   }
 
   /** Returns false, with the leaf's rows as they were, if the leaf must be rewritten instead. */
-  boolean apply(int leaf, Row change, long generation) {
+  boolean apply(int leaf, Row change) {
     at.seek(leaf, change.key());
-    pages.stamp(leaf, generation);
+    pages.stamp(leaf);
     byte[] value = change.value();
     if (value == null) {
       return !at.exact || delete();

@@ -21,7 +21,6 @@ final class PageWriter {
   private final byte[] page = new byte[PageFormat.PAGE_BYTES];
   private final byte[] lastKey = new byte[PageFormat.MAX_KEY_BYTES];
   private List<Row> forParent = List.of();
-  private long generation;
   private boolean isBranch;
   private int fillBytes;
   private int number;
@@ -37,10 +36,9 @@ final class PageWriter {
    * @param fillBytes a page ends before the entry that would take it past this size
    * @param forParent receives a pointer to each page after the first
    */
-  void start(int number, boolean isBranch, long generation, int fillBytes, List<Row> forParent) {
+  void start(int number, boolean isBranch, int fillBytes, List<Row> forParent) {
     this.number = number;
     this.isBranch = isBranch;
-    this.generation = generation;
     this.fillBytes = fillBytes;
     this.forParent = forParent;
     clear();
@@ -48,20 +46,19 @@ final class PageWriter {
 
   void add(byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength)
       throws Pages.FullException {
-    int shared = Arrays.mismatch(lastKey, 0, lastKeyLength, key, 0, keyLength);
+    int shared = sharedWithLast(key, keyLength);
     int bytes = PageFormat.SLOT_BYTES + keyLength - shared + valueLength;
     if (count < leastCount() || size() + bytes <= fillBytes) {
-      append(key, keyLength, value, valueOffset, valueLength);
+      append(key, keyLength, shared, value, valueOffset, valueLength);
       return;
     }
     int end = bestEnd(partingLength(shared, keyLength));
     if (end == count) {
       turnPage(key, partingLength(shared, keyLength));
-      append(key, keyLength, value, valueOffset, valueLength);
     } else {
       moveToNewPage(end);
-      add(key, keyLength, value, valueOffset, valueLength);
     }
+    add(key, keyLength, value, valueOffset, valueLength);
   }
 
   boolean isEmpty() {
@@ -71,7 +68,11 @@ final class PageWriter {
   void finish() {
     PageFormat.INT.set(page, PageFormat.COUNT, count);
     PageFormat.INT.set(page, PageFormat.BODIES, bodies);
-    pages.write(number, generation, page);
+    pages.write(number, page);
+  }
+
+  private int sharedWithLast(byte[] key, int keyLength) {
+    return count == 0 ? 0 : Arrays.mismatch(lastKey, 0, lastKeyLength, key, 0, keyLength);
   }
 
   private int leastCount() {
@@ -116,7 +117,9 @@ final class PageWriter {
     bodies = PageFormat.suffixOffset(first) + PageFormat.bodyLength(first);
     turnPage(moved.key, partingLength(PageFormat.shared(first), moved.keyLength()));
     for (; !moved.atEnd(); moved.next()) {
-      append(moved.key, moved.keyLength(), moved.page, moved.valueOffset(), moved.valueLength());
+      int length = moved.keyLength();
+      int shared = sharedWithLast(moved.key, length);
+      append(moved.key, length, shared, moved.page, moved.valueOffset(), moved.valueLength());
     }
   }
 
@@ -131,9 +134,9 @@ final class PageWriter {
     return count * PageFormat.SLOT_BYTES + PageFormat.PAGE_BYTES - bodies;
   }
 
-  private void append(byte[] key, int length, byte[] value, int valueOffset, int valueLength) {
+  private void append(
+      byte[] key, int length, int shared, byte[] value, int valueOffset, int valueLength) {
     int keyLength = count == 0 && isBranch ? 0 : length;
-    int shared = count == 0 ? 0 : Arrays.mismatch(lastKey, 0, lastKeyLength, key, 0, keyLength);
     int suffixLength = keyLength - shared;
     bodies -= suffixLength + valueLength;
     int nextByte = PageFormat.byteAt(key, keyLength, shared);

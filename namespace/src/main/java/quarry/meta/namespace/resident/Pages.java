@@ -77,15 +77,21 @@ final class Pages {
     }
   }
 
-  void free(int page, long generation) {
-    stamp(page, generation);
+  /** Later changes belong to a new generation, and readers of earlier ones will not use them. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time writes.
+  void beginGeneration() {
+    newestGeneration++;
+  }
+
+  void free(int page) {
+    stamp(page);
     memory.set(JAVA_INT_UNALIGNED, offset(page) + PageFormat.BODIES, firstFree);
     firstFree = page;
   }
 
   /** Replaces all of a page but its stamp with the same bytes of {@code content}. */
-  void write(int page, long generation, byte[] content) {
-    stamp(page, generation);
+  void write(int page, byte[] content) {
+    stamp(page);
     int from = PageFormat.COUNT;
     MemorySegment.copy(content, from, memory, JAVA_BYTE, offset(page) + from, PAGE_BYTES - from);
   }
@@ -96,8 +102,8 @@ final class Pages {
   }
 
   /** Must come before any change to a page, so that readers of earlier generations notice. */
-  void stamp(int page, long generation) {
-    memory.set(JAVA_LONG_UNALIGNED, offset(page) + PageFormat.STAMP, generation);
+  void stamp(int page) {
+    memory.set(JAVA_LONG_UNALIGNED, offset(page) + PageFormat.STAMP, newestGeneration);
     VarHandle.storeStoreFence();
   }
 

@@ -10,6 +10,10 @@ final class ResidentCursor implements Cursor {
   private final ResidentView view;
   private final StoreView stored;
   private final byte[] to;
+
+  /** Where the first range that has not been copied begins, or {@link #to} if that is lower. */
+  private final byte[] copiedEnd;
+
   private final PageSearch search;
   private final PageReader leaf = PageReader.borrow();
   private byte[] value = new byte[128];
@@ -19,7 +23,7 @@ final class ResidentCursor implements Cursor {
   /** Where the first move goes; null once it has been made. */
   private byte @Nullable [] from;
 
-  /** The least key that the next leaf may hold, or the range's end if that is lower. */
+  /** The least key that the next leaf may hold, or {@link #copiedEnd} if that is lower. */
   private byte[] leafEnd = {};
 
   /** The leaf's parent, where the search for a later leaf starts if it is below this key. */
@@ -35,6 +39,7 @@ final class ResidentCursor implements Cursor {
     this.leavesLeft = maxLeaves;
     this.from = from;
     this.to = to;
+    this.copiedEnd = view.missing.firstIn(from, to);
   }
 
   @Override
@@ -55,7 +60,7 @@ final class ResidentCursor implements Cursor {
     if (successor != null) {
       return successor.seek(target);
     }
-    for (; Keys.isBelow(target, to); target = leafEnd) {
+    for (; Keys.isBelow(target, copiedEnd); target = leafEnd) {
       if (!moveTo(target)) {
         return handOver(target);
       }
@@ -63,7 +68,7 @@ final class ResidentCursor implements Cursor {
         return arrive();
       }
     }
-    return false;
+    return handOver(target);
   }
 
   @Override
@@ -125,12 +130,12 @@ final class ResidentCursor implements Cursor {
   private boolean descend(byte[] target) {
     boolean sameParent = Keys.isBelow(target, parentEnd);
     leafNumber = sameParent ? parentNumber : view.root;
-    leafEnd = sameParent ? parentEnd : to;
+    leafEnd = sameParent ? parentEnd : copiedEnd;
     for (int level = sameParent ? 1 : view.height; level > 0; level--) {
       parentNumber = leafNumber;
       parentEnd = leafEnd;
       leafNumber = search.childFor(parentNumber, target);
-      byte[] next = search.index < search.count ? search.copyKey(target) : to;
+      byte[] next = search.index < search.count ? search.copyKey(target) : copiedEnd;
       if (!view.pages.isUnchanged(parentNumber, view.generation)) {
         return false;
       }
@@ -140,10 +145,16 @@ final class ResidentCursor implements Cursor {
   }
 
   private boolean arrive() {
-    return leaf.compareKey(to) < 0 && (leaf.valueLength() > 0 || handOver(leaf.copyKey()));
+    if (leaf.compareKey(copiedEnd) >= 0) {
+      return handOver(copiedEnd);
+    }
+    return leaf.valueLength() > 0 || handOver(leaf.copyKey());
   }
 
   private boolean handOver(byte[] target) {
+    if (!Keys.isBelow(target, to)) {
+      return false;
+    }
     successor = stored.cursor(target, to);
     return successor.next();
   }

@@ -5,24 +5,39 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.StoreView;
 
-/** The tree at one generation. Any thread may read it, and nothing has to be released. */
+/**
+ * The tree at one generation, and what it then lacked. Any thread may read it, and nothing has to
+ * be released.
+ */
 public final class ResidentView {
   /** About as many pages as a core can fetch at once and then keep in its first cache. */
   public static final int KEYS_AT_ONCE = 16;
 
-  /** In place of a page number, where a page on the way has changed or the memory is gone. */
+  /** In place of a page number, where the tree cannot say whether it has a row. */
   static final int UNKNOWN = -1;
 
   final Pages pages;
   final long generation;
   final int root;
   final int height;
+  final Missing missing;
 
-  ResidentView(Pages pages, long generation, int root, int height) {
+  ResidentView(Pages pages, long generation, int root, int height, Missing missing) {
     this.pages = pages;
     this.generation = generation;
     this.root = root;
     this.height = height;
+    this.missing = missing;
+  }
+
+  /** Whether every row had been copied. */
+  public boolean isWhole() {
+    return missing.isEmpty();
+  }
+
+  /** Whether the range that a key lies in had been copied. */
+  public boolean covers(byte[] key) {
+    return !missing.contains(key);
   }
 
   /** Whether the tree has begun to change since, so that some pages may be of no use. */
@@ -34,7 +49,7 @@ public final class ResidentView {
    * Returns the buckets and objects, read from memory where possible. Closing the result does
    * nothing.
    *
-   * @param stored the same rows, for pages that have changed since and values too long for a page
+   * @param stored the same rows, for ranges not yet copied, pages that have changed since, and values too long for a page
    * @param maxLeaves a cursor also turns to {@code stored} after visiting this many pages
    */
   public StoreView over(StoreView stored, int maxLeaves) {
@@ -60,7 +75,9 @@ public final class ResidentView {
    */
   public int[] locate(byte[]... keys) {
     int[] found = new int[keys.length];
-    Arrays.fill(found, root);
+    for (int i = 0; i < keys.length; i++) {
+      found[i] = covers(keys[i]) ? root : UNKNOWN;
+    }
     PageSearch search = new PageSearch(pages);
     try {
       for (int level = height; level > 0; level--) {

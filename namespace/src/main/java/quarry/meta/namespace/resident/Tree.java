@@ -20,7 +20,6 @@ final class Tree {
 
   private final PageReader reader = new PageReader();
 
-  private long generation;
   private int root;
   private int height;
 
@@ -32,17 +31,27 @@ final class Tree {
     newRoot(0);
   }
 
+  /** Returns the tree as it is now, for readers that must not look for some keys in it. */
+  ResidentView view(Missing missing) {
+    return new ResidentView(pages, pages.newestGeneration, root, height, missing);
+  }
+
   ResidentView view() {
-    return new ResidentView(pages, generation, root, height);
+    return view(Missing.NOTHING);
   }
 
   /** Applies rows with ascending, distinct keys, as one new generation. */
   void update(List<Row> rows) throws Pages.FullException {
-    pages.newestGeneration = ++generation;
-    List<Row> left = rows.size() > 1 && liesInOneLeaf(rows) ? rows : editLeaves(rows);
-    if (!left.isEmpty()) {
-      rewriteAll(left);
+    if (!rows.isEmpty()) {
+      pages.beginGeneration();
+      rewriteAll(rows.size() > 1 && liesInOneLeaf(rows) ? rows : editLeaves(rows));
     }
+  }
+
+  /** As {@link #update}, for a run of rows that has none of the tree's between them. */
+  void load(List<Row> rows) throws Pages.FullException {
+    pages.beginGeneration();
+    rewriteAll(rows);
   }
 
   /** Such rows are being loaded in order, and are cheaper to write as whole pages. */
@@ -62,7 +71,7 @@ final class Tree {
       }
       int[] leaves = view.locate(keys);
       for (int i = 0; i < keys.length; i++) {
-        if (!editor.apply(leaves[i], rows.get(from + i), generation)) {
+        if (!editor.apply(leaves[i], rows.get(from + i))) {
           left.add(rows.get(from + i));
         }
       }
@@ -101,11 +110,15 @@ final class Tree {
       byte[] first = rows.get(from).key();
       int child = search.childFor(branch, first);
       byte[] end = search.index < search.count ? search.copyKey(first) : null;
-      while (to < rows.size() && (end == null || Keys.isBelow(rows.get(to).key(), end))) {
-        to++;
+      if (end == null || Keys.isBelow(rows.getLast().key(), end)) {
+        to = rows.size();
+      } else {
+        while (Keys.isBelow(rows.get(to).key(), end)) {
+          to++;
+        }
       }
       if (!update(child, level - 1, rows.subList(from, to), changes)) {
-        changes.add(new Row(load(branch).keyOf(child), null));
+        changes.add(new Row(copyOf(branch).keyOf(child), null));
       }
     }
     return changes;
@@ -113,8 +126,8 @@ final class Tree {
 
   private boolean rewrite(int number, int level, List<Row> changes, List<Row> forParent)
       throws Pages.FullException {
-    PageReader old = load(number);
-    writer.start(number, level > 0, generation, fillBytes(number, old, changes), forParent);
+    PageReader old = copyOf(number);
+    writer.start(number, level > 0, fillBytes(number, old, changes), forParent);
     old.first();
     for (Row change : changes) {
       while (old.compareKey(change.key()) < 0) {
@@ -132,7 +145,7 @@ final class Tree {
       copyEntry(old);
     }
     if (writer.isEmpty()) {
-      pages.free(number, generation);
+      pages.free(number);
       return false;
     }
     writer.finish();
@@ -174,11 +187,11 @@ final class Tree {
   private void newRoot(int level) throws Pages.FullException {
     root = pages.allocate();
     height = level;
-    writer.start(root, level > 0, generation, PageWriter.FULL, List.of());
+    writer.start(root, level > 0, PageWriter.FULL, List.of());
     writer.finish();
   }
 
-  private PageReader load(int number) {
+  private PageReader copyOf(int number) {
     pages.read(number, reader.page);
     return reader;
   }

@@ -38,6 +38,8 @@ public final class AppliedState {
    */
   private final Object applyLock = new Object();
 
+  private volatile boolean warmingUp = true;
+
   /** The sessions and totals from which a new leader starts to decide. */
   public record Handover(Totals totals, SessionTable sessions) {}
 
@@ -51,9 +53,10 @@ public final class AppliedState {
       long pageBytes = cacheBytes / 3;
       this.rowCache = new RowCache(cacheBytes - pageBytes, position.totals().objects());
       this.pageCache = new PageCache(pageBytes, position.totals().objects());
-      this.resident = new ResidentRows(residentBytes, rowCache.maxObjects());
+      this.resident = new ResidentRows(residentBytes, rowCache.maxObjects(), store::splits);
       this.journal = new SessionJournal(rows, position.journalRows());
-      this.views = new Views(new View(position, rows, census.gaps(), null));
+      resident.startIfDue(position.totals().objects());
+      this.views = new Views(viewOf(position, rows));
     } catch (RuntimeException e) {
       rows.close();
       store.close();
@@ -67,6 +70,11 @@ public final class AppliedState {
 
   public Views views() {
     return views;
+  }
+
+  /** Whether the copy that was begun when the store was opened is still being filled. */
+  public boolean isWarmingUp() {
+    return warmingUp;
   }
 
   /** Returns a row through the cache, or null if it is absent. May wait for the disk. */
@@ -113,7 +121,7 @@ public final class AppliedState {
     }
   }
 
-  /** Takes a step towards complete {@link ResidentRows}, and returns false if none was due. */
+  /** Takes a step towards whole {@link ResidentRows}; false if none was due. Any thread. */
   public boolean buildResident() {
     ResidentRows.Step step;
     View acquired;
@@ -131,10 +139,7 @@ public final class AppliedState {
       if (views.isClosed() || !resident.finish(step, views.position().totals().objects())) {
         return false;
       }
-      if (resident.view() != null) {
-        pageCache.forget();
-        publish(views.position());
-      }
+      publish(views.position());
       return true;
     }
   }
@@ -148,7 +153,7 @@ public final class AppliedState {
       StoreView rows = views.isClosed() ? null : store.lastingView();
       return rows == null
           ? null
-          : views.adopt(new View(views.position(), rows, census.gaps(), resident.view()));
+          : views.adopt(viewOf(views.position(), rows));
     }
   }
 
@@ -190,8 +195,20 @@ public final class AppliedState {
   }
 
   private void publish(Position position) {
-    rowCache.keepBucketsOnly(resident.view() != null, position.index());
-    views.publish(new View(position, store.view(), census.gaps(), resident.view()));
+    views.publish(viewOf(position, store.view()));
+  }
+
+  /** Also tells the caches whether readers will look for objects in them. */
+  private View viewOf(Position position, StoreView rows) {
+    View view = new View(position, rows, census.gaps(), resident.view());
+    rowCache.keepBucketsOnly(view.isAllCopied(), position.index());
+    if (view.isAllCopied()) {
+      pageCache.forget();
+    }
+    if (!view.isPartlyCopied()) {
+      warmingUp = false;
+    }
+    return view;
   }
 
   private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {

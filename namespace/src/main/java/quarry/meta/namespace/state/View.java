@@ -43,6 +43,21 @@ public final class View implements AutoCloseable {
     return resident;
   }
 
+  /** Whether the copy in memory lacks nothing, so that the caches have nothing to add. */
+  public boolean isAllCopied() {
+    return resident != null && resident.isWhole();
+  }
+
+  /** Whether a copy in memory has been begun, and still lacks some rows. */
+  public boolean isPartlyCopied() {
+    return resident != null && !resident.isWhole();
+  }
+
+  /** Whether to look for a key in the copy in memory, and not in the caches. */
+  public boolean isCopied(byte[] key) {
+    return resident != null && resident.covers(key);
+  }
+
   /** Returns the buckets and objects from wherever is fastest. */
   public StoreView rows() {
     return rows;

@@ -34,7 +34,7 @@ class ResidentRowsTest {
   void everyGenerationAgreesWithTheStoreAsTheTreeGrowsAndShrinks(@ForAll long seed) {
     Random random = new Random(seed);
     MemoryStore model = new MemoryStore();
-    ResidentRows resident = new ResidentRows(1 << 28, 0);
+    ResidentRows resident = new ResidentRows(1 << 28, 0, _ -> List.of());
     int padding = random.nextInt(3) * 500;
     apply(model, resident, puts(random, padding, 2500));
     List<Moment> moments = new ArrayList<>();
@@ -57,9 +57,76 @@ class ResidentRowsTest {
     compare(moments.getLast(), random, padding);
   }
 
+  /** A step that has begun, and the stored rows at that moment. */
+  private record Begun(ResidentRows.Step step, StoreView stored) {}
+
+  @Property(tries = 20)
+  void aTreeThatIsFilledInAnyOrderBesideWritesAlwaysAgreesWithTheStore(@ForAll long seed) {
+    Random random = new Random(seed);
+    MemoryStore model = new MemoryStore();
+    int ranges = 2 + random.nextInt(6);
+    ResidentRows resident = new ResidentRows(1 << 28, 0, _ -> model.splits(ranges));
+    int padding = random.nextInt(2) * 300;
+    apply(model, resident, puts(random, padding, 15_000));
+    List<Begun> begun = new ArrayList<>();
+    List<Moment> moments = new ArrayList<>();
+    do {
+      while (begun.size() < 3) {
+        begun.add(new Begun(requireNonNull(resident.begin(0)), model.view()));
+      }
+      apply(model, resident, deleteRun(model, random, padding, 200));
+      apply(model, resident, puts(random, padding, 1 << random.nextInt(9)));
+      Begun any = begun.remove(random.nextInt(begun.size()));
+      any.step.read(any.stored);
+      resident.finish(any.step, 0);
+      moments.add(new Moment(requireNonNull(resident.view()), model.view()));
+      compare(moments.getLast(), random, padding);
+      compare(moments.get(random.nextInt(moments.size())), random, padding);
+    } while (!moments.getLast().resident.isWhole());
+
+    StoreView whole = moments.getLast().resident.over(model.view(), Integer.MAX_VALUE);
+    assertThat(walk(whole, START, END, null)).isEqualTo(walk(model.view(), START, END, null));
+    resident.close();
+  }
+
+  @Test
+  void thePartThatHasBeenCopiedNeedsNoStore() {
+    ResidentRows resident = new ResidentRows(1 << 24, 0, _ -> List.of(number(3000)));
+    apply(store, resident, numbered(0, 5000, new byte[50]));
+    for (ResidentRows.Step step : Arrays.asList(resident.begin(5000), resident.begin(5000))) {
+      requireNonNull(step).read(store.view());
+      resident.finish(step, 5000);
+    }
+
+    ResidentView view = requireNonNull(resident.view());
+    StoreView alone = view.over(new MemoryStore().view(), 9999);
+
+    assertThat(view.isWhole()).isFalse();
+    assertThat(walk(alone, START, END, null)).hasSize(1000);
+    assertThat(walk(alone, number(3000), END, null)).hasSize(1000);
+    assertThat(walk(view.over(store.view(), 9999), START, END, null)).hasSize(5000);
+    resident.close();
+  }
+
+  @Test
+  void aStepThatOutlivesItsTreeAddsNothingToTheNext() {
+    ResidentRows resident = new ResidentRows(1 << 24, 0, store::splits);
+    apply(store, resident, numbered(0, 10, new byte[50]));
+    ResidentRows.Step late = requireNonNull(resident.begin(10));
+    late.read(store.view());
+    resident.close();
+    apply(store, resident, numbered(0, 10, null));
+    buildFully(resident, 0);
+
+    assertThat(resident.finish(late, 0)).isFalse();
+    assertThat(walk(requireNonNull(resident.view()).over(store.view(), 9), START, END, null))
+        .isEmpty();
+    resident.close();
+  }
+
   @Test
   void aCurrentTreeNeedsNoStore() {
-    ResidentRows resident = new ResidentRows(1 << 24, 0);
+    ResidentRows resident = new ResidentRows(1 << 24, 0, store::splits);
     apply(store, resident, numbered(0, 5000, new byte[50]));
     buildFully(resident, 5000);
     apply(store, resident, numbered(4000, 9000, new byte[70]));
@@ -74,7 +141,7 @@ class ResidentRowsTest {
 
   @Test
   void deletedRowsMakeRoomAndTooManyRowsEndTheTreeUntilTheyAreGone() {
-    ResidentRows resident = new ResidentRows(4 << 20, 0);
+    ResidentRows resident = new ResidentRows(4 << 20, 0, store::splits);
     buildFully(resident, 0);
     for (int from = 0; from < 50_000; from += 1000) {
       apply(store, resident, numbered(from, from + 1000, new byte[500]));
@@ -170,8 +237,10 @@ class ResidentRowsTest {
   }
 
   private static List<Row> numbered(int from, int to, byte @Nullable [] value) {
-    return IntStream.range(from, to)
-        .mapToObj(i -> new Row(Keys.numbered(Keys.OBJECT, i), value))
-        .toList();
+    return IntStream.range(from, to).mapToObj(i -> new Row(number(i), value)).toList();
+  }
+
+  private static byte[] number(int number) {
+    return Keys.numbered(Keys.OBJECT, number);
   }
 }

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,8 @@ public final class ThreadPlacement {
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
 
+  private static final String COMPILER = "C2 Compiler";
+
   private record Priority(int niceness, @Nullable Policy onListener, List<String> namePrefixes) {}
 
   /** The first that matches counts. */
@@ -37,7 +40,7 @@ public final class ThreadPlacement {
           new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(
-              7, null, List.of("rocksdb:", "store-write", "C2 Compiler", "G1 Conc", "scan")),
+              7, null, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           // Nor is the end of each disk read worth an interrupt and a switch of threads.
           new Priority(3, Policy.BATCH, List.of("read-")));
@@ -62,16 +65,21 @@ public final class ThreadPlacement {
    * @param loopsToPin how many request loops there are, on a listener, and 0 on a voter, which
    *     leaves them free. They are also left free if the process may run on more cores than that,
    *     as under a container's CPU quota.
+   * @param warmingUp while true, the compiler keeps its priority. The cores are then full, and
+   *     everything else runs slowly until it has been compiled
    */
-  public static void start(int loopsToPin) {
-    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin));
+  public static void start(int loopsToPin, BooleanSupplier warmingUp) {
+    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin, warmingUp));
   }
 
-  private static void run(int loopsToPin) {
+  private static void run(int loopsToPin, BooleanSupplier warmingUp) {
     try {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
+        if (warmingUp.getAsBoolean()) {
+          live.removeIf(thread -> nameOf(thread).startsWith(COMPILER));
+        }
         for (int thread : live) {
           if (!known.contains(thread)) {
             placement.place(thread, nameOf(thread));

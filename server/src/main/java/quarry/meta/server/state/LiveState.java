@@ -63,6 +63,11 @@ public final class LiveState implements AutoCloseable {
     return namespace().appliedIndex();
   }
 
+  /** See {@link Namespace#isWarmingUp}. */
+  public boolean isWarmingUp() {
+    return namespace().isWarmingUp();
+  }
+
   /** May wait for the disk. */
   public Reply read(Request request) {
     try {

@@ -2,6 +2,7 @@ package quarry.meta.server.status;
 
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
@@ -18,10 +19,12 @@ import quarry.meta.protocol.wire.VoterStatus;
 public final class StatusReporter {
   private final String clusterId;
   private final Replica replica;
+  private final BooleanSupplier warmingUp;
 
-  public StatusReporter(String clusterId, Replica replica) {
+  public StatusReporter(String clusterId, Replica replica, BooleanSupplier warmingUp) {
     this.clusterId = clusterId;
     this.replica = replica;
+    this.warmingUp = warmingUp;
   }
 
   long appliedIndex() {
@@ -70,7 +73,9 @@ public final class StatusReporter {
   private String readProblem(ReplicaStatus status) {
     NodeInfo self = status.self();
     if (replica.gate().isServing()) {
-      return "";
+      return warmingUp.getAsBoolean()
+          ? "It answers slowly until it has copied its records into memory. No action is needed."
+          : "";
     }
     if (self.getCatchingUp()) {
       return "It is copying a checkpoint from another node. No action is needed.";
