@@ -92,15 +92,9 @@ public final class Namespace implements AutoCloseable {
     return view != null && view.isAllCopied();
   }
 
-  /** Returns whether a copy in memory has been begun, and still lacks some rows. */
-  public boolean isFilling() {
-    View view = state.views().peek();
-    return view != null && view.isPartlyCopied();
-  }
-
   /**
-   * As {@link #isFilling}, but only for a copy that was begun on opening. Later ones follow from
-   * writes, and so are made by all listeners at once.
+   * Returns whether a copy in memory was begun on opening, and still lacks some rows. Later copies
+   * do not count: they follow from writes, so all listeners make them at once.
    */
   public boolean isWarmingUp() {
     return state.isWarmingUp();

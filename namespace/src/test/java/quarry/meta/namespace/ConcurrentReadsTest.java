@@ -18,7 +18,10 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 
-/** Readers fill the caches, or the copy in memory, while one thread applies. Every answer must fit the index it names. */
+/**
+ * Readers fill the caches, or the copy in memory, while one thread applies. Every answer must fit
+ * the index it names.
+ */
 class ConcurrentReadsTest {
   private static final int KEYS = 8;
   private static final int WRITES = 20_000;

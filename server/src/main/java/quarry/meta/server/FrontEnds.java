@@ -49,7 +49,8 @@ final class FrontEnds {
     this.host = host;
     this.lifetime = lifetime;
     Replica replica = host.replica;
-    StatusReporter reporter = new StatusReporter(config.clusterId(), replica, host.state::isWarmingUp);
+    StatusReporter reporter =
+        new StatusReporter(config.clusterId(), replica, host.state::isWarmingUp);
     RequestCounters counters = new RequestCounters();
     ReadWorkers workers = lifetime.keep(new ReadWorkers());
     discovery = new Discovery(replica, config.self());

@@ -92,7 +92,8 @@ public final class Node {
 
   private static void run(Node node, boolean trustDisk) throws IOException {
     Sizing sizing = new Sizing(node.firstConfig);
-    ThreadPlacement.start(sizing.isVoter() ? 0 : sizing.requestLoops(), () -> node.warmingUp.getAsBoolean());
+    ThreadPlacement.start(
+        sizing.isVoter() ? 0 : sizing.requestLoops(), () -> node.warmingUp.getAsBoolean());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

@@ -49,7 +49,8 @@ public final class ResidentView {
    * Returns the buckets and objects, read from memory where possible. Closing the result does
    * nothing.
    *
-   * @param stored the same rows, for ranges not yet copied, pages that have changed since, and values too long for a page
+   * @param stored the same rows, for ranges not yet copied, pages that have changed since, and
+   *     values too long for a page
    * @param maxLeaves a cursor also turns to {@code stored} after visiting this many pages
    */
   public StoreView over(StoreView stored, int maxLeaves) {

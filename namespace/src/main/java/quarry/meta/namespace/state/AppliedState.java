@@ -151,9 +151,7 @@ public final class AppliedState {
   public @Nullable View acquireLasting() {
     synchronized (applyLock) {
       StoreView rows = views.isClosed() ? null : store.lastingView();
-      return rows == null
-          ? null
-          : views.adopt(viewOf(views.position(), rows));
+      return rows == null ? null : views.adopt(viewOf(views.position(), rows));
     }
   }
 
@@ -205,7 +203,7 @@ public final class AppliedState {
     if (view.isAllCopied()) {
       pageCache.forget();
     }
-    if (!view.isPartlyCopied()) {
+    if (view.resident() == null || view.isAllCopied()) {
       warmingUp = false;
     }
     return view;

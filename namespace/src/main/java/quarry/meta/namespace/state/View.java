@@ -48,11 +48,6 @@ public final class View implements AutoCloseable {
     return resident != null && resident.isWhole();
   }
 
-  /** Whether a copy in memory has been begun, and still lacks some rows. */
-  public boolean isPartlyCopied() {
-    return resident != null && !resident.isWhole();
-  }
-
   /** Whether to look for a key in the copy in memory, and not in the caches. */
   public boolean isCopied(byte[] key) {
     return resident != null && resident.covers(key);

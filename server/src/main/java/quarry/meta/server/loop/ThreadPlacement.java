@@ -39,8 +39,7 @@ public final class ThreadPlacement {
           // Work that can wait for a minute gets only what reads leave.
           new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(
-              7, null, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
+          new Priority(7, null, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           // Nor is the end of each disk read worth an interrupt and a switch of threads.
           new Priority(3, Policy.BATCH, List.of("read-")));

@@ -41,7 +41,6 @@ final class ReadPath {
   private final Consumer<Read> toStats;
   private final Consumer<Read> toLists;
   private final Consumer<Read> toScans;
-  private final Consumer<Read> whileFilling;
   private final Consumer<Read> toChanges;
   private final Consumer<Read> serve = this::serve;
   private final Runnable answerTask = this::answerFromMemory;
@@ -65,18 +64,11 @@ final class ReadPath {
         new ReadBatcher(
                 loop, workers.lists(), sized(LISTS_PER_BATCH, workers), state::read, counters)
             ::add;
-    this.whileFilling =
-        new ReadBatcher(loop, workers.whileFilling(), sized(STATS_PER_BATCH, workers), state::read, counters)
-            ::add;
     this.toScans = new ReadBatcher(loop, workers.scans(), () -> 1, state::read, counters)::add;
     this.toChanges = read -> parts.changes().read(read.request().getReadChanges(), read.done());
   }
 
   void read(Request request, Consumer<Reply> done) {
-    if (REFUSE && (request.hasStat() || request.hasListObjects()) && state.namespace().isFilling()) {
-      done.accept(Replies.unavailable("this node is copying its records into memory"));
-      return;
-    }
     // A cursor beyond this node forces a check, which shows whether it is beyond the cluster too.
     long needed = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());
     parked.admit(new Read(request, done, gate.ticketFor(boundOf(request), needed), serve));
@@ -146,18 +138,11 @@ final class ReadPath {
     Share share = shareOf(read);
     switch (read.request().getOperationCase()) {
       case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN ->
-          pass(read, share == null ? null : share.stats, unlessFilling(toStats));
+          pass(read, share == null ? null : share.stats, toStats);
       case READ_CHANGES -> pass(read, share == null ? null : share.changes, toChanges);
       case SCAN -> pass(read, share == null ? null : share.scans, toScans);
-      default -> pass(read, share == null ? null : share.lists, unlessFilling(toLists));
+      default -> pass(read, share == null ? null : share.lists, toLists);
     }
-  }
-
-  private static final int QUEUE = Integer.getInteger("fq", 0);
-  private static final boolean REFUSE = Boolean.getBoolean("refuse");
-
-  private Consumer<Read> unlessFilling(Consumer<Read> workers) {
-    return QUEUE > 0 && state.namespace().isFilling() ? whileFilling : workers;
   }
 
   private static @Nullable Share shareOf(Read read) {

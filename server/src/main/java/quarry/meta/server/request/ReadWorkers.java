@@ -27,16 +27,9 @@ public final class ReadWorkers implements AutoCloseable {
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
   private final ExecutorService changes = pool("changes", Math.clamp(CORES / 2, 1, 4), 1024, 4);
 
-  private final ThreadPoolExecutor whileFilling =
-      pool("read-filling", Integer.getInteger("ft", CORES), Math.max(1, Integer.getInteger("fq", 0)), 4);
-
-  Executor whileFilling() {
-    return whileFilling;
-  }
-
   /** Whether more stats or lists are waiting than their threads could start. Any thread may ask. */
   boolean isBehind() {
-    return isBehind(stats) || isBehind(lists) || isBehind(whileFilling);
+    return isBehind(stats) || isBehind(lists);
   }
 
   /** A shorter queue means little, since every task lies there until an idle thread has woken. */
@@ -64,7 +57,6 @@ public final class ReadWorkers implements AutoCloseable {
   public void close() {
     stats.shutdownNow();
     lists.shutdownNow();
-    whileFilling.shutdownNow();
     scans.shutdownNow();
     changes.shutdownNow();
   }

@@ -22,7 +22,7 @@ public final class WarmUp implements AutoCloseable {
   public WarmUp(LiveState state, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
     start(() -> state.namespace().warmUp(), IDLE_MS);
-    int threads = Integer.getInteger("fillers", Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS));
+    int threads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS);
     for (int i = 1; i < threads; i++) {
       start(() -> state.namespace().fill(), HELPER_IDLE_MS);
     }
