@@ -65,3 +65,30 @@ We tried having each voter decide 1,600 writes against a scratch namespace when 
 then took 77 to 369 ms, which is no different, and it was removed. Class-loading logs showed the time spread over Raft's
 leader code, the first reads and the first proposal, with no single step to warm. It may deserve another try on an idle
 machine.
+
+## Choosing a listener
+
+The client took the less loaded of two listeners. Reads leave in bursts, so both were usually idle, and the choice was
+random. Yet on separate machines a client's median with one listener was 4.1 ms and with another 6.9, and the slow ones made the p99.
+
+A scratch build switched settings every five seconds at 400,000 reads/s, with twenty listeners asking the voters directly.
+The cost of a node is its mean latency times (256 + reads owed). Each figure is the median of 12 or 16 seconds, and only
+rows of one run can be compared.
+
+| Run | Choice | Read p50, p99 (ms) |
+|---|---|---|
+| First | The less loaded of two | 5.9, 13.7 |
+| | The cheaper of two | 5.9, 13.4 |
+| | **The cheapest of four** | 5.5, 11.2 |
+| Second | The cheapest of four | 5.6, 10.4 |
+| | The cheapest of all twenty, with more frequent checks | 5.0, 12.9 |
+| | Of four, and hedging at 1.3 times the mean, up to one read in ten | 5.6, 10.3 |
+
+Comparing all gave the best median and a worse p99. We take it that with reads on a few nodes, one node's hiccup is more than 1% of them. The
+early hedge lowered only the slowest read, from 25 to 19 ms, and was again left out. Kept in 9d0e401.
+
+## A backlog buried the leader
+
+A script paused all five voters for 2 s by mistake, ten times. That is past the lag limit, so every listener and
+follower refused, and the leader was the first to serve again. Followers that stand in had a limit of 64 reads; the
+leader had none, and got the whole backlog. 681,000 reads timed out there, and writes took up to 5 s. It now has the same limit (5f20cf7).

@@ -133,6 +133,60 @@ cut took 0.7 and 0.9 s. In those two the machine was 80 to 95% busy, the optimis
 rows that writes are decided on came from the disk, at 10 to 16 MB/s: a follower never reads them. The slowest write of 2.3 s
 once seen when a voter was emptied did not recur (156 ms), and we never traced it.
 
+### The disk, not the machine
+
+We blamed the slow machine, and planned to rank successors by their load. The page cache showed otherwise: these machines
+reclaim pages that go unread, and held 1.4 to 3.4 GB of a 4 GB folder with 10 GB free. A new leader read its rows from the disk, on
+four threads, each taking up to 128 writes in turn. That is also how every leader of two billion keys will read them.
+
+So we dropped the followers' page caches, paused the leader at 400,000 reads/s and 20,000 writes/s, and did that five times a run.
+The voters had started 30 s before.
+
+| Reading rows | Slowest write in each failover (ms) | Seconds after it with a write over 150 ms |
+|---|---|---|
+| 4 threads, a round each | 647, 987, 1,032, 1,090, 664 | 0, 3, 2, 4, 0 |
+| **32 threads, 16 writes each** (355b648) | 750, 782, 836, 721, 578 | 0, 1, 0, 0, 0 |
+| The same, with one optimising compiler thread instead of two | 618, 537, 623, 1,376, 963 | 0, 0, 0, 8, 0 |
+
+The compiler takes a whole core from a first-time leader. With one thread, three failovers were quicker. In the fourth the host kept
+28% of the machine's time from it, so we could not tell, and left the JVM's default. Ranking successors was not built.
+The leader also used to get a whole backlog of reads ([client.md](client.md#a-backlog-buried-the-leader)), which may have been
+part of the 3 s.
+
+## A third round on checks
+
+The machines were quicker at first, with a round trip of 1.5 ms, and half as slow again twenty minutes later. Settings
+changed every five seconds; each row is the median of 12 or 16 seconds.
+
+| Run | Setting | Read p50, p99 | Write p50, p99 |
+|---|---|---|---|
+| First | The follower gathers | 6.3, 11.7 | 7.4, 10.8 |
+| | Direct, 8,000 probes/s | 5.7, 11.8 | 7.7, 14.9 |
+| | 16,000, asking all five | 5.0, 10.0 | 8.3, 11.8 |
+| | The same, with entries 4 ms apart instead of 2, and three checks a round trip | 5.0, 10.4 | 12.2, 18.2 |
+| Second | Direct, asking all five, 1.5 ms between a listener's checks | 5.9, 15.9 | 9.4, 17.3 |
+| | The same on average, but four may be saved up | 5.9, 13.7 | 10.1, 17.0 |
+| Third | The follower gathers, as was the default under this load | 7.4, 15.3 | 7.8, 11.6 |
+| | The same, and clients [prefer quick listeners](client.md#choosing-a-listener) | 6.7, 12.7 | 7.9, 11.4 |
+| | **Direct, 8,000 a second, saved up; quick listeners** | 5.6, 10.6 | 8.2, 13.0 |
+| | The same, and clients gather writes for 2 ms | 5.6, 10.4 | 8.7, 13.0 |
+| Fourth, slow machines | The follower gathers | 9.2, 17.2 | 9.3, 15.2 |
+| | Direct | 7.5, 14.9 | 10.2, 17.0 |
+| | Direct, and the generator holds requests for 0.25 ms instead of 1 | 7.5, 15.6 | 11.0, 18.5 |
+
+More probes do not keep helping: at about 13,000 a second a check took 2.3 ms instead of 1.5. Direct asking ran well with the leader's
+machine 55 to 70% busy, so the leader now calls itself busy above 75%, and calm below 60%, leaving out work at a lowered priority.
+
+We also thought about leaving the leader out of a check, by asking any majority for its last entry. A read would then wait for an
+uncommitted entry to commit, which costs more than the leader's queue. Clients that ask the voters themselves would save a round
+trip, but the voters' work would grow with the clients. Neither was built.
+
+## The capped link
+
+With the leader's link capped at 160 Mbit/s, write p99 rose to 88 ms only while a history was recorded. Counting the leader's bytes by
+peer showed why. The history's clients call every node by name, and drew up to 5.5 MB/s from the leader, in bursts, beside
+9 MB/s for the followers. Listeners and mirrors drew next to nothing. The client library reads from the leader only when no other node serves.
+
 ## Filling small listeners
 
 While the log still reaches back to its first entry, an empty listener replays it instead of copying a checkpoint. That
