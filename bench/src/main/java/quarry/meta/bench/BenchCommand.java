@@ -25,6 +25,7 @@ import quarry.meta.bench.load.Sessions;
 import quarry.meta.bench.load.Workload;
 import quarry.meta.bench.report.Result;
 import quarry.meta.bench.report.Totals;
+import quarry.meta.client.routing.RoutingOptions;
 
 /** {@code quarry-meta bench}. Its options are stable, so that versions can be compared. */
 @Command(
@@ -93,6 +94,12 @@ public final class BenchCommand implements Callable<Integer> {
   int connections = 200;
 
   @Option(
+      names = "--max-listeners",
+      paramLabel = "N",
+      description = "How many listeners each I/O thread reads from. Default: 24.")
+  int maxListeners = RoutingOptions.DEFAULT_MAX_LISTENERS;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description =
@@ -110,7 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
     PrintWriter err = command.commandLine().getErr();
     Plan plan = plan();
     try (LedgerviewTables ledgerview = loadOnly ? null : target.openLedgerview();
-        Clients clients = new Clients(target.builder(), connections, ioThreads())) {
+        Clients clients = new Clients(target.builder(), connections, maxListeners, ioThreads())) {
       Sessions sessions = clients.sessions();
       Totals loaded = new Loader(plan.dataset(), sessions, err::println).loadOrAwait(plan.shard());
       if (loadOnly) {
@@ -157,6 +164,7 @@ public final class BenchCommand implements Callable<Integer> {
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
     requireRange("--warm-up", Objects.requireNonNullElse(warmUp, 0), 0, MAX_SECONDS);
     requireRange("--connections", connections, 1, 60_000);
+    requireRange("--max-listeners", maxListeners, 1, 60_000);
     requireRange("--threads", ioThreads(), 1, 256);
     require(
         Plan.Shard.parse(shard).count() == 1 || loadOnly || startAt != null,

@@ -26,6 +26,7 @@ import quarry.meta.bench.load.Workload;
 import quarry.meta.bench.report.Result;
 import quarry.meta.bench.report.Totals;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.routing.RoutingOptions;
 import quarry.meta.launcher.Child;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
@@ -87,6 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
             new Clients(
                 QuarryClient.builder(file.addresses()),
                 CONNECTIONS,
+                RoutingOptions.DEFAULT_MAX_LISTENERS,
                 Clients.threadsFor(plan.reads()))) {
       Sessions sessions = clients.sessions();
       Totals loaded = new Loader(plan.dataset(), sessions, out::println).loadOrAwait(plan.shard());

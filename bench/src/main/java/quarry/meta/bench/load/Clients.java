@@ -12,9 +12,6 @@ public final class Clients implements AutoCloseable {
   private static final int READER_SESSIONS = 1000;
   private static final int WRITER_SESSIONS = 100;
 
-  /** The most listeners that a client reads from, by default. */
-  private static final int LISTENERS_USED = 24;
-
   /** Half a second of the highest rates. Past it, the client's refusals count as failures. */
   private static final int READS_IN_FLIGHT = 1 << 19;
 
@@ -27,8 +24,12 @@ public final class Clients implements AutoCloseable {
   private final QuarryClient reading;
   private final List<String> readNodes;
 
-  /** Opens at least {@code connections} for reads, spread over the nodes that serve them. */
-  public Clients(QuarryClient.Builder cluster, int connections, int ioThreads) {
+  /**
+   * Opens at least {@code connections} for reads, spread over the nodes that serve them.
+   *
+   * @param maxListeners how many of those nodes each I/O thread reads from
+   */
+  public Clients(QuarryClient.Builder cluster, int connections, int maxListeners, int ioThreads) {
     writing = cluster.build();
     var directory = writing.admin().directory();
     List<NodeAddress> serving =
@@ -36,10 +37,11 @@ public final class Clients implements AutoCloseable {
             ? directory.getListenersList()
             : directory.getVotersList();
     readNodes = serving.stream().map(NodeAddress::getAddress).toList();
-    int nodes = Math.clamp(readNodes.size(), 1, LISTENERS_USED);
+    int nodes = Math.clamp(readNodes.size(), 1, maxListeners);
     reading =
         cluster
             .ioThreads(ioThreads)
+            .maxListeners(maxListeners)
             .connectionsPerNode(Math.ceilDiv(connections, nodes))
             .maxInFlight(READS_IN_FLIGHT)
             .build();
