@@ -1,9 +1,12 @@
 package quarry.meta.server.status;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
@@ -19,6 +22,9 @@ import quarry.meta.protocol.wire.Reply;
 public final class Discovery {
   /** More than a client uses, and small enough to answer often. */
   private static final int MAX_LISTENERS = 128;
+
+  /** At most one listener in this many is spared reads for the sake of those below it. */
+  private static final int SPARE_ONE_IN = 8;
 
   private static final Reply NO_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not ready to take writes");
@@ -60,13 +66,30 @@ public final class Discovery {
       directory.setLeader(addressOf(status.leader()));
     }
     status.voters().forEach(voter -> directory.addVoters(addressOf(voter)));
-    List<NodeInfo> serving = new ArrayList<>(replica.directory());
-    serving.removeIf(node -> node.getRole() != NodeInfo.Role.LISTENER || !node.getServing());
+    List<NodeInfo> serving = readNodes(replica.directory());
     Collections.shuffle(serving);
     for (NodeInfo node : serving.subList(0, Math.min(serving.size(), MAX_LISTENERS))) {
       directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress())));
     }
     return directory.build();
+  }
+
+  /**
+   * The listeners to offer. Those that feed other relays answer soonest and so would draw the most
+   * reads, yet every check below them waits for their time. They are left out while they are few.
+   */
+  static List<NodeInfo> readNodes(List<NodeInfo> directory) {
+    Set<String> parents = directory.stream().map(NodeInfo::getParentId).collect(toSet());
+    Set<String> grandparents =
+        directory.stream()
+            .filter(node -> parents.contains(node.getId()))
+            .map(NodeInfo::getParentId)
+            .collect(toSet());
+    List<NodeInfo> serving = new ArrayList<>(directory);
+    serving.removeIf(node -> node.getRole() != NodeInfo.Role.LISTENER || !node.getServing());
+    List<NodeInfo> lower = new ArrayList<>(serving);
+    lower.removeIf(node -> grandparents.contains(node.getId()));
+    return (serving.size() - lower.size()) * SPARE_ONE_IN <= serving.size() ? lower : serving;
   }
 
   static NodeAddress addressOf(Peer peer) {
