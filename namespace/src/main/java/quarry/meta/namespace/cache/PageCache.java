@@ -46,7 +46,7 @@ public final class PageCache {
    * page from the store, so that changes from now on are noticed.
    */
   public boolean prepareFill(Query query) {
-    boolean admitted = shards.admits(query.key);
+    boolean admitted = shards.of(query.key).admits(query.key);
     if (admitted) {
       watches.watch(query.directory);
     }
@@ -86,16 +86,10 @@ public final class PageCache {
     if (unchangedSince > index) {
       return null;
     }
-    Shards.Shard shard = shards.of(key);
-    synchronized (shard) {
-      return shard.ring.get(key, unchangedSince, index);
-    }
+    return shards.of(key).get(key, unchangedSince, index);
   }
 
   private void put(RowKey key, byte[] page, long index) {
-    Shards.Shard shard = shards.of(key);
-    synchronized (shard) {
-      shard.ring.put(key, page, index);
-    }
+    shards.of(key).fill(key, page, index, () -> true);
   }
 }
