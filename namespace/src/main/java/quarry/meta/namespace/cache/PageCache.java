@@ -46,7 +46,7 @@ public final class PageCache {
    * page from the store, so that changes from now on are noticed.
    */
   public boolean prepareFill(Query query) {
-    boolean admitted = shards.of(query.key).admits(query.key);
+    boolean admitted = shards.admits(query.key);
     if (admitted) {
       watches.watch(query.directory);
     }
@@ -86,10 +86,16 @@ public final class PageCache {
     if (unchangedSince > index) {
       return null;
     }
-    return shards.of(key).get(key, unchangedSince, index);
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      return shard.ring.get(key, unchangedSince, index);
+    }
   }
 
   private void put(RowKey key, byte[] page, long index) {
-    shards.of(key).fill(key, page, index, () -> true);
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      shard.ring.put(key, page, index);
+    }
   }
 }

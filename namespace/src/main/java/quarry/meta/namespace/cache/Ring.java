@@ -10,8 +10,7 @@ import quarry.meta.namespace.codec.RowKey;
 /**
  * Entries in a ring, in which the newest overwrites the oldest, and a set-associative table that
  * points into it. A hit on an entry that is near its end copies it to the front, so hot ones stay.
- * Each entry has the log index from which it holds. Only {@link #peek} and the touches may
- * overlap a change.
+ * Each entry has the log index from which it holds. Not thread-safe.
  */
 final class Ring {
   private static final VarHandle LONG =
@@ -38,9 +37,6 @@ final class Ring {
 
   /** Remembers about four times as many keys as it holds. */
   private static final int MISSES_PER_SLOT = 2;
-
-  /** What {@link #peek} returns if only {@link #get} can answer. Compared by identity. */
-  static final byte[] UNSURE = new byte[0];
 
   private final int capacity;
   private final int sets;
@@ -72,27 +68,16 @@ final class Ring {
     }
     long position = slots[slot] & POSITION_MASK;
     int entry = offset(position);
-    byte[] value = valueAt(entry, key, minIndex, maxIndex);
-    if (value != null && isNearItsEnd(position)) {
-      append(slot, key, value, (long) LONG.get(ring, entry));
-    }
-    return value;
-  }
-
-  /**
-   * As {@link #get}, but changes nothing. If a change overlaps it, the result is meaningless and
-   * must be dropped, but nothing is thrown.
-   */
-  byte @Nullable [] peek(RowKey key, long minIndex, long maxIndex) {
-    int slot = find(key);
-    if (slot < 0) {
+    long index = (long) LONG.get(ring, entry);
+    if (index < minIndex || index > maxIndex) {
       return null;
     }
-    long position = slots[slot] & POSITION_MASK;
-    int entry = offset(position);
-    return isNearItsEnd(position) || !hasRoom(entry, key)
-        ? UNSURE
-        : valueAt(entry, key, minIndex, maxIndex);
+    int start = entry + HEADER + key.bytes().length;
+    byte[] value = Arrays.copyOfRange(ring, start, start + valueLength(entry));
+    if (head - position > capacity - capacity / 4) {
+      append(slot, key, value, index);
+    }
+    return value;
   }
 
   /**
@@ -211,32 +196,10 @@ final class Ring {
     System.arraycopy(value, 0, ring, entry + HEADER + key.bytes().length, value.length);
   }
 
-  private byte @Nullable [] valueAt(int entry, RowKey key, long minIndex, long maxIndex) {
-    long index = (long) LONG.get(ring, entry);
-    if (index < minIndex || index > maxIndex) {
-      return null;
-    }
-    int start = entry + HEADER + key.bytes().length;
-    int length = valueLength(entry);
-    return length < 0 || length > capacity - start
-        ? UNSURE
-        : Arrays.copyOfRange(ring, start, start + length);
-  }
-
-  /** Whether an entry with this key could lie there. */
-  private boolean hasRoom(int entry, RowKey key) {
-    return entry >= 0 && entry <= capacity - HEADER - key.bytes().length;
-  }
-
-  private boolean isNearItsEnd(long position) {
-    return head - position > capacity - capacity / 4;
-  }
-
   private boolean holds(int entry, RowKey key) {
     int start = entry + HEADER;
     int length = key.bytes().length;
-    return hasRoom(entry, key)
-        && (int) INT.get(ring, entry + KEY_LENGTH) == length
+    return (int) INT.get(ring, entry + KEY_LENGTH) == length
         && Arrays.equals(ring, start, start + length, key.bytes(), 0, length);
   }
 

@@ -53,17 +53,20 @@ public final class RowCache {
    * #valueOf}. The index must have been published.
    */
   public byte @Nullable [] get(RowKey key, long index) {
-    return shards.of(key).get(key, 0, index);
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      return shard.ring.get(key, 0, index);
+    }
   }
 
   /** Brings the entries of many keys into the processor's cache together, which is faster. */
   public void prefetch(List<RowKey> keys) {
     long sum = 0;
     for (RowKey key : keys) {
-      sum += shards.of(key).unlockedRing().touchSlots(key);
+      sum += shards.of(key).ring.touchSlots(key);
     }
     for (RowKey key : keys) {
-      sum += shards.of(key).unlockedRing().touchEntry(key);
+      sum += shards.of(key).ring.touchEntry(key);
     }
     touched = sum;
   }
@@ -73,15 +76,23 @@ public final class RowCache {
     return cached.length == 0 ? null : cached;
   }
 
-  /** Notes a reader's miss, and returns whether the row is worth a {@link #fill}. A bucket always is, since
-   * they are few and every read of an absent key needs one. */
+  /**
+   * Notes a reader's miss, and returns whether the row is worth a {@link #fill}. A bucket always
+   * is, since they are few and every read of an absent key needs one.
+   */
   public boolean admits(RowKey key) {
-    return key.bytes()[0] != Keys.OBJECT || shards.of(key).admits(key);
+    return key.bytes()[0] != Keys.OBJECT || shards.admits(key);
   }
 
   /** Offers what the store held at {@code index}. */
   public void fill(RowKey key, byte @Nullable [] value, long index) {
-    shards.of(key).fill(key, value == null ? ABSENT : value, index, () -> keeps(key));
+    Shards.Shard shard = shards.of(key);
+    synchronized (shard) {
+      // A later change may have been to this key, and have found no entry to correct.
+      if (shard.lastChangeIndex <= index && keeps(key)) {
+        shard.ring.put(key, value == null ? ABSENT : value, index);
+      }
+    }
     if (!filled) {
       filled = true;
     }
@@ -119,9 +130,13 @@ public final class RowCache {
       prefetch(effects.stream().map(Effect::key).toList());
     }
     for (Effect effect : effects) {
-      if (keeps(effect.key())) {
-        byte[] after = effect.after();
-        shards.of(effect.key()).change(effect.key(), after == null ? ABSENT : after, index);
+      if (!keeps(effect.key())) {
+        continue;
+      }
+      Shards.Shard shard = shards.of(effect.key());
+      synchronized (shard) {
+        shard.lastChangeIndex = index;
+        shard.ring.replace(effect.key(), effect.after() == null ? ABSENT : effect.after(), index);
       }
     }
   }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * Spreads keys over {@link Shard}s. Their rings are a few large arrays, so the collector has
+ * Spreads keys over locked {@link Ring}s. Those are a few large arrays, so the collector has
  * nothing to trace.
  *
  * <p>The rings grow with the namespace, not with reads. A small namespace then takes little memory,
@@ -19,6 +19,18 @@ final class Shards {
 
   private static final int MAX_SHARD_BYTES = 1 << 30;
   private static final int FIRST_SHARD_BYTES = 16 << 10;
+
+  /** Its fields are guarded by its monitor. */
+  static final class Shard {
+    Ring ring;
+
+    /** The newest index at which any key of this shard changed. */
+    long lastChangeIndex;
+
+    Shard(Ring ring) {
+      this.ring = ring;
+    }
+  }
 
   private final Shard[] shards;
   private final int bytesPerSlot;
@@ -43,6 +55,14 @@ final class Shards {
     return shards[(int) key.hash() & (shards.length - 1)];
   }
 
+  /** See {@link Ring#admits}. */
+  boolean admits(RowKey key) {
+    Shard shard = of(key);
+    synchronized (shard) {
+      return shard.ring.admits(key);
+    }
+  }
+
   /** Enlarges at most one shard, which starts again empty. On the apply thread. */
   void growTowards(long wantedBytes) {
     if (grown == shards.length && shardBytesFor(wantedBytes) > shardBytes) {
@@ -50,7 +70,7 @@ final class Shards {
       grown = 0;
     }
     if (grown < shards.length) {
-      shards[grown++].restart(new Ring(shardBytes, bytesPerSlot), 0);
+      resize(shards[grown++], shardBytes);
     }
   }
 
@@ -59,14 +79,24 @@ final class Shards {
     shardBytes = shardBytesFor(0);
     grown = shards.length;
     for (Shard shard : shards) {
-      shard.restart(new Ring(shardBytes, bytesPerSlot), index);
+      synchronized (shard) {
+        shard.lastChangeIndex = index;
+        resize(shard, shardBytes);
+      }
     }
   }
 
   /** Gives the memory back, so that a successor can have it. */
   void clear() {
     for (Shard shard : shards) {
-      shard.restart(new Ring(0, bytesPerSlot), 0);
+      resize(shard, 0);
+    }
+  }
+
+  private void resize(Shard shard, int bytes) {
+    Ring ring = new Ring(bytes, bytesPerSlot);
+    synchronized (shard) {
+      shard.ring = ring;
     }
   }
 
