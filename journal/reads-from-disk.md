@@ -93,6 +93,52 @@ backlog now means more tasks than threads (`de51db6`). The table above was measu
 With all of this, two idle cores gave a p99 of 64, 111 and 17 ms (`2f0408e`), so the floor is still missed in two runs of three.
 [The figures](../docs/performance.md#a-listener-with-little-memory).
 
+### A second look, kernel included
+
+| Share of the listener's CPU at 20,000 reads/s, busy | % |
+|---|---|
+| Stats on workers | 42 |
+| of which submitting the read; being woken; page allocation and reclaim; indexes and filters; LZ4 | 9; 6; 5; 5; 1 |
+| Lists on workers | 23 |
+| of which the first seek through every run; sorting the newest rows | 11; 2.5 |
+| Request loops; consensus; applying; RocksDB's write buffer | 15; 8; 4; 2 |
+
+Compression is not worth tuning, and nothing else is large. In the doubled second the loops batch more and take no more CPU,
+and compaction already gets next to none. Flushes and the compiler took up to 12% of a core each.
+
+On the busy machine the same read cost anything from 35 to 100 µs, from one minute to the next. So each row below is two
+capped listeners side by side in one cluster, for 20 s at 16,000 to 25,000 reads/s each.
+
+| Workers' CPU per uncached read, µs | The change | The page cache, at the same time |
+|---|---|---|
+| Direct I/O and no block cache. Lists wait for the disk twice as often | 71 | 77 |
+| Direct I/O and a 90 MiB LRU cache, filled by flushes | 73 | 89 |
+| Direct I/O and about 40 MiB, with nine files in level 0 (`755bf27`) | 127 | 119 |
+| Direct I/O with a 32 MiB cache, both listeners overloaded | 96 | 80 |
+
+A clock cache lost to an LRU one, by 92 to 82. The best row was not safe: with about 80 MiB of block cache the kernel killed the
+listener twice within minutes. About 100 MiB of its native heap is free but not given back, even with two or four `malloc` arenas,
+and the page cache is the slack that absorbs this. With a safe cache the gain is gone as soon as compaction falls behind,
+which is when it is needed. **We removed direct I/O** (`0c3a7e8`).
+
+Three smaller changes were kept:
+
+- **Workers run in Linux's batch class** (`491b859`), so that the end of a disk read does not interrupt the worker that is
+  running. One listener's workers cost 1.07 times the other's with the other in that class, and 0.94 times with the roles
+  swapped: about 6%. Such a worker would not interrupt a compaction either, so that runs in the idle class.
+- **A listener's first level may grow to 512 MiB** instead of 256 (`7ade6ce`). At 50 million keys that leaves two levels instead of three. Lists took
+  42% of a core against 46, and compaction 15 against 12. The gain depends on the size: there is a level fewer for three tenths
+  of all sizes, on a logarithmic scale, and two billion keys is not among them.
+- **A bucket's row is cached on its first miss.** Every stat of an absent key needs it, and that was 1% of the profile. We
+  could not measure the gain apart.
+
+Rejected on paper:
+
+- **Reading table files ourselves**, in batches, would save about a fifth of the CPU. But RocksDB does not lend its indexes and filters,
+  and a second copy is the memory that this listener lacks.
+- **A prefix filter for lists.** The Java binding has only prefixes of a fixed length, and any length would suit one layout of keys.
+- **Serving the newest read first in a backlog** would meet a p99 by making a few reads wait for the whole burst. A job waits for its slowest read.
+
 ### The limit that remains
 
 CPU in the doubled second. A stat that goes to the disk costs 40 to 60 µs here and a list 200 to 300, and about half of a
@@ -100,6 +146,28 @@ stat's cost is the kernel and the hypervisor. The next steps would be to submit 
 built with `io_uring` or table files that we read ourselves, and a filter that lets a list skip the runs that have
 nothing in its directory. At two billion keys a quarter of the data would leave most of the cap to the page cache;
 here the process itself takes two thirds of it.
+
+## Indexes and filters under a memory limit
+
+RocksDB holds 2.5 bytes a key in native memory, and no setting of ours bounded that. The usual cure is to partition indexes and
+filters and keep the partitions in a block cache. With 16 KiB partitions in a 250 MiB cache and direct I/O, an uncached read
+cost 88 µs, against 80 for whole indexes in the page-cache listener beside it, although direct I/O alone is a gain. Every node would pay that, since
+a checkpoint carries its source's format. Caching or closing whole indexes was rejected on paper: each miss would read over a megabyte.
+
+So a node measures its tables before it opens them, refuses to start if they do not fit, and warns as they grow (`7ade6ce`).
+With 133 MiB of them, a listener refused a cap of 480 MiB. At 580 it warned of 95%, and then ran for 90 s at 12,000 reads/s
+and 20,000 writes/s with a peak of 545 MiB. A running node is not stopped at 100%, since equal voters would all stop together.
+
+On the way we found that verifying a checkpoint loaded a second copy of every index, which would be 5 GB at two billion
+keys, and that an install held the old store's and the new one's together. Inspection now keeps ten tables open, and a node that
+has no room for both reopens its folder instead.
+
+## The row cache's lock
+
+It was 11% of a listener's profile with 200,000 keys. Reads that only validate a stamp (`70d8e75`) took 871 ns against 902 in a
+driver with two readers and a writer, and 222 against 250 with 5,000 keys; the rounds of each differed by hundreds. Probably the lock
+is only where the processor waits for earlier loads. That is about 1% of a whole read, so the plain lock is back (`3a851c0`).
+The driver ran on the busy machine, and we did not repeat it beside the peers.
 
 ## The cost of a read that finds its block in the page cache
 
