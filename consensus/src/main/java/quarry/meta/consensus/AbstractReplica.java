@@ -15,6 +15,11 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public void onLoad(double load) {
+    parts().tree().onLoad(load);
+  }
+
+  @Override
   public ReadGate gate() {
     return parts().checks().gate();
   }

@@ -41,11 +41,6 @@ public final class ListenerReplica extends AbstractReplica {
     parts.tree().onDisconnected(peer);
   }
 
-  /** Takes, once a second, the share of it for which this machine was busy. It sets the pace. */
-  public void onLoad(double load) {
-    parts.tree().onLoad(load);
-  }
-
   @Override
   public long poll() {
     RelayTree tree = parts.tree();

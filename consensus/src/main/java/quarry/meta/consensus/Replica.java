@@ -21,6 +21,9 @@ public interface Replica {
   /** Asks for a check to start as soon as pacing allows, because a read is waiting. */
   void requestCheck();
 
+  /** Takes, once a second, how busy this machine was. It paces this node and its children. */
+  void onLoad(double load);
+
   /**
    * Runs timers, and sends, syncs and applies what the inputs since the last call made ready. The
    * host calls it after every batch of inputs and callbacks.

@@ -3,8 +3,6 @@ package quarry.meta.server;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.DoubleConsumer;
 
 /**
  * Says once a second whether this machine is short of processor time. It counts the whole machine,
@@ -23,29 +21,20 @@ final class LoadWatch implements AutoCloseable {
           Thread.ofPlatform().name("load-watch").daemon().factory());
   private boolean busy;
 
-  private LoadWatch() {}
-
-  /** Says whether a voter's machine is busy. Calls back on a thread of its own. */
-  static LoadWatch ofVoter(Consumer<Boolean> onSample) {
-    LoadWatch watch = new LoadWatch();
-    watch.start(
-        load -> {
-          watch.busy = load > (watch.busy ? CALM_BELOW : BUSY_ABOVE);
-          onSample.accept(watch.busy);
-        });
-    return watch;
+  /** Takes a second's {@link UrgentLoad}, and whether a leader would be busy with it. */
+  interface Observer {
+    void onSample(double load, boolean busy);
   }
 
-  /** Gives a listener's load in the same way. */
-  static LoadWatch ofListener(DoubleConsumer onSample) {
-    LoadWatch watch = new LoadWatch();
-    watch.start(onSample);
-    return watch;
-  }
-
-  private void start(DoubleConsumer onLoad) {
+  /** Calls back on a thread of its own. */
+  LoadWatch(Observer observer) {
     UrgentLoad urgent = new UrgentLoad();
-    Runnable sample = () -> onLoad.accept(urgent.sample());
+    Runnable sample =
+        () -> {
+          double load = urgent.sample();
+          busy = load > (busy ? CALM_BELOW : BUSY_ABOVE);
+          observer.onSample(load, busy);
+        };
     var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
   }
 

@@ -90,10 +90,13 @@ final class ReplicaHost {
                 RaftOptions.defaults(config.self(), config.voters(), trustDisk))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
+    lifetime.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
+  }
+
+  private void onLoad(double load, boolean busy) {
+    replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
-      lifetime.keep(LoadWatch.ofVoter(busy -> core.execute(() -> watched.setBusy(busy))));
-    } else if (replica instanceof ListenerReplica paced && sizing.replica().pace().isPositive()) {
-      lifetime.keep(LoadWatch.ofListener(load -> core.execute(() -> paced.onLoad(load))));
+      watched.setBusy(busy);
     }
   }
 

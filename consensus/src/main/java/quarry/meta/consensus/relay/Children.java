@@ -1,6 +1,5 @@
 package quarry.meta.consensus.relay;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
@@ -292,7 +291,7 @@ final class Children {
             .setCommitIndex(node.progress().commitIndex())
             .setMergesChecks(mergesChecks(probeGapMicros))
             .setProbeGapMicros((int) Math.min(probeGapMicros, MAX_PROBE_GAP_MICROS))
-            .setPaceMicros((int) NANOSECONDS.toMicros(node.pace().ownNanos()))
+            .setPaceTenths(node.pace().tenths())
             .setMove(child.displaced || handingOver)
             .setVoters(node.voters().view());
     node.send(child.peer, child.feed.subscription(), RelayMessage.newBuilder().setFeeding(feeding));

@@ -1,9 +1,5 @@
 package quarry.meta.consensus.relay;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
-import quarry.meta.consensus.wire.Feeding;
-
 /**
  * How far apart a small listener keeps its checks. A read waits up to that long at every level of
  * the tree, and each check costs the node and its parent two packets each. So the pace is as short
@@ -15,7 +11,7 @@ final class Pace {
 
   private static final double FASTER_BELOW = 0.6;
 
-  /** The pace moves in steps of this part of the longest. */
+  /** The pace moves in tenths of the longest. */
   private static final int LONGEST_STEPS = 10;
 
   /** Each step saves less than the one before, and costs more packets. */
@@ -34,14 +30,13 @@ final class Pace {
     steps = Math.clamp(steps + change, SHORTEST_STEPS, LONGEST_STEPS);
   }
 
-  /** What this machine has time for, and so asks of its children too. */
-  long ownNanos() {
-    return longestNanos * steps / LONGEST_STEPS;
+  /** What this machine has time for, and so asks of its paced children, even if it is unpaced. */
+  int tenths() {
+    return steps;
   }
 
-  /** The pace to keep below the parent that sent this. */
-  long nanosBelow(Feeding parent) {
-    long asked = MICROSECONDS.toNanos(Integer.toUnsignedLong(parent.getPaceMicros()));
-    return Math.clamp(asked, ownNanos(), longestNanos);
+  /** The pace to keep below a parent that asks for so many tenths. */
+  long nanosBelow(int parentTenths) {
+    return longestNanos * Math.clamp(parentTenths, steps, LONGEST_STEPS) / LONGEST_STEPS;
   }
 }

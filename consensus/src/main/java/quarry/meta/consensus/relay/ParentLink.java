@@ -84,8 +84,8 @@ final class ParentLink {
     return MICROSECONDS.toNanos(newest.getProbeGapMicros());
   }
 
-  long paceNanos() {
-    return node.pace().nanosBelow(newest);
+  int paceTenths() {
+    return newest.getPaceTenths();
   }
 
   boolean isAskedToMove() {

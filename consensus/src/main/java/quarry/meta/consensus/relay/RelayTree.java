@@ -71,7 +71,7 @@ public final class RelayTree {
   public long checkGapNanos() {
     ParentLink link = uplink.parent();
     if (node.settings().pace().isPositive()) {
-      return link == null ? node.pace().ownNanos() : link.paceNanos();
+      return node.pace().nanosBelow(link == null ? 0 : link.paceTenths());
     }
     return link != null && checkRoute() == CheckRoute.VOTERS ? link.probeGapNanos() : 0;
   }

@@ -36,9 +36,9 @@ final class RestartPoint {
 
   /**
    * Whether a child that has the entries up to an index had better copy a checkpoint than replay
-   * the log. A log that is whole is at least as large as the state, and a byte takes longer to
-   * apply than to copy, so it had if it can skip more than it has. A log that has been cut is
-   * bounded by its retention, and says nothing of the state's size.
+   * the log. A log that is whole is hardly smaller than the state, and a byte takes longer to apply
+   * than to copy, so it had if it can skip more than it has. A log that has been cut is bounded by
+   * its retention, and says nothing of the state's size.
    */
   boolean beatsReplayAfter(long index) {
     Log log = node.log();

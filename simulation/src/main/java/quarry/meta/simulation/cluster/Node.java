@@ -86,15 +86,13 @@ public final class Node {
     writes = new WritePath(cluster, this);
     reads = new ReadPath(cluster, this);
     process.start(this::poll);
-    if (replica instanceof ListenerReplica listener) {
-      varyLoad(listener, random.nextDouble());
-    }
+    varyLoad(random.nextDouble());
   }
 
   /** Often, so that a paced listener goes through all its paces in a short run. */
-  private void varyLoad(ListenerReplica listener, double load) {
-    listener.onLoad(load);
-    process.after(World.SECONDS / 4, () -> varyLoad(listener, (load + 0.07) % 1));
+  private void varyLoad(double load) {
+    replica.onLoad(load);
+    process.after(World.SECONDS / 4, () -> varyLoad((load + 0.07) % 1));
   }
 
   public Machine machine() {

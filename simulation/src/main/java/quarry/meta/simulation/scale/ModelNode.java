@@ -82,9 +82,7 @@ final class ModelNode implements ReplicaEvents {
                 RaftOptions.defaults(peer, settings.seeds(), false))
             : new ListenerReplica(settings, host);
     process.start(this::poll);
-    if (replica instanceof ListenerReplica listener && machine.oneCore()) {
-      watchLoad(listener);
-    }
+    watchLoad();
     if (machine.stallEveryNanos() > 0) {
       stallNowAndThen(world.dice().fork());
     }
@@ -234,13 +232,13 @@ final class ModelNode implements ReplicaEvents {
     return deadline;
   }
 
-  private void watchLoad(ListenerReplica listener) {
+  private void watchLoad() {
     long cpuBefore = cpuNanos;
     process.after(
         World.SECONDS,
         () -> {
-          listener.onLoad((cpuNanos - cpuBefore) / (double) World.SECONDS);
-          watchLoad(listener);
+          replica.onLoad((cpuNanos - cpuBefore) / (double) World.SECONDS);
+          watchLoad();
         });
   }
 

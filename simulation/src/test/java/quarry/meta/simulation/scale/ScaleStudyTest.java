@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import quarry.meta.consensus.ListenerReplica;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.simulation.world.World;
 
@@ -37,7 +36,7 @@ class ScaleStudyTest {
     ScaleStudy.warmUp(cluster, 10 * World.SECONDS);
     Measurement calm = cluster.measure(500 * World.MILLIS);
     for (int second = 0; second < 4; second++) {
-      cluster.listeners().forEach(node -> ((ListenerReplica) node.replica()).onLoad(1));
+      cluster.listeners().forEach(node -> node.replica().onLoad(1));
     }
     Measurement busy = cluster.measure(500 * World.MILLIS);
 
