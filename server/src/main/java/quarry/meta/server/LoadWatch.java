@@ -10,11 +10,11 @@ import java.util.concurrent.TimeUnit;
  * nothing.
  */
 final class LoadWatch implements AutoCloseable {
-  /** Above this share, a burst or a compilation fills the machine, and writes queue. */
-  private static final double BUSY_ABOVE = 0.75;
+  /** Above this share, a burst or a compaction fills the machine, and writes queue. */
+  private static final double BUSY_ABOVE = 0.6;
 
   /** Further below than the listeners' probes weigh, so that shedding them does not undo it. */
-  private static final double CALM_BELOW = 0.6;
+  private static final double CALM_BELOW = 0.45;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
