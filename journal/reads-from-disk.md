@@ -139,6 +139,25 @@ Rejected on paper:
 - **A prefix filter for lists.** The Java binding has only prefixes of a fixed length, and any length would suit one layout of keys.
 - **Serving the newest read first in a backlog** would meet a p99 by making a few reads wait for the whole burst. A job waits for its slowest read.
 
+### A flush in the doubled second
+
+With all of that, three idle runs at `f33a749` had a p99 of 29, 69 and 279 ms. Their six doubled seconds had 23, 14, 16, 159, 403 and 74, and
+the last three each held a flush. Something else also used several cores during the 403. The 29 came from an ordinary second in
+which reads and the voter's writes both stalled, for a reason that we did not find.
+
+So we doubled the rates every fourth second on the same idle machine, and changed the threads' classes between bursts:
+
+| Scheduling classes | p99 of each doubled second, ms |
+|---|---|
+| None | 29, 40, 63, 510 |
+| Workers in the batch class, and compaction in the idle one | 45, 45, 63, 75, 250, 326, 389 |
+| and flushes, the thread that feeds RocksDB, the compiler and the collector's marking in the idle one | 15, 17, 32, 36, 36, 39, 53 |
+
+A niceness of 7 had left a flush and its feeder whole time slices, for which woken workers queued. We kept the last row, less
+the JVM's two threads, which were at rest then and must not starve during a warm-up. But an idle thread gets almost nothing
+beside a busy process in the same scheduling group, and cannot leave its class without a privilege. So only a listener whose
+tables are larger than its memory changes any class, and it should have cores or a container of its own.
+
 ### The limit that remains
 
 CPU in the doubled second. A stat that goes to the disk costs 40 to 60 µs here and a list 200 to 300, and about half of a

@@ -29,7 +29,8 @@ final class Sizing {
 
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
-  private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), machineBytes() / 2);
+  private final long limitBytes = machineBytes();
+  private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), limitBytes / 2);
 
   Sizing(NodeConfig config) {
     this.config = config;
@@ -55,9 +56,9 @@ final class Sizing {
   private StoreOptions store() {
     long buffers =
         Math.min(tuning.memoryBytes(), isVoter() ? VOTER_STORE_BYTES : RocksStore.MAX_MEMORY_BYTES);
-    long spare = machineBytes() - heapBytes - RUNTIME_BYTES - buffers;
+    long spare = limitBytes - heapBytes - RUNTIME_BYTES - buffers;
     // A node too small to spare anything by this sum also runs in less than RUNTIME_BYTES.
-    long indexes = Math.max(spare, machineBytes() / 16);
+    long indexes = Math.max(spare, limitBytes / 16);
     return new StoreOptions(buffers, storeBatchBytes(), indexes, !isVoter());
   }
 
@@ -104,6 +105,11 @@ final class Sizing {
   /** Respects a container's limit. */
   private static long machineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Whether this is a listener whose tables are more than even the page cache could hold. */
+  boolean isDiskBound(long tableBytes) {
+    return !isVoter() && tableBytes > limitBytes;
   }
 
   int requestLoops() {

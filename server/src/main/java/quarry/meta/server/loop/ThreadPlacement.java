@@ -31,7 +31,8 @@ public final class ThreadPlacement {
 
   private static final String COMPILER = "C2 Compiler";
 
-  private record Priority(int niceness, @Nullable Policy onListener, List<String> namePrefixes) {}
+  private record Priority(
+      int niceness, @Nullable Policy whenDiskBound, List<String> namePrefixes) {}
 
   /** The first that matches counts. */
   private static final List<Priority> PRIORITIES =
@@ -39,7 +40,8 @@ public final class ThreadPlacement {
           // Work that can wait for a minute gets only what reads leave.
           new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, null, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
+          new Priority(7, Policy.IDLE, List.of("rocksdb:", "store-write")),
+          new Priority(7, null, List.of(COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           // Nor is the end of each disk read worth an interrupt and a switch of threads.
           new Priority(3, Policy.BATCH, List.of("read-")));
@@ -61,19 +63,25 @@ public final class ThreadPlacement {
   /**
    * Runs for the rest of the process's life.
    *
-   * @param loopsToPin how many request loops there are, on a listener, and 0 on a voter, which
-   *     leaves them free. They are also left free if the process may run on more cores than that,
-   *     as under a container's CPU quota.
+   * @param loopsToPin how many request loops there are, or 0 to leave them free. They are also left
+   *     free if the process may run on more cores than that, as under a container's CPU quota.
    * @param warmingUp while true, the compiler keeps its priority. The cores are then full, and
    *     everything else runs slowly until it has been compiled
+   * @param diskBound whether most reads wait for the disk, so that a burst of them needs every
+   *     core. Once true, threads change their class for good. Other nodes are spared that, since an
+   *     idle thread starves if a busy process shares its cores
    */
-  public static void start(int loopsToPin, BooleanSupplier warmingUp) {
-    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin, warmingUp));
+  public static void start(int loopsToPin, BooleanSupplier warmingUp, BooleanSupplier diskBound) {
+    Thread.ofPlatform()
+        .name("placement")
+        .daemon()
+        .start(() -> run(loopsToPin, warmingUp, diskBound));
   }
 
-  private static void run(int loopsToPin, BooleanSupplier warmingUp) {
+  private static void run(int loopsToPin, BooleanSupplier warmingUp, BooleanSupplier diskBound) {
     try {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
+      Set<Integer> classed = Set.of();
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
         if (warmingUp.getAsBoolean()) {
@@ -85,6 +93,10 @@ public final class ThreadPlacement {
           }
         }
         known = live;
+        if (diskBound.getAsBoolean()) {
+          placement.setPolicies(live, classed);
+          classed = live;
+        }
       }
     } catch (Throwable e) {
       LOG.warn("Threads keep their default scheduling, so reads may have longer tails", e);
@@ -92,20 +104,31 @@ public final class ThreadPlacement {
   }
 
   private void place(int thread, String name) throws Throwable {
-    for (Priority priority : PRIORITIES) {
-      if (priority.namePrefixes.stream().anyMatch(name::startsWith)) {
-        scheduler.lowerPriority(thread, priority.niceness);
-        if (loopsToPin > 0 && priority.onListener != null) {
-          scheduler.setPolicy(thread, priority.onListener);
-        }
-        break;
-      }
+    Priority priority = priorityOf(name);
+    if (priority != null) {
+      scheduler.lowerPriority(thread, priority.niceness);
     }
     BitSet cores = scheduler.ownCores();
     if (loopsToPin > 1 && loopsToPin == cores.cardinality()) {
       // Any other thread is set free, since one that a loop has started inherits its core.
       scheduler.setCores(thread, name.startsWith(REQUEST_LOOPS) ? nextOf(cores) : cores);
     }
+  }
+
+  private void setPolicies(Set<Integer> live, Set<Integer> done) throws Throwable {
+    for (int thread : live) {
+      Priority priority = done.contains(thread) ? null : priorityOf(nameOf(thread));
+      if (priority != null && priority.whenDiskBound != null) {
+        scheduler.setPolicy(thread, priority.whenDiskBound);
+      }
+    }
+  }
+
+  private static @Nullable Priority priorityOf(String name) {
+    return PRIORITIES.stream()
+        .filter(priority -> priority.namePrefixes.stream().anyMatch(name::startsWith))
+        .findFirst()
+        .orElse(null);
   }
 
   private BitSet nextOf(BitSet cores) {

@@ -113,13 +113,15 @@ class RocksStoreTest {
   }
 
   @Test
-  void theIndexShareGrowsWithTheKeys() throws IOException {
+  void theMeasuredSizesGrowWithTheKeys() throws IOException {
     RocksStore store = RocksStore.create(folder, withRoomFor(ROWS_PER_TABLE));
     try (store) {
       assertThat(store.indexShare()).isZero();
       writeTable(store, 0);
       assertThat(store.indexShare()).as("a filter has over a byte a key").isGreaterThan(1);
+      assertThat(store.tableBytes()).isGreaterThan(ROWS_PER_TABLE);
     }
+    assertThat(store.tableBytes()).isZero();
     assertThat(store.indexShare()).isZero();
   }
 
