@@ -47,3 +47,22 @@ sources limited to 16 MiB/s, eight emptied listeners took 35 to 39 s for about 2
 rate takes 30 s; two followers sent two copies each, and two listeners passed on the other four. A receiver killed at
 62 MB went on from there. When its source was then killed two seconds into the resumed copy, it did not wait for it, and
 started again from another.
+
+## Replay or copy
+
+While the log was still whole, empty listeners replayed it: 241 real ones took 188 s, against 58 s with a checkpoint.
+
+The exact choice would compare the missing log with the size of the state, which the tree does not know. But a whole log is
+hardly smaller than the state that it built (192 MB against 188 for three million keys), so a listener now copies if that
+skips more of the log than it has, and more than a sixteenth of the retention (def233f). A log that has been cut is
+still replayed, since the state may be many times larger.
+
+One empty listener on one core, with three million keys, no traffic and a busy machine; two runs of each:
+
+| | Ready, with all records in memory |
+|---|---|
+| Replay | 18.5 and 21.3 s |
+| Checkpoint | 16.3 and 17.7 s, of which 5 s until it was installed |
+
+So one listener gains little, since it then reads every record into memory. The gain is expected in a crowd, which we have
+not run again here.

@@ -81,3 +81,51 @@ It ends at a tenth of the required rate, and takes the writes with it.
   voter answering without pause. It costs up to 100 ms of staleness for each level.
 - **Parked reads have no timers.** A check that does not finish takes the node past its lag limit, which refuses them.
   A session that is ahead waits for one check; if it is still ahead, its index was never committed.
+
+## A wait at every level
+
+On 241 real one-core listeners the median read took 27 ms at any load: three levels, each paced at 10 ms.
+
+**The model's small machines.** A packet costs 100 µs at each end, a byte sent 23 ns, and reads and applying share the
+core. Each node also stalls for an exponential 4 ms every 120 ms, which we fitted to the p99 at 241.
+
+| Listeners | Measured p50, p99 | Model |
+|---|---|---|
+| 20 | 15, 42 | 14, 24 |
+| 95, some still filling | 22, 79 | 24, 39 |
+| 241 | 27, 54 | 31, 52 |
+| 301; 300 in the model | 27, 50 | 32, 52 |
+
+So the model is up to 5 ms slow at the median, and lacks the tail of listeners that have 4,000 reads/s each.
+
+**Options.** `ScaleStudy steady N 6 4 1000 120 READS 1 10`, with 85,000 reads/s at 20, 400,000 at 95 and 300, and
+2,000,000 at 995. One run each. The first three rows are 1fd8afb; 2f580d7 removed the second and third.
+
+| Read p50, p99 ms | 20 | 95 | 300 | 995 | Messages/s to a listener, at 995 | The busiest one's core |
+|---|---|---|---|---|---|---|
+| Every node at 10 ms | 14, 24 | 24, 39 | 32, 52 | 41, 66 | 308 | 49% |
+| Children time their checks to the parent's (`-Dbeat=true -Dmargin=500`) | 14, 24 | 21, 36 | 27, 49 | 36, 63 | 291 | 49% |
+| Relays at 3.3 ms, leaves at 10 (`-Dparts=3`) | 14, 24 | 19, 33 | 24, 43 | 30, 53 | 406 | 65% |
+| **3 to 10 ms by load, and twelve to a follower** (f33a749) | 10, 20 | 14, 27 | 17, 36 | 23, 44 | 753 | 69% |
+
+Timing was the only option that needs no more packets, and we expected it to win. It gained 3 ms at the p99, and 4 with a
+wider or a self-adjusting margin (at 241). Our reading is that a relay's core is taken for some 4 ms of every 10 by
+passing entries on and applying them, so it cannot keep an appointment, and each miss costs a whole pace. Added to faster
+relays it gained under 1 ms. Its first trial showed almost nothing, because the simulator's clocks drift by up to 5%. The model's now
+drift as real ones do.
+
+**Chosen (def233f):** spend the time that is spare. A shortest pace of 5, 4 and 3 ms gave a p99 of 45.7, 45.2 and 44.4 at
+995. A fixed short pace would be simpler, but these listeners have been overloaded by packets before, and we know a
+packet's cost only roughly. With 250 µs a packet, a fixed 4 ms kept the busiest node 90% busy; following the load gave 69%, and
+a p99 of 60 ms against 63 at 10 ms. The load leaves out work of low priority, or each compaction would slow a subtree.
+
+The goal of 40 ms at 995 is still missed in the model.
+
+**Whom clients ask.** Clients prefer the nodes that answer soonest, which are the relays at the top. In a scratch build at
+995, with that preference:
+
+| Listeners offered | p50, p99, if a read costs 10 µs | If it costs 40 µs |
+|---|---|---|
+| All | 20, 41 | 32, 58 |
+| **All but the 48 that feed other relays** (16112cc) | 21, 42 | 25, 46 |
+| Leaves only | 24, 45 | 24, 45 |

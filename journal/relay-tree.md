@@ -127,3 +127,40 @@ In the model, with six children to a follower, four to a listener, 112 bytes a w
 An answer and its entries are two messages in one packet. The model's messages are cheap, so it shows the pace's cost
 and not its gain. With 995 paced listeners, all answered again 1.1 s after a tenth lost power, and the read p99 was then
 53 ms.
+
+The pace has since come to follow the load: see [read-checks.md](read-checks.md#a-wait-at-every-level).
+
+## A thousand small listeners
+
+Figures are from the model's small machines, described there. With 995 listeners, 2,000,000 reads/s and relays at 5 ms
+(1fd8afb, `-Dparts=2`):
+
+| Children of a follower | Of a listener | Depth | Read p50, p99 ms | Write p99 ms | The busiest listener |
+|---|---|---|---|---|---|
+| 6 | 6 | 3 | 33, 56 | 10.0 | 76% |
+| 13 | 4 | 3 | 28, 48 | 9.8 | 59% |
+| 33 | 7 | 2 | 33, 60 | 16.2 | 74% |
+
+Width costs a small relay more than a level does, since it sends the entries to one child after another. Followers have
+the cores for it, and paced children cost the leader nothing. So a paced child takes half a place at a voter (def233f),
+which leaves clusters of larger listeners as they were. A busy follower lengthens its children's pace (f33a749).
+
+### Slow first contacts
+
+Some networks take seconds over the first packet between two machines. The model delays it by an exponential 1.5 s, fails a
+connection after 1 s as a node does, and charges a small listener 20 ms for a handshake. We expected the search for a
+parent, which moves on after 200 ms, to thrash. It does not, because a late answer still counts and a second try finds the
+path ready. `ScaleStudy crowd 995 6 4 1000 120 1 1 10 1500`, in scratch builds, one run each:
+
+| | All serve after | Listeners' handshakes | At the busiest |
+|---|---|---|---|
+| **As it is**, in two runs | 56 and 61 s | 34,454 and 35,549 | 247 and 280 |
+| A newcomer doubles its wait after each silent try | 84 s | 31,498 | 628 |
+| 3 s to connect, and 3 s of patience with a source | 61 s | 58,328 | 461 |
+| A receiver asks its parent for a checkpoint first | 60 s | 31,998 | 278 |
+
+All had a parent within 10 s, and none needed a second checkpoint. The leader took about 700 handshakes. We kept none of
+the three, and only made listeners ask their seeds in a random order, so that the first is not greeted by all.
+
+Repair does suffer. With a tenth of 241 listeners gone, all answered after 0.7 s with prompt contacts, and after 3.9 s with slow
+ones (2.8 s with 3 s to connect). Keeping a spare parent in touch has not been tried.
