@@ -9,7 +9,6 @@ import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
-import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
@@ -34,7 +33,7 @@ public final class Cut {
    * @param minIndex the cut is at this index or at the foremost view's, whichever is higher
    */
   public Cut(DatabaseSnapshot snapshot, List<View> views, SourceReader source, long minIndex) {
-    WrongDatabaseException.checkCluster(snapshot.clusterId(), source.clusterId());
+    snapshot.checkCluster(source.clusterId());
     this.snapshot = snapshot;
     this.index = Math.max(minIndex, highestIndex(snapshot, views));
     for (View view : views) {

@@ -33,7 +33,7 @@ public final class MemoryViewStore implements ViewStore {
   @Override
   public ViewState load(String offered) {
     clusterId = clusterId == null ? offered : clusterId;
-    WrongDatabaseException.checkCluster(clusterId, offered);
+    WrongDatabaseException.checkCluster("memory", clusterId, offered);
     return new ViewState(published, building, false);
   }
 

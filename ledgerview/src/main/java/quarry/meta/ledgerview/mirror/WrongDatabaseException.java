@@ -8,12 +8,12 @@ public final class WrongDatabaseException extends IllegalStateException {
     super(message);
   }
 
-  /** Throws unless the two clusters are the same. */
-  public static void checkCluster(String mirrored, String offered) {
+  /** Throws unless the two clusters are the same. The message begins with {@code place}. */
+  public static void checkCluster(String place, String mirrored, String offered) {
     if (!mirrored.equals(offered)) {
       throw new WrongDatabaseException(
-          "the database mirrors cluster %s, not %s; use another database or other seeds"
-              .formatted(mirrored, offered));
+          "%s: the database mirrors cluster %s, not %s; use another database or other seeds"
+              .formatted(place, mirrored, offered));
     }
   }
 }

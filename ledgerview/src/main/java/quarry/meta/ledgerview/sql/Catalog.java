@@ -74,7 +74,7 @@ final class Catalog {
   }
 
   void checkCluster(String clusterId) throws SQLException {
-    WrongDatabaseException.checkCluster(clusterId(), clusterId);
+    WrongDatabaseException.checkCluster(sql.dialect().toString(), clusterId(), clusterId);
   }
 
   String clusterId() throws SQLException {

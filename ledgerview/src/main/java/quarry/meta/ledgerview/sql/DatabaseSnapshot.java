@@ -12,6 +12,7 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Table;
 
 /**
@@ -66,6 +67,11 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   public String clusterId() {
     return clusterId;
+  }
+
+  /** Throws a {@link WrongDatabaseException} if the views are those of another cluster. */
+  public void checkCluster(String offered) {
+    WrongDatabaseException.checkCluster(connections.getFirst().dialect().toString(), clusterId, offered);
   }
 
   /** Every view's state, in order of name. */
