@@ -195,7 +195,9 @@
       </extension>
     </extensions>
     <plugins>
-      <!-- Finds an installed JDK 25, so that Maven itself may run on an older one. -->
+      <!-- Finds an installed JDK 25, so that Maven itself may run on an older one. It is not marked as
+           thread-safe, and .mvn/jvm.config hides the banner that says so for every module. This project runs it
+           first, alone, so the modules find its cache of JDKs already written. -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>

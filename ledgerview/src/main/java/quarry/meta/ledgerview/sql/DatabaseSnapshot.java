@@ -71,7 +71,8 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   /** Throws a {@link WrongDatabaseException} if the views are those of another cluster. */
   public void checkCluster(String offered) {
-    WrongDatabaseException.checkCluster(connections.getFirst().dialect().toString(), clusterId, offered);
+    WrongDatabaseException.checkCluster(
+        connections.getFirst().dialect().toString(), clusterId, offered);
   }
 
   /** Every view's state, in order of name. */
