@@ -51,7 +51,8 @@ What large batches cost, and what we did about it:
 - **Waiting for a batch stopped the apply step for 0.7 s** at full speed, which a leader could take for a stalled disk.
   The writer now slows down as the next batch fills, and the longest step was 12 ms (`a9f0b26`).
 - **RocksDB drops a table that it writes for ingestion from the page cache.** We read it back once.
-- **A crash replays more:** up to two batches, some 1.5 million writes on a voter. Not timed.
+- **A crash replays more:** up to two batches, some 1.5 million writes on a voter, which
+  [takes 4.5 s](restart-under-load.md#a-voters-restart).
 - **The first cursors on a large batch scan it,** for an estimated 10 to 20 ms each.
 
 RocksDB's vector write buffer was rejected on paper: every read of it sorts a copy.

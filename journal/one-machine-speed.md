@@ -101,11 +101,8 @@ every slot that the client had. The backlog now waits in the client (d2fcb2e), a
 ## A restart under load
 
 The alternating runs started 100,000 reads/s as soon as the cluster was up, and 300,000 a minute later. All three overloaded,
-and one for over two minutes. Our own runs had waited for the copy in memory, and so had never shown it. The explanation
-fits the CPU figures, but was not traced. Until the copy is whole, every read goes to RocksDB on some thirty workers, and the one
-thread that fills the copy gets a small share of the cores beside them. So the overload prolongs its own cause. One
-restarted listener among several should be spared, since clients prefer the less loaded. It is not mended. Reading from the
-part of the copy that is already there would make the cost fall steadily instead of at the end.
+and one for over two minutes. Our own runs had waited for the copy in memory, and so had never shown it.
+[The cause, and what we did](restart-under-load.md).
 
 ## Beside the peer
 

@@ -96,4 +96,4 @@ removed in 789a50f). It took 76-79% against 68-69%, at 133,000 reads/s. The seco
 
 Two billion keys would need 190 GB, so
 there a listener reads through the caches and RocksDB, at a third of the rate or less. After a start
-the copy takes 30 to 50 s per 50 million keys to fill, and reads are that slow meanwhile.
+the copy takes 30 to 50 s of CPU per 50 million keys to fill, and [reads are slower meanwhile](restart-under-load.md).

@@ -39,7 +39,7 @@ final class StatusText {
   private String summary() {
     NodeStatus authority = report.authority();
     int tolerance = report.failureTolerance();
-    long serving = report.listeners().stream().filter(Survey.Node::isReady).count();
+    long ready = report.listeners().stream().filter(Survey.Node::isReady).count();
     return new Table()
         .row("Cluster", authority.getClusterId())
         .row("Leader", report.leader().orElse("none") + " (term " + authority.getTerm() + ")")
@@ -48,7 +48,7 @@ final class StatusText {
             "Voters",
             report.voters().size()
                 + (tolerance < 0 ? "; no quorum" : "; " + tolerance + " more may fail"))
-        .row("Listeners", serving + " of " + report.listeners().size() + " serving")
+        .row("Listeners", ready + " of " + report.listeners().size() + " ready")
         .toString();
   }
 

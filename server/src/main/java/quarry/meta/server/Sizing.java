@@ -18,7 +18,7 @@ final class Sizing {
   /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
   private static final long VOTER_STORE_BYTES = 48 << 20;
 
-  /** A node that crashes replays up to twice this much, which takes a second or two. */
+  /** A node that crashes replays up to twice this much, which takes up to five seconds. */
   private static final long MAX_BATCH_BYTES = 128 << 20;
 
   /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
