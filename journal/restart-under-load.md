@@ -62,6 +62,17 @@ returns many rows, so the fill can be spread over cores, but not made much cheap
 **More reads fail in the first seconds than before**, because the fill and the compiler now take CPU from the backlog
 that built up while the process was down. In exchange the slow period ends sooner.
 
+That decides the case in which we met the problem: 33,000 reads/s a listener for a minute, and 100,000 from 70 s on.
+
+| Paired | Before | Now, slower cores |
+|---|---|---|
+| Failed reads in the first minute | 54,000 | 72,000 |
+| Failed reads in 47 s at 100,000 reads/s | 1,771,000 | 0, with a p50 of 5.8 ms and a p99 of 580 |
+| The copy is whole after, s | 140 † | 99 |
+| On one core, at 10,000 reads/s for 100 s: failed reads | 115,000 | 55,000 |
+| On one core: a second's p99 first falls below 100 ms after, s | 52 | 37 |
+| On one core: the copy is whole after, s | 155 † | 139 † |
+
 When one listener of two restarts at 80,000 reads/s, clients already prefer the other, since it owes them fewer replies. No
 read failed, and the p99 was 9.7 ms (8.1 before). The copy was whole after 32 s (46 before). So the client did not change.
 
