@@ -156,7 +156,10 @@ So we doubled the rates every fourth second on the same idle machine, and change
 A niceness of 7 had left a flush and its feeder whole time slices, for which woken workers queued. We kept the last row, less
 the JVM's two threads, which were at rest then and must not starve during a warm-up. But an idle thread gets almost nothing
 beside a busy process in the same scheduling group, and cannot leave its class without a privilege. So only a listener whose
-tables are larger than its memory changes any class, and it should have cores or a container of its own.
+tables are larger than its memory changes any class, and it should have cores or a container of its own (`54bfe18`).
+
+On the busy machine, with a load of 40 to 80 on its 32 cores and the voter on one, that commit had a p99 of 1,229, 1,458 and 774 ms. A read
+can cost twice as much there, and two cores barely carry the ordinary rate. No read failed, and the listener's memory peaked at 641 of 822 MiB.
 
 ### The limit that remains
 
