@@ -92,3 +92,11 @@ early hedge lowered only the slowest read, from 25 to 19 ms, and was again left 
 A script paused all five voters for 2 s by mistake, ten times. That is past the lag limit, so every listener and
 follower refused, and the leader was the first to serve again. Followers that stand in had a limit of 64 reads; the
 leader had none, and got the whole backlog. 681,000 reads timed out there, and writes took up to 5 s. It now has the same limit (5f20cf7).
+
+## Under a lasting overload, nothing was answered
+
+While listeners refilled under more reads than they could serve, a client's answers fell to almost none. Its
+queue was in order of arrival, so once it was a time-out long, each read left just before its deadline and expired at the node.
+In `ReadRoutingTest`, a node that can answer 40,000 of 100,000 reads answered none of them in time. Now the newest go first
+once the oldest has used three quarters of its time, and over 35,000 are answered. A backlog that clears sooner stays in order, which
+gives it the shortest worst wait. This has run only in that test and the simulator.

@@ -67,7 +67,22 @@ final class Router {
       route(others.removeFirst());
     }
     drainInOrder(writes);
+    drainNewestWhileOverloaded();
     drainInOrder(reads);
+  }
+
+  /**
+   * Once the oldest read has used most of its time, not all can be served. In order, each would
+   * then leave just too late for its answer, and none would be.
+   */
+  private void drainNewestWhileOverloaded() {
+    while (!reads.isEmpty() && isRunningOut(reads.getFirst()) && trySend(reads.getLast())) {
+      reads.removeLast();
+    }
+  }
+
+  private boolean isRunningOut(Call call) {
+    return call.deadline - now < call.timeoutNanos / 4;
   }
 
   private void drainInOrder(ArrayDeque<Call> queue) {

@@ -183,6 +183,17 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aLastingOverloadStillGetsAsManyAnswersAsTheNodeCanGive() {
+    ScriptedCluster one = new ScriptedCluster(1, DEFAULTS);
+    one.stream(STAT, 100, 1);
+    one.node("l1").answersAtOnce = 8;
+    List<Result> results = one.stream(STAT, 20_000, 20);
+
+    assertThat(results.subList(200_000, 300_000).stream().filter(r -> r.code() == OK))
+        .hasSizeGreaterThan(35_000);
+  }
+
+  @Test
   void leaderServesWhenNobodyElseCan() {
     ScriptedCluster alone = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
     alone.node("v2").kill();

@@ -37,6 +37,9 @@ final class ScriptedCluster implements Network {
     /** If above 1, it answers everything, pings included, only at multiples of this time. */
     int answersEveryMs = 1;
 
+    /** It then gives at most this many answers, the oldest first. */
+    int answersAtOnce = Integer.MAX_VALUE;
+
     private final List<Runnable> answers = new ArrayList<>();
 
     /** Answers reads, and writes while it leads. Null leaves the request unanswered. */
@@ -193,8 +196,10 @@ final class ScriptedCluster implements Network {
       for (Node node : nodes.values()) {
         // Each node has its own phase.
         if ((nowMs + 97L * node.name.hashCode()) % node.answersEveryMs == 0) {
-          deliveries.addAll(node.answers);
-          node.answers.clear();
+          List<Runnable> due =
+              node.answers.subList(0, Math.min(node.answers.size(), node.answersAtOnce));
+          deliveries.addAll(due);
+          due.clear();
         }
       }
       for (int due = deliveries.size(); due > 0; due--) {
