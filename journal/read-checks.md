@@ -121,6 +121,10 @@ a p99 of 60 ms against 63 at 10 ms. The load leaves out work of low priority, or
 
 The goal of 40 ms at 995 is still missed in the model.
 
+**On real processes.** One voter and six listeners, in two chains three deep, three listeners to a core, on loopback, at
+4,000 reads/s and 1,000 writes/s. In four runs of each, the read p50 fell from 8.1-10.1 ms to 3.6-4.5, and the p99 from
+21-27 to 11-20. The write p99 was 6-54 ms before and 7-84 after, on a disk that other work was using.
+
 **Whom clients ask.** Clients prefer the nodes that answer soonest, which are the relays at the top. In a scratch build at
 995, with that preference:
 
