@@ -128,7 +128,7 @@ final class Balancer {
   }
 
   private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {
-    return node == null || node.load() >= reads ? null : node;
+    return node == null || node.owedReads() >= reads ? null : node;
   }
 
   private static boolean isWorthWaitingFor(List<Remote> nodes, long now) {

@@ -149,7 +149,7 @@ public final class Dispatcher {
     inFlight.remove(attempt);
     attempt.link.settle();
     if (attempt.call.isPrompt()) {
-      attempt.link.remote.onSettled();
+      attempt.link.remote.onSettled(attempt.call);
     }
   }
 

@@ -35,6 +35,9 @@ final class Remote {
   /** Prompt attempts that await a reply, including those that a hedge has overtaken. */
   private int load;
 
+  /** Those of them that are reads. */
+  private int owedReads;
+
   /** When it last answered a prompt attempt, or began to owe one. */
   private long progressAt;
 
@@ -88,13 +91,15 @@ final class Remote {
     problem = reason;
   }
 
-  void onSent(long now) {
+  void onSent(Call call, long now) {
+    owedReads += call.isRead() ? 1 : 0;
     if (load++ == 0) {
       progressAt = now;
     }
   }
 
-  void onSettled() {
+  void onSettled(Call call) {
+    owedReads -= call.isRead() ? 1 : 0;
     load--;
   }
 
@@ -140,6 +145,10 @@ final class Remote {
 
   int load() {
     return load;
+  }
+
+  int owedReads() {
+    return owedReads;
   }
 
   /** How long it has owed prompt replies without giving any. */

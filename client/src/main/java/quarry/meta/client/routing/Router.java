@@ -93,7 +93,7 @@ final class Router {
 
   void send(Call call, Link link) {
     if (call.isPrompt()) {
-      link.remote.onSent(now);
+      link.remote.onSent(call, now);
     }
     link.send(inFlight.add(call, link, now));
   }

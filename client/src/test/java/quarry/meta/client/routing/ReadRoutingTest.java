@@ -14,6 +14,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
 
 class ReadRoutingTest {
   private static final Request STAT = Request.newBuilder().setStat(Stat.newBuilder()).build();
@@ -191,6 +192,23 @@ class ReadRoutingTest {
 
     assertThat(results.subList(200_000, 300_000).stream().filter(r -> r.code() == OK))
         .hasSizeGreaterThan(35_000);
+  }
+
+  @Test
+  void writesInFlightDoNotKeepReadsFromTheLeader() {
+    Request write = Request.newBuilder().setWrite(Write.newBuilder().setBucket("b")).build();
+    cluster.stream(STAT, 100, 1);
+    List.of("l1", "l2", "l3", "v2", "v3").forEach(name -> cluster.node(name).kill());
+    cluster.node("v1").script = request -> request.hasWrite() ? null : Replies.ok(1);
+    for (int i = 0; i < 100; i++) {
+      cluster.start(write);
+    }
+    cluster.run(10);
+
+    assertThat(cluster.node("v1").writes).hasSize(100);
+    Result read = cluster.call(STAT);
+    assertThat(read.from).isEqualTo("v1");
+    assertThat(read.tookMs).isLessThan(100);
   }
 
   @Test
