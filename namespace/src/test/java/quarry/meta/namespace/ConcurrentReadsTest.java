@@ -45,15 +45,31 @@ class ConcurrentReadsTest {
     }
     // The small cache evicts all the time, so that fills keep racing with changes.
     for (long cacheBytes : List.of(1_000L, 1L << 20)) {
-      race(leader.log, new TestNode(WriteLimits.DEFAULT, cacheBytes));
+      raceWarm(leader.log, new TestNode(WriteLimits.DEFAULT, cacheBytes));
     }
-    race(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
+    raceWarm(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
+    raceWhileFilling(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
   }
 
-  private static void race(List<LoggedPayload> log, TestNode replica) throws Exception {
+  /** Any copy is whole before the first write. */
+  private static void raceWarm(List<LoggedPayload> log, TestNode replica) throws Exception {
+    replica.namespace.apply(log.subList(0, 1), 1, new byte[0]);
+    while (replica.namespace.warmUp()) {
+      Thread.onSpinWait();
+    }
+    race(log.subList(1, log.size()), replica);
+  }
+
+  private static void raceWhileFilling(List<LoggedPayload> log, TestNode replica) throws Exception {
     replica.namespace.apply(log.subList(0, STORED), STORED, new byte[0]);
     replica.namespace.requestFlush();
     replica.reopen();
+    assertThat(replica.namespace.isWarmingUp()).isTrue();
+    race(log.subList(STORED, log.size()), replica);
+    assertThat(replica.namespace.isWarmingUp()).isFalse();
+  }
+
+  private static void race(List<LoggedPayload> log, TestNode replica) throws Exception {
     AtomicLong reads = new AtomicLong();
     try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
       List<Future<?>> readers = new ArrayList<>();
@@ -62,7 +78,7 @@ class ConcurrentReadsTest {
         readers.add(threads.submit(() -> readUntilClosed(replica, random, reads)));
       }
       try (Namespace namespace = replica.namespace) {
-        for (LoggedPayload logged : log.subList(STORED, log.size())) {
+        for (LoggedPayload logged : log) {
           while (reads.get() < logged.index() && readers.stream().noneMatch(Future::isDone)) {
             Thread.onSpinWait();
           }

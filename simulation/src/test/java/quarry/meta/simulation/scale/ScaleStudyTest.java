@@ -42,7 +42,10 @@ class ScaleStudyTest {
 
     assertThat(calm.refusedReads() + busy.refusedReads()).isZero();
     assertThat(busy.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
+    assertThat(calm.readMicros().getValueAtPercentile(99)).isLessThan(40_000);
     assertThat(busy.listenerMessagesPerSecond()).isLessThan(400);
+    // The shortest pace is three tenths of the longest.
+    assertThat(calm.listenerMessagesPerSecond()).isLessThan(400 * 10 / 3);
     assertThat(calm.readMicros().getMean() + 2_000).isLessThan(busy.readMicros().getMean());
   }
 
