@@ -21,6 +21,7 @@ import quarry.meta.faults.inject.FaultKind;
 import quarry.meta.faults.inject.Nemesis;
 import quarry.meta.faults.inject.Rig;
 import quarry.meta.faults.workload.Workload;
+import quarry.meta.launcher.SizeConverter;
 import quarry.meta.storage.Disk;
 
 /** The whole test, on a cluster of its own. */
@@ -48,6 +49,13 @@ final class RunCommand implements Callable<Integer> {
       description = "Listeners per node. Default: 1, for a deep tree.")
   private int maxChildren = 1;
 
+  @Option(
+      names = "--log-retention",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "Default: 512KiB, a few seconds of traffic.")
+  private long retentionBytes = 512 << 10;
+
   @Option(names = "--base-port", description = "Default: any free ports.")
   private @Nullable Integer basePort;
 
@@ -70,7 +78,9 @@ final class RunCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Path history = Files.createDirectories(dir).resolve("history.jsonl.gz");
     out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
-    Rig.Shape shape = new Rig.Shape(voters, listeners, maxChildren, basePort, tmpfs, traffic.large);
+    Rig.Shape shape =
+        new Rig.Shape(
+            voters, listeners, maxChildren, retentionBytes, basePort, tmpfs, traffic.large);
     try (Rig rig = new Rig(dir.toAbsolutePath(), shape);
         Recorder recorder = new Recorder(history);
         Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {

@@ -55,7 +55,13 @@ final class WatchCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Target target =
         new Target(
-            cluster.seeds(), nodes(), List.of(), cluster.credentials(), ledgerview, lagLimitMs);
+            cluster.seeds(),
+            nodes(),
+            List.of(),
+            cluster.credentials(),
+            ledgerview,
+            null,
+            lagLimitMs);
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(target, recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);

@@ -3,6 +3,7 @@ package quarry.meta.launcher;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.server.NodeConfig;
@@ -19,8 +20,9 @@ public final class ClusterSpec {
   @Nullable Long logRetentionBytes;
   @Nullable Integer defaultBasePort;
   boolean ledgerview = true;
+  boolean inventory;
   boolean small;
-  List<String> jvmFlags = List.of();
+  Function<String, List<String>> jvmFlags = _ -> List.of();
   Cores cores = Cores.ANY;
   BinaryOperator<String> advertise = (_, listen) -> listen;
   UnaryOperator<NodeConfig> configure = UnaryOperator.identity();
@@ -76,6 +78,12 @@ public final class ClusterSpec {
     return this;
   }
 
+  /** Whether Ledgerview also keeps a row for each object. */
+  public ClusterSpec inventory(boolean kept) {
+    inventory = kept;
+    return this;
+  }
+
   /** Small heaps and a quick start, at the cost of speed. */
   public ClusterSpec small() {
     small = true;
@@ -84,7 +92,13 @@ public final class ClusterSpec {
 
   /** Flags for the nodes' JVMs, which override the defaults. */
   public ClusterSpec jvmFlags(List<String> flags) {
-    jvmFlags = List.copyOf(flags);
+    List<String> copy = List.copyOf(flags);
+    return jvmFlags(_ -> copy);
+  }
+
+  /** The same, for each node by its id. */
+  public ClusterSpec jvmFlags(Function<String, List<String>> flags) {
+    jvmFlags = flags;
     return this;
   }
 

@@ -161,7 +161,7 @@ public final class LocalCluster implements AutoCloseable {
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
-      spawn(id, Commands.build(cores, profile, nodeFlags(spec), "node", "--config", config));
+      spawn(id, Commands.build(cores, profile, nodeFlags(spec, id), "node", "--config", config));
     }
     if (spec.ledgerview) {
       spawn(
@@ -175,12 +175,13 @@ public final class LocalCluster implements AutoCloseable {
               "--seeds",
               String.join(",", addresses(shape.voters())),
               "--database",
-              folder.ledgerviewDatabase().toString()));
+              folder.ledgerviewDatabase().toString(),
+              "--inventory=" + spec.inventory));
     }
   }
 
   /** Nodes claim their heaps at once, so together they get at most a quarter of the machine. */
-  private List<String> nodeFlags(ClusterSpec spec) {
+  private List<String> nodeFlags(ClusterSpec spec, String id) {
     List<String> flags = new ArrayList<>();
     long share =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
@@ -189,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
     if (!spec.small && share < FULL_HEAP_BYTES) {
       flags.add("-Xmx" + Math.max(LEAST_HEAP_BYTES, share));
     }
-    flags.addAll(spec.jvmFlags);
+    flags.addAll(spec.jvmFlags.apply(id));
     return flags;
   }
 

@@ -47,8 +47,14 @@ final class ViewModel {
       return;
     }
     String key = item.key();
-    String prefix = view.equals("prefix_usage") ? key.substring(0, key.indexOf('/') + 1) : "";
-    String row = view.equals("size_histogram") ? leastSize(item.size()) : item.storageClass();
+    boolean byFolder = view.equals("prefix_usage") || view.equals("objects");
+    String prefix = byFolder ? key.substring(0, key.indexOf('/') + 1) : "";
+    String row =
+        switch (view) {
+          case "size_histogram" -> leastSize(item.size());
+          case "objects" -> key + " " + item.etag() + " " + item.version();
+          default -> item.storageClass();
+        };
     Map<String, Usage> rows = rows(bucket, prefix);
     rows.merge(row, new Usage(sign, sign * item.size()), Usage::plus);
     rows.remove(row, new Usage(0, 0));

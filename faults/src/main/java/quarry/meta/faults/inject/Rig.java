@@ -26,9 +26,6 @@ import quarry.meta.server.NodeConfig;
 public final class Rig implements AutoCloseable {
   private static final long LAG_LIMIT_MS = 2_000;
 
-  /** A few seconds of traffic. */
-  private static final long RETENTION_BYTES = 512 << 10;
-
   /** A snapshot then takes long enough to be interrupted. */
   private static final long SNAPSHOT_BYTES_PER_SECOND = 2 << 20;
 
@@ -39,6 +36,7 @@ public final class Rig implements AutoCloseable {
   private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
+  private final Shape shape;
   final Network network = new Network();
   final Disks disks;
   final LocalCluster cluster;
@@ -55,18 +53,21 @@ public final class Rig implements AutoCloseable {
    *
    * @param maxChildren how many listeners a node feeds
    * @param tmpfs whether some nodes get disks of their own, which can be filled
-   * @param large whether the nodes get every sort of {@link Memory}, for a large workload
+   * @param large whether the nodes get every sort of {@link Memory}, and Ledgerview keeps its
+   *     inventory
    */
   public record Shape(
       int voters,
       int listeners,
       int maxChildren,
+      long retentionBytes,
       @Nullable Integer basePort,
       boolean tmpfs,
       boolean large) {}
 
   /** Starts a new cluster. */
   public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
+    this.shape = shape;
     disks = new Disks(dir);
     ClusterSpec spec =
         new ClusterSpec(dir)
@@ -74,6 +75,8 @@ public final class Rig implements AutoCloseable {
             .listeners(shape.listeners)
             .basePort(shape.basePort)
             .small()
+            .inventory(shape.large)
+            .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large))
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
             .configure(config -> config.withTuning(tuning(shape, config)));
@@ -100,7 +103,7 @@ public final class Rig implements AutoCloseable {
 
   private static NodeConfig.Tuning tuning(Shape shape, NodeConfig node) {
     return new NodeConfig.Tuning(
-        RETENTION_BYTES,
+        shape.retentionBytes,
         LAG_LIMIT_MS,
         (shape.large ? Memory.mixed(node) : Memory.USUAL).bytes,
         shape.large ? LARGE_SNAPSHOT_BYTES_PER_SECOND : SNAPSHOT_BYTES_PER_SECOND,
@@ -111,12 +114,14 @@ public final class Rig implements AutoCloseable {
   /** The library goes through the proxies. Calls to a chosen node go around them. */
   public Target target() {
     ClusterFile file = cluster.describe();
+    String database = file.ledgerview() == null ? null : file.ledgerview().database();
     return new Target(
         voters.stream().map(advertised::get).toList(),
         file.nodes().stream().map(node -> new Target.Node(node.id(), node.address())).toList(),
         file.voters().stream().map(ClusterFile.Node::address).toList(),
         null,
-        file.ledgerview() == null ? null : file.ledgerview().database(),
+        database,
+        shape.large ? database + "-objects" : null,
         LAG_LIMIT_MS);
   }
 

@@ -12,6 +12,7 @@ import quarry.meta.client.QuarryClient;
  * @param nodes those that are addressed one by one; the library also uses any others
  * @param witnesses the addresses to read the log from, or none to let the library choose
  * @param ledgerview an SQLite file or a JDBC URL
+ * @param inventory the SQLite file that holds the view {@code objects}
  */
 public record Target(
     List<String> seeds,
@@ -19,6 +20,7 @@ public record Target(
     List<String> witnesses,
     @Nullable Path credentials,
     @Nullable String ledgerview,
+    @Nullable String inventory,
     long lagLimitMs) {
 
   /** A node, and its native address. */

@@ -5,10 +5,12 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Recorder;
@@ -17,25 +19,44 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /** Reads Ledgerview's tables while they change, as any SQL user would. Thread-safe. */
 final class ViewReader implements Actor, AutoCloseable {
-  /** A view, what tells its rows apart, and whether they are by folder. */
-  private record Table(String view, String label, boolean byFolder) {}
+  /**
+   * A view, and how to read it.
+   *
+   * @param columns what tells its rows apart, and their objects and bytes
+   * @param inFolder keeps to the rows of the folder {@code ?2}; empty if rows are not by folder
+   */
+  private record Table(Connection connection, String view, String columns, String inFolder) {
+    boolean byFolder() {
+      return !inFolder.isEmpty();
+    }
+  }
 
-  private static final List<Table> TABLES =
-      List.of(
-          new Table("bucket_usage", "storage_class", false),
-          new Table("size_histogram", "min_size", false),
-          new Table("prefix_usage", "storage_class", true));
+  private static final String BY_CLASS = "t.storage_class, t.objects, t.bytes";
 
-  private final Connection connection;
+  private final List<Table> tables = new ArrayList<>();
   private final List<Keyspace> keyspaces;
   private final Recorder recorder;
   private final RandomGenerator random;
 
-  ViewReader(String database, List<Keyspace> keyspaces, Recorder recorder, RandomGenerator random)
+  ViewReader(
+      String database,
+      @Nullable String inventory,
+      List<Keyspace> keyspaces,
+      Recorder recorder,
+      RandomGenerator random)
       throws SQLException {
-    connection =
-        DriverManager.getConnection(
-            database.startsWith("jdbc:") ? database : "jdbc:sqlite:" + database);
+    Connection totals = connect(database);
+    tables.add(new Table(totals, "bucket_usage", BY_CLASS, ""));
+    tables.add(new Table(totals, "size_histogram", "t.min_size, t.objects, t.bytes", ""));
+    tables.add(new Table(totals, "prefix_usage", BY_CLASS, "AND t.prefix = ?2"));
+    if (inventory != null) {
+      tables.add(
+          new Table(
+              connect(inventory),
+              "objects",
+              "t.key || ' ' || t.etag || ' ' || t.version, 1, t.size",
+              "AND t.key >= ?2 AND t.key < ?2 || '~'"));
+    }
     this.keyspaces = keyspaces;
     this.recorder = recorder;
     this.random = random;
@@ -43,38 +64,45 @@ final class ViewReader implements Actor, AutoCloseable {
 
   @Override
   public synchronized void step() {
-    sample(Keyspace.any(TABLES, random), Keyspace.any(keyspaces, random).folder(random));
+    sample(Keyspace.any(tables, random), Keyspace.any(keyspaces, random).folder(random));
   }
 
   /** Samples every view of every bucket, and returns the lowest index. */
   synchronized long sampleAll() {
     return keyspaces.stream()
         .flatMap(keyspace -> keyspace.folders.stream().limit(keyspace.buckets.size()))
-        .flatMapToLong(folder -> TABLES.stream().mapToLong(table -> sample(table, folder)))
+        .flatMapToLong(folder -> tables.stream().mapToLong(table -> sample(table, folder)))
         .min()
         .orElseThrow();
   }
 
   @Override
   public synchronized void close() throws SQLException {
-    connection.close();
+    for (Table table : tables) {
+      table.connection.close();
+    }
+  }
+
+  private static Connection connect(String database) throws SQLException {
+    return DriverManager.getConnection(
+        database.startsWith("jdbc:") ? database : "jdbc:sqlite:" + database);
   }
 
   /** A view that is missing is at index 0, so one that vanishes has gone back. */
   private long sample(Table table, Keyspace.Folder folder) {
     String sql =
         """
-        SELECT p.applied_index, t.%s, t.objects, t.bytes FROM view_progress p
-        LEFT JOIN %s t ON t.bucket = ? %s WHERE p.view_name = '%2$s'
+        SELECT p.applied_index, %s FROM view_progress p
+        LEFT JOIN %s t ON t.bucket = ?1 %s WHERE p.view_name = '%2$s'
         """
-            .formatted(table.label, table.view, table.byFolder ? "AND t.prefix = ?" : "");
+            .formatted(table.columns, table.view, table.inFolder);
     long startUs = recorder.nowUs();
     long index = 0;
     ErrorCode outcome = ErrorCode.OK;
     Map<String, Usage> rows = new TreeMap<>();
-    try (PreparedStatement query = connection.prepareStatement(sql)) {
+    try (PreparedStatement query = table.connection.prepareStatement(sql)) {
       query.setString(1, folder.bucket());
-      if (table.byFolder) {
+      if (table.byFolder()) {
         query.setString(2, folder.name());
       }
       try (ResultSet found = query.executeQuery()) {
@@ -91,7 +119,7 @@ final class ViewReader implements Actor, AutoCloseable {
       index = 0;
     }
     Call call = new Call("sql", "", startUs, recorder.nowUs(), outcome, index);
-    String prefix = table.byFolder ? folder.name() : "";
+    String prefix = table.byFolder() ? folder.name() : "";
     recorder.record(new Event.View(call, table.view, folder.bucket(), prefix, rows));
     return index;
   }

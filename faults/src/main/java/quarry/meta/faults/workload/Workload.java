@@ -83,7 +83,10 @@ public final class Workload implements AutoCloseable {
     recorder.start(witness.cursor(), target.lagLimitMs());
     buckets.forEach(client.withTimeout(Duration.ofMinutes(1))::createBucket);
     String database = target.ledgerview();
-    views = database == null ? null : new ViewReader(database, keyspaces, recorder, random.split());
+    views =
+        database == null
+            ? null
+            : new ViewReader(database, target.inventory(), keyspaces, recorder, random.split());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */

@@ -83,6 +83,12 @@ class ReadCheckersTest {
   }
 
   @Test
+  void theInventoryHoldsEachObjectsNewestRecord() throws IOException {
+    inventory(1, "f/a old 1");
+    thenBreaks("P4", () -> inventory(2, "f/a old 1"));
+  }
+
+  @Test
   void viewsCannotGoBack() throws IOException {
     view(3, 2);
     thenBreaks("P4", () -> view(2, 1));
@@ -210,6 +216,11 @@ class ReadCheckersTest {
   private void view(long index, int objects) {
     Map<String, Usage> rows = Map.of("STANDARD", new Usage(objects, objects * OLD.size()));
     story.add(new Event.View(story.call(OK, index), "bucket_usage", BUCKET, "", rows));
+  }
+
+  private void inventory(long index, String row) {
+    Map<String, Usage> rows = Map.of(row, new Usage(1, OLD.size()));
+    story.add(new Event.View(story.call(OK, index), "objects", BUCKET, "f/", rows));
   }
 
   private void changes(long after, long last, List<Change> changes) {
