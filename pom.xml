@@ -288,7 +288,7 @@
         <module>peers</module>
       </modules>
     </profile>
-    <!-- -Dquick builds the jars alone, without tests or static checks. -->
+    <!-- -Dquick builds the jars alone, without tests. -->
     <profile>
       <id>quick</id>
       <activation>
@@ -300,13 +300,9 @@
         <maven.test.skip>true</maven.test.skip>
       </properties>
     </profile>
+    <!-- Error Prone and NullAway, which .ci/run enforces. To run them alone: mvn -Plint clean test-compile -->
     <profile>
       <id>lint</id>
-      <activation>
-        <property>
-          <name>!quick</name>
-        </property>
-      </activation>
       <build>
         <plugins>
           <plugin>
