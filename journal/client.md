@@ -100,3 +100,9 @@ queue was in order of arrival, so once it was a time-out long, each read left ju
 In `ReadRoutingTest`, a node that can answer 40,000 of 100,000 reads answered none of them in time. Now the newest go first
 once the oldest has used three quarters of its time, and over 35,000 are answered. A backlog that clears sooner stays in order, which
 gives it the shortest worst wait. This has run only in that test and the simulator.
+
+## A hedge can meet a paused node too
+
+On separate machines, three relays were paused at once, and a few reads took 4 s. A read had at most two attempts, and a node that
+has just stopped looks as well as any other. `ReadRoutingTest` showed it with five of eight paused: 3,023 ms, until the
+connection was given up. An attempt on a node that ignores pings may now be hedged in its turn, and the test's slowest read is within 400 ms.

@@ -9,6 +9,9 @@ final class Attempt {
   final Link link;
   final long sentAt;
 
+  /** Whether its slowness has caused a further attempt. */
+  boolean hedged;
+
   // The neighbours in InFlight's order of sending.
   @Nullable Attempt older;
   @Nullable Attempt newer;

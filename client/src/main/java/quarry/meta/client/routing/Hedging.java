@@ -73,17 +73,22 @@ final class Hedging {
     return true;
   }
 
-  /** Whether an attempt older than {@link #delayNanos} should get a second one. */
+  /** Whether an attempt older than {@link #delayNanos} should get another beside it. */
   boolean wants(Attempt attempt, long now) {
     Call call = attempt.call;
-    if (call.done || !call.isRead() || call.node != null || call.liveAttempts > 1) {
+    if (call.done || !call.isRead() || call.node != null) {
       return false;
     }
     Remote node = attempt.link.remote;
+    // Nodes that stop together all look well at first, so a hedge can need one of its own.
+    if (call.liveAttempts > 1 && (attempt.hedged || !node.isSilent())) {
+      return false;
+    }
     return (call.isPrompt() || node.isSilent()) && budgetFor(node, now).allowsOne();
   }
 
   void onHedged(Attempt attempt, long now) {
+    attempt.hedged = true;
     budgetFor(attempt.link.remote, now).spend();
   }
 

@@ -89,6 +89,14 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aReadWhoseHedgeMeetsAPausedListenerTooIsSentAThirdTime() {
+    ScriptedCluster large = new ScriptedCluster(8, DEFAULTS);
+    large.stream(STAT, 100, 30);
+    List.of("l1", "l2", "l3", "l4", "l5").forEach(name -> large.node(name).paused = true);
+    assertAnsweredWithin(large.stream(STAT, 1000, 30), 400);
+  }
+
+  @Test
   void listenerThatAnswersOnlyPingsDelaysNoReadByMuch() {
     cluster.stream(STAT, 100, 30);
     cluster.node("l1").script = request -> null;
