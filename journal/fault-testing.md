@@ -138,3 +138,50 @@ with its old form:
 | `RocksStoreTest.deletesInNearlyListingOrderMergeIntoOneGap` | Deleted with the class that it tested. `CensusTest` asks more of the successor, but on a store in memory |
 | `ArchitectureTest` | Allows the new module `files`, which may know nothing else |
 | The others | As strict: they only add checks, or follow a signature, a name or a move |
+
+## Review of the second tuning, af7a86a to 859de43
+
+A model-labelled review read the partial copy and its parallel fill, the usage pages, the second SQLite file, copying
+instead of replaying, the pace of checks, the split row reads, the client's balancer and the limit on index memory. It
+found no wrong answer and no lost or doubled write.
+
+It found one stall. The client's limit of 64 reads at a stand-in had been extended to the leader, but it counted writes in
+flight too. With 100 of those and no other node serving, a scripted read waited 4,991 ms. adcef3f counts only reads.
+
+The rig missed several of the new states, so 4d64ad6 added to it:
+
+| State | Before | Now |
+|---|---|---|
+| Reads from a partial copy | Seen for under a second after a start | One listener interprets its fill. Polls saw three listeners serve during 63 fills in the long `--large` run |
+| The inventory | Not kept | Kept and checked under `--large`. It was built 24 times |
+| Usage pages | Reached | 33 builds of totals in the usual run, and 72 in the large one |
+| Paced listeners | None | Two see one core |
+| Copying although the log is whole | The log was cut within seconds | `--log-retention`. Listeners chose a checkpoint 13 times in seed 25890 |
+
+Two guards were removed from a copy of the product, and each got a run of 50 s. A fill that forgets the writes made during
+its step gave 24 violations of P6. A cursor that ignores the missing ranges gave 17.
+
+| Commit | Seed | Voters + listeners | Drawn from | Seconds | Faults | Operations | Result |
+|---|---|---|---|---|---|---|---|
+| 4d64ad6 | 31839 | 5 + 6, 2 children | All | **1,815** | **363** | 4,019,415 | Passed |
+| 4d64ad6 | 26927 | 5 + 6, 2 children, `--large` | All | **1,834** | **327** | 4,358,507 | Passed |
+| 4d64ad6 | 15929 | 3 + 4, `--large`, 256 MiB of log | Disks, kills, membership | 334 | 37 | 789,078 | Passed |
+| 4d64ad6 | 25890 | 3 + 4, 48 MiB of log | Empty and old disks, crash loops | 219 | 33 | 386,430 | Passed |
+| 859de43 | 12000 | 5 + 12, 6 children | All but `full-disk` | 733 | 183 | 2,348,236 | Passed |
+
+The last run covers a later change to the client's hedging. Four runs of about a minute served to adjust the rig, and
+passed. In the two long runs 34,289 writes had an unknown outcome, and 15,935 of them took effect. After healing, the
+cluster was whole in 13.0 s at worst, on a machine whose load average passed 100. The simulator passed seeds 7,000,000 to
+7,039,999 at 4d64ad6, and 7,040,000 to 7,099,999 at a14c0b4.
+
+No run met the limit on index memory, or a listener whose tables exceed its memory. Nothing counts split rounds or
+saved-up checks, so the runs are not shown to reach them, although seed 12000 was shaped for the latter. 04529e4 tests a
+split round directly.
+
+| Changed test | Verdict |
+|---|---|
+| `ConcurrentReadsTest` | Looser: a third of its race had moved to a filling copy, which never had to become whole. 707b9c5 runs both races |
+| `ScaleStudyTest`, the paced listener, changed after it failed | It keeps both limits for a busy listener, but had none for the quicker pace of a calm one. 707b9c5 adds the same p99, and the message limit scaled by the pace |
+| The model under `ScaleStudyTest` | Easier in three ways: clocks drift by 0.05% and not 5%, it keeps eight times the log, and listeners know every voter. The tests passed once with the three old values put back. The new ones stay, since the model estimates speed; the fault simulator keeps its own |
+| `CheckPacerTest` | Follows the new rule, that the gap holds on average, and expects exact times |
+| The others | As strict: they only add checks, or follow a signature or the inventory's move |
