@@ -175,7 +175,19 @@ changed every five seconds; each row is the median of 12 or 16 seconds.
 | | Direct, and the generator holds requests for 0.25 ms instead of 1 | 7.5, 15.6 | 11.0, 18.5 |
 
 More probes do not keep helping: at about 13,000 a second a check took 2.3 ms instead of 1.5. Direct asking ran well with the leader's
-machine 55 to 70% busy, so the leader now calls itself busy above 75%, and calm below 60%, leaving out work at a lowered priority.
+machine 55 to 70% busy, so we had the leader call itself busy only above 75% (a7118e1).
+
+**That was a mistake, and medians had hidden it.** Over ten minutes the median second improved, but the read p99 was 23 ms and the write p99 44.
+The leader compacts on two threads for about 35 s in every 200, which took its machine to 80% with a tenth stolen. Switching every five seconds
+for 220 s, and looking at the worse seconds:
+
+| | Read p99 of a second: median, mean, 90th percentile | Write p99, the same |
+|---|---|---|
+| The follower gathers | 16.5, 17.9, 23 | 18, 20, 29 |
+| Direct | 16.8, 20.0, 32 | 22, 27, 45 |
+
+**Chosen (cae81a4):** busy above 60% and calm below 45%, leaving out work at a lowered priority. The next ten minutes gave 19 and 28 ms. That write p99 was
+15 ms on other machines at `b3541d8`, so we suspected the 32 reader threads; switched against the old four within one run, both gave a mean of 14.5 ms.
 
 We also thought about leaving the leader out of a check, by asking any majority for its last entry. A read would then wait for an
 uncommitted entry to commit, which costs more than the leader's queue. Clients that ask the voters themselves would save a round
@@ -191,16 +203,35 @@ peer showed why. The history's clients call every node by name, and drew up to 5
 
 While the log still reaches back to its first entry, an empty listener replays it instead of copying a checkpoint. That
 was a surprise, and the slower way for a crowd: 241 one-core listeners took a median of 70 s, and 188 s at worst, against 52 and 58 s
-once the log had been cut. The slowest spent over a third of its core on compaction. Preferring a checkpoint has not been tried.
+once the log had been cut. The slowest spent over a third of its core on compaction. A listener now prefers the checkpoint
+([catch-up.md](catch-up.md)).
 
 Twenty such listeners that got 100,000 reads/s while they were still filling never recovered within the minute: the p99
 was 7 s, and 15,187 reads timed out. Filled first, they served 85,000 with a p99 of 42 ms.
+
+## A thousand machines
+
+We could afford about thirteen minutes of them. The 989 listeners filled from one another in 66 s, with no warning in any log that we collected, and no election.
+A tenth were killed, and the rest had parents again within 1.1 s. None of the three failures that we feared showed in those steps.
+
+The traffic runs went worse, partly through our own mistakes.
+
+- The first run at 400,000 reads/s never began, because its start time had passed when the command reached the machines. So the first traffic that the listeners'
+  cold JVMs saw was 2,000,000 reads/s, and we have no figure for the leader at 400,000.
+- To reach all listeners from six generators, each I/O thread used 64 to 165 of them instead of 24. Each machine then talked to hundreds of peers,
+  and on this network a packet to a peer that has been quiet is delayed, by seconds when many start at once.
+- At 2,000,000 reads/s, twice, generators fell behind by very different amounts: medians from 21 ms to 15 s. Their writes stalled too, and the network reported four
+  generators as unresponsive. At 400,000, four generators had a p99 of 50 ms, and two stalled for 200 to 600 ms every other second, reads and writes alike.
+
+That points at the generators' machines, but we did not profile them, and a client that keeps trying hundreds of slow listeners may have made it worse. The same code
+with 265 listeners, 32 to a thread, gave 38 ms at every generator. Next time: thirty small generators at the default of 24 listeners, warmed at a low rate first.
 
 ## What limits it now
 
 | Target missed | Why, as far as we know | Not yet tried |
 |---|---|---|
-| A read p99 of 10 ms | The two round trips alone take 8 ms here, and a busy leader adds a third | Machines whose packets are cheap, where the model gives 8.6 ms |
-| 1.5 s when a slow machine takes over | It has almost no capacity above 20,000 writes/s, so a backlog stays | Handing over when a backlog lasts; followers reading the rows that writes touch |
-| 2,000,000 reads/s at 40 ms on small nodes | Three levels, each paced at 10 ms, give a median of 27 ms at any load | Eight children to a listener, or a shorter pace |
-| Commits under a capped link | They were slowed only while the history's 80 clients ran. Some of those read from the leader, which we suspect but did not show | Sending such readers elsewhere |
+| A read p99 of 10 ms | The two round trips alone take 8 ms here, and a busy leader adds a third. On a quick day the median second reached 10.5 | Machines whose packets are cheap, where the model gives 8.6 ms |
+| A write p99 of 25 ms over ten minutes | The leader's compactions | Pacing them by the rate of writes, with a term for the backlog |
+| 0.5 s for writes after a pause or cut, and 100 ms for a transfer | 0.3 s to notice, then a leader whose code is cold and whose rows are on disk | Rehearsing the network path too; followers reading a sample of the rows |
+| An empty listener in 90 s | It copies 4 GB, then reads it all into memory | Filling memory from each file as it arrives |
+| 400,000 reads/s at 100 ms on 1,000 nodes, and 2,000,000 at 40 | See above. The model gives 44 ms at 2,000,000 | Many more generators |
