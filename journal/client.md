@@ -87,11 +87,16 @@ rows of one run can be compared.
 Comparing all gave the best median and a worse p99. We take it that with reads on a few nodes, one node's hiccup is more than 1% of them. The
 early hedge lowered only the slowest read, from 25 to 19 ms, and was again left out. Kept in 9d0e401.
 
+With three listeners on one machine it makes no difference that we could measure. At 400,000 reads/s the median second's p99 was 7.7 ms with it and 8.4
+without. At 360,000, doubled seconds had 25, 52, 38 and 34 ms with it, and 73, 19, 30 and 35 without. We looked because the alternating runs at 92f1ef6
+were slower than those at 1b05413 on another host (a p99 of 123 to 285 ms at 500,000 reads/s, against 33 to 105). That difference is unexplained.
+
 ## A backlog buried the leader
 
 A script paused all five voters for 2 s by mistake, ten times. That is past the lag limit, so every listener and
 follower refused, and the leader was the first to serve again. Followers that stand in had a limit of 64 reads; the
-leader had none, and got the whole backlog. 681,000 reads timed out there, and writes took up to 5 s. It now has the same limit (5f20cf7).
+leader had none, and got the whole backlog. 681,000 reads timed out there, and writes took up to 5 s. It now has the same limit (5f20cf7). That first counted the client's writes too, so that a busy writer
+could not read there at all, which the independent check found (adcef3f).
 
 ## Under a lasting overload, nothing was answered
 
