@@ -191,6 +191,21 @@ driver with two readers and a writer, and 222 against 250 with 5,000 keys; the r
 is only where the processor waits for earlier loads. That is about 1% of a whole read, so the plain lock is back (`3a851c0`).
 The driver ran on the busy machine, and we did not repeat it beside the peers.
 
+## The scheduling classes were removed
+
+The idle and batch classes (`54bfe18`) had won when switched from outside the process, but the code as committed had run only on a busy machine. We then ran it
+on the idle one, two cores, 20,000 reads/s. The host was slower than before, and the folder older.
+
+| | Read p50 (ms) | Read p99 |
+|---|---|---|
+| With the classes, three runs of 60 s | 110, 24, 25 | 1,843, 1,049, 1,843 |
+| With them, 47 s | 4.3 | 852 |
+| Niceness alone, 47 s | 4.3 | 334 |
+| `af7a86a`, before all of this round's changes, 47 s | 3.2 | 436 |
+
+The first doubled second left a backlog for six seconds with the classes and three without. We guess that once the cores are full, a starved
+`store-write` holds up the apply step, which every read waits for. The runs are few, but the classes were never shown to help as committed, so they are gone.
+
 ## The cost of a read that finds its block in the page cache
 
 The profile is flat. Of the workers' time, `pread` takes 14%, the search of the index 14%, stepping through rows 11%,

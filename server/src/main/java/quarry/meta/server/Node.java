@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +40,6 @@ public final class Node {
 
   /** True until the first life can say. */
   private volatile BooleanSupplier warmingUp = () -> true;
-
-  private volatile LongSupplier storedBytes = () -> 0;
 
   private Node(NodeConfig firstConfig, @Nullable Path configFile) {
     this.firstConfig = firstConfig;
@@ -96,9 +93,7 @@ public final class Node {
   private static void run(Node node, boolean trustDisk) throws IOException {
     Sizing sizing = new Sizing(node.firstConfig);
     ThreadPlacement.start(
-        sizing.isVoter() ? 0 : sizing.requestLoops(),
-        () -> node.warmingUp.getAsBoolean(),
-        () -> sizing.isDiskBound(node.storedBytes.getAsLong()));
+        sizing.isVoter() ? 0 : sizing.requestLoops(), () -> node.warmingUp.getAsBoolean());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -142,7 +137,6 @@ public final class Node {
       }
       notice.withdraw();
       warmingUp = host.state::isWarmingUp;
-      storedBytes = () -> host.storage.store().tableBytes();
       Auditor auditor =
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
       new FrontEnds(config, host, auditor, lifetime).start(access);

@@ -107,11 +107,6 @@ final class Sizing {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
-  /** Whether this is a listener whose tables are more than even the page cache could hold. */
-  boolean isDiskBound(long tableBytes) {
-    return !isVoter() && tableBytes > limitBytes;
-  }
-
   int requestLoops() {
     return Math.min(Runtime.getRuntime().availableProcessors(), isVoter() ? 2 : 8);
   }

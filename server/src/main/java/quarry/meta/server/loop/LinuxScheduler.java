@@ -16,20 +16,6 @@ import java.util.BitSet;
  * only if its thread has just ended, so failures are ignored.
  */
 final class LinuxScheduler {
-  /** Scheduling classes, with Linux's numbers. */
-  enum Policy {
-    /** Shares a core by its niceness, but on waking never interrupts the thread that has it. */
-    BATCH(3),
-    /** Runs when the core has next to nothing else, and gives way at once to any that wakes. */
-    IDLE(5);
-
-    private final int number;
-
-    Policy(int number) {
-      this.number = number;
-    }
-  }
-
   private static final int PRIO_PROCESS = 0;
 
   /** The size of the C library's {@code cpu_set_t}, for 1,024 cores. */
@@ -42,8 +28,6 @@ final class LinuxScheduler {
   private final MethodHandle setAffinity = libc("sched_setaffinity", AFFINITY);
   private final MethodHandle setPriority =
       libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-  private final MethodHandle setScheduler =
-      libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
   private final int ownNiceness;
 
   LinuxScheduler() throws Throwable {
@@ -53,13 +37,6 @@ final class LinuxScheduler {
   /** Puts a thread this many steps of niceness behind the one that made this object. */
   void lowerPriority(int thread, int steps) throws Throwable {
     int _ = (int) setPriority.invokeExact(PRIO_PROCESS, thread, ownNiceness + steps);
-  }
-
-  void setPolicy(int thread, Policy policy) throws Throwable {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment noRealTimePriority = arena.allocateFrom(JAVA_INT, 0);
-      int _ = (int) setScheduler.invokeExact(thread, policy.number, noRealTimePriority);
-    }
   }
 
   /** Returns the cores that the calling thread may use; none if the system has too many to say. */

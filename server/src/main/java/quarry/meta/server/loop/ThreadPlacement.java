@@ -13,7 +13,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.server.loop.LinuxScheduler.Policy;
 
 /**
  * Keeps the cores for the threads that a read waits for. The others get a lower priority, so that
@@ -31,20 +30,17 @@ public final class ThreadPlacement {
 
   private static final String COMPILER = "C2 Compiler";
 
-  private record Priority(
-      int niceness, @Nullable Policy whenDiskBound, List<String> namePrefixes) {}
+  private record Priority(int niceness, List<String> namePrefixes) {}
 
   /** The first that matches counts. */
   private static final List<Priority> PRIORITIES =
       List.of(
           // Work that can wait for a minute gets only what reads leave.
-          new Priority(19, Policy.IDLE, List.of("rocksdb:low", "audit")),
+          new Priority(19, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, Policy.IDLE, List.of("rocksdb:", "store-write")),
-          new Priority(7, null, List.of(COMPILER, "G1 Conc", "scan")),
+          new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
-          // Nor is the end of each disk read worth an interrupt and a switch of threads.
-          new Priority(3, Policy.BATCH, List.of("read-")));
+          new Priority(3, List.of("read-")));
 
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -67,21 +63,14 @@ public final class ThreadPlacement {
    *     free if the process may run on more cores than that, as under a container's CPU quota.
    * @param warmingUp while true, the compiler keeps its priority. The cores are then full, and
    *     everything else runs slowly until it has been compiled
-   * @param diskBound whether most reads wait for the disk, so that a burst of them needs every
-   *     core. Once true, threads change their class for good. Other nodes are spared that, since an
-   *     idle thread starves if a busy process shares its cores
    */
-  public static void start(int loopsToPin, BooleanSupplier warmingUp, BooleanSupplier diskBound) {
-    Thread.ofPlatform()
-        .name("placement")
-        .daemon()
-        .start(() -> run(loopsToPin, warmingUp, diskBound));
+  public static void start(int loopsToPin, BooleanSupplier warmingUp) {
+    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin, warmingUp));
   }
 
-  private static void run(int loopsToPin, BooleanSupplier warmingUp, BooleanSupplier diskBound) {
+  private static void run(int loopsToPin, BooleanSupplier warmingUp) {
     try {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
-      Set<Integer> classed = Set.of();
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
         if (warmingUp.getAsBoolean()) {
@@ -93,10 +82,6 @@ public final class ThreadPlacement {
           }
         }
         known = live;
-        if (diskBound.getAsBoolean()) {
-          placement.setPolicies(live, classed);
-          classed = live;
-        }
       }
     } catch (Throwable e) {
       LOG.warn("Threads keep their default scheduling, so reads may have longer tails", e);
@@ -112,15 +97,6 @@ public final class ThreadPlacement {
     if (loopsToPin > 1 && loopsToPin == cores.cardinality()) {
       // Any other thread is set free, since one that a loop has started inherits its core.
       scheduler.setCores(thread, name.startsWith(REQUEST_LOOPS) ? nextOf(cores) : cores);
-    }
-  }
-
-  private void setPolicies(Set<Integer> live, Set<Integer> done) throws Throwable {
-    for (int thread : live) {
-      Priority priority = done.contains(thread) ? null : priorityOf(nameOf(thread));
-      if (priority != null && priority.whenDiskBound != null) {
-        scheduler.setPolicy(thread, priority.whenDiskBound);
-      }
     }
   }
 

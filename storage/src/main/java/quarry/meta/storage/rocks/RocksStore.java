@@ -115,17 +115,6 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
-  /** Returns the size of its table files; 0 once closed. Any thread. */
-  public long tableBytes() {
-    synchronized (indexes) {
-      try {
-        return closed ? 0 : db.getLongProperty("rocksdb.live-sst-files-size");
-      } catch (RocksDBException e) {
-        throw failure("measure its tables", e);
-      }
-    }
-  }
-
   /** Makes every write so far durable, and waits for that. */
   public void flush() {
     try (FlushOptions waiting = new FlushOptions()) {

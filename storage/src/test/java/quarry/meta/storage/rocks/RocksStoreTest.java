@@ -119,9 +119,7 @@ class RocksStoreTest {
       assertThat(store.indexShare()).isZero();
       writeTable(store, 0);
       assertThat(store.indexShare()).as("a filter has over a byte a key").isGreaterThan(1);
-      assertThat(store.tableBytes()).isGreaterThan(ROWS_PER_TABLE);
     }
-    assertThat(store.tableBytes()).isZero();
     assertThat(store.indexShare()).isZero();
   }
 
