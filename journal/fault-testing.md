@@ -168,8 +168,9 @@ its step gave 24 violations of P6. A cursor that ignores the missing ranges gave
 | 4d64ad6 | 15929 | 3 + 4, `--large`, 256 MiB of log | Disks, kills, membership | 334 | 37 | 789,078 | Passed |
 | 4d64ad6 | 25890 | 3 + 4, 48 MiB of log | Empty and old disks, crash loops | 219 | 33 | 386,430 | Passed |
 | 859de43 | 12000 | 5 + 12, 6 children | All but `full-disk` | 733 | 183 | 2,348,236 | Passed |
+| 15fa47d | 80391673 | The defaults, `--large` | All but `full-disk` | 505 | 99 | 1,372,105 | Passed |
 
-The last run covers a later change to the client's hedging. Four runs of about a minute served to adjust the rig, and
+The last two runs cover later changes, to the client's hedging and to threads' scheduling. Four runs of about a minute served to adjust the rig, and
 passed. In the two long runs 34,289 writes had an unknown outcome, and 15,935 of them took effect. After healing, the
 cluster was whole in 13.0 s at worst, on a machine whose load average passed 100. The simulator passed seeds 7,000,000 to
 7,039,999 at 4d64ad6, and 7,040,000 to 7,099,999 at a14c0b4.
