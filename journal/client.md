@@ -88,7 +88,7 @@ Comparing all gave the best median and a worse p99. We take it that with reads o
 early hedge lowered only the slowest read, from 25 to 19 ms, and was again left out. Kept in 9d0e401.
 
 With three listeners on one machine it makes no difference that we could measure. At 400,000 reads/s the median second's p99 was 7.7 ms with it and 8.4
-without. At 360,000, doubled seconds had 25, 52, 38 and 34 ms with it, and 73, 19, 30 and 35 without. We looked because the alternating runs at 92f1ef6
+without. At 360,000, doubled seconds had 25, 52, 38 and 34 ms with it, and 73, 19, 30 and 35 without. Those two runs, with 15 million keys, had an overall p99 of 69 and 22 ms. We looked because the alternating runs at 92f1ef6
 were slower than those at 1b05413 on another host (a p99 of 123 to 285 ms at 500,000 reads/s, against 33 to 105). That difference is unexplained.
 
 ## A backlog buried the leader

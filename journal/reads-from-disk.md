@@ -125,7 +125,8 @@ Three smaller changes were kept:
 
 - **Workers run in Linux's batch class** (`491b859`), so that the end of a disk read does not interrupt the worker that is
   running. One listener's workers cost 1.07 times the other's with the other in that class, and 0.94 times with the roles
-  swapped: about 6%. Such a worker would not interrupt a compaction either, so that runs in the idle class.
+  swapped: about 6%. Such a worker would not interrupt a compaction either, so that runs in the idle class. Both classes
+  [were later removed](#the-scheduling-classes-were-removed).
 - **A listener's first level may grow to 512 MiB** instead of 256 (`7ade6ce`). At 50 million keys that leaves two levels instead of three. Lists took
   42% of a core against 46, and compaction 15 against 12. The gain depends on the size: there is a level fewer for three tenths
   of all sizes, on a logarithmic scale, and two billion keys is not among them.
