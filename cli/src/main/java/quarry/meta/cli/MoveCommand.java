@@ -1,10 +1,12 @@
 package quarry.meta.cli;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Receipt;
+import quarry.meta.client.RenameOp;
 
 @Command(description = "Rename an object within its bucket, atomically.")
 final class MoveCommand extends ClientCommand {
@@ -17,6 +19,12 @@ final class MoveCommand extends ClientCommand {
   @Option(names = "--if-absent", description = "Only if the new key does not exist.")
   private boolean ifAbsent;
 
+  @Option(
+      names = "--if-version",
+      paramLabel = "VERSION",
+      description = "Only if the object has this version.")
+  private @Nullable Long ifVersion;
+
   @Override
   int run(QuarryClient client) {
     ObjectPath from = ObjectPath.object(source);
@@ -28,10 +36,10 @@ final class MoveCommand extends ClientCommand {
     if (to.key().endsWith("/") && !from.key().endsWith("/")) {
       throw new IllegalArgumentException(to + " ends in a slash; give the whole new key");
     }
-    Receipt receipt =
-        ifAbsent
-            ? client.renameIfAbsent(from.bucket(), from.key(), to.key())
-            : client.rename(from.bucket(), from.key(), to.key());
+    RenameOp rename = RenameOp.of(from.key(), to.key());
+    rename = ifAbsent ? rename.ifAbsent() : rename;
+    rename = ifVersion == null ? rename : rename.ifVersion(ifVersion);
+    Receipt receipt = client.rename(from.bucket(), rename);
     output.printReceipt("Moved " + from + " to " + to, receipt);
     return ExitCode.OK;
   }

@@ -19,6 +19,9 @@ final class ObjectJson {
     if (!object.location().isEmpty()) {
       json.put("location", object.location().toByteArray());
     }
+    if (!object.contentType().isEmpty()) {
+      json.put("contentType", object.contentType());
+    }
     object
         .userMetadata()
         .forEach((name, text) -> json.withObjectProperty("userMetadata").put(name, text));

@@ -41,6 +41,9 @@ final class PutCommand extends ClientCommand {
   @Option(names = "--location", description = "Where Quarry keeps the data.")
   private String location = "";
 
+  @Option(names = "--content-type", paramLabel = "TYPE", description = "Its media type.")
+  private String contentType = "";
+
   @Option(names = "--meta", paramLabel = "NAME=VALUE", description = "User metadata. Repeatable.")
   private Map<String, String> metadata = new LinkedHashMap<>();
 
@@ -50,16 +53,26 @@ final class PutCommand extends ClientCommand {
   @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
   private @Nullable String ifMatch;
 
+  @Option(
+      names = "--if-version",
+      paramLabel = "VERSION",
+      description = "Only if the key has this version.")
+  private @Nullable Long ifVersion;
+
   @Override
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
     PutOp put =
-        content(path.key()).storageClass(storageClass).location(ByteString.copyFromUtf8(location));
+        content(path.key())
+            .storageClass(storageClass)
+            .contentType(contentType)
+            .location(ByteString.copyFromUtf8(location));
     for (Map.Entry<String, String> entry : metadata.entrySet()) {
       put = put.metadata(entry.getKey(), entry.getValue());
     }
     put = ifAbsent ? put.ifAbsent() : put;
     put = ifMatch == null ? put : put.ifMatch(ifMatch);
+    put = ifVersion == null ? put : put.ifVersion(ifVersion);
     output.printReceipt("Put " + path, client.put(path.bucket(), put));
     return ExitCode.OK;
   }

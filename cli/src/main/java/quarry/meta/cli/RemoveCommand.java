@@ -16,12 +16,19 @@ final class RemoveCommand extends ClientCommand {
   @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
   private @Nullable String ifMatch;
 
+  @Option(
+      names = "--if-version",
+      paramLabel = "VERSION",
+      description = "Only if the key has this version.")
+  private @Nullable Long ifVersion;
+
   @Override
   int run(QuarryClient client) {
     ObjectPath path = ObjectPath.object(target);
     DeleteOp delete = DeleteOp.of(path.key());
-    Receipt receipt =
-        client.delete(path.bucket(), ifMatch == null ? delete : delete.ifMatch(ifMatch));
+    delete = ifMatch == null ? delete : delete.ifMatch(ifMatch);
+    delete = ifVersion == null ? delete : delete.ifVersion(ifVersion);
+    Receipt receipt = client.delete(path.bucket(), delete);
     output.printReceipt("Removed " + path, receipt);
     return ExitCode.OK;
   }

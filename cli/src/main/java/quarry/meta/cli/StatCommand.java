@@ -53,6 +53,9 @@ final class StatCommand extends ClientCommand {
               ? location.toStringUtf8()
               : "0x" + HexFormat.of().formatHex(location.toByteArray()));
     }
+    if (!object.contentType().isEmpty()) {
+      table.row("content type", object.contentType());
+    }
     object.userMetadata().forEach((name, value) -> table.row("meta " + name, value));
     object.body().ifPresent(body -> table.row("body", "inline"));
     return table.row("read at index", index).toString();

@@ -19,7 +19,6 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadIndex;
-import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
@@ -133,14 +132,19 @@ public final class AsyncSession {
     return write(to(bucket).setDelete(delete.wire));
   }
 
-  /** See {@link Session#rename}. */
+  /** See {@link Session#rename(String, String, String)}. */
   public CompletableFuture<Receipt> rename(String bucket, String key, String to) {
-    return write(to(bucket).setRename(move(key, to)));
+    return rename(bucket, RenameOp.of(key, to));
+  }
+
+  /** See {@link Session#rename(String, RenameOp)}. */
+  public CompletableFuture<Receipt> rename(String bucket, RenameOp rename) {
+    return write(to(bucket).setRename(rename.wire));
   }
 
   /** See {@link Session#renameIfAbsent}. */
   public CompletableFuture<Receipt> renameIfAbsent(String bucket, String key, String to) {
-    return write(to(bucket).setRename(move(key, to).setIfAbsent(true)));
+    return rename(bucket, RenameOp.of(key, to).ifAbsent());
   }
 
   /** See {@link Session#batch}. */
@@ -168,10 +172,6 @@ public final class AsyncSession {
 
   private static Write.Builder to(String bucket) {
     return Write.newBuilder().setBucket(bucket);
-  }
-
-  private static Rename.Builder move(String key, String to) {
-    return Rename.newBuilder().setKey(Utf8.encode(key)).setTo(Utf8.encode(to));
   }
 
   private static Receipt receipt(Reply reply) throws InvalidProtocolBufferException {

@@ -20,4 +20,12 @@ public final class DeleteOp implements Op {
   public DeleteOp ifMatch(String etag) {
     return new DeleteOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
   }
+
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another {@link ObjectInfo#version}, or
+   * NO_SUCH_KEY if it is missing. Unlike an etag, a version changes with every write to the key.
+   */
+  public DeleteOp ifVersion(long version) {
+    return new DeleteOp(wire.toBuilder().setIfVersion(version));
+  }
 }

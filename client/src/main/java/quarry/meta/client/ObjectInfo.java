@@ -10,7 +10,8 @@ import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * An object's metadata. A listed object has no location, user metadata or body; stat it for those.
+ * An object's metadata. A listed object has no location, content type, user metadata or body; stat
+ * it for those.
  *
  * @param record the wire form, whose own key may be empty
  */
@@ -44,6 +45,11 @@ public record ObjectInfo(String key, ObjectRecord record) {
   /** Where Quarry's data layer keeps the bytes. */
   public ByteString location() {
     return record.getLocation();
+  }
+
+  /** The media type, or empty if none was given. */
+  public String contentType() {
+    return record.getContentType();
   }
 
   public Map<String, String> userMetadata() {

@@ -41,6 +41,11 @@ public final class PutOp implements Op {
     return with(record -> record.setLocation(location));
   }
 
+  /** The media type, as in HTTP's Content-Type. */
+  public PutOp contentType(String contentType) {
+    return with(record -> record.setContentType(Utf8.checked(contentType)));
+  }
+
   /** Adds one entry of user metadata. */
   public PutOp metadata(String name, String value) {
     MetadataEntry.Builder entry =
@@ -70,6 +75,14 @@ public final class PutOp implements Op {
    */
   public PutOp ifMatch(String etag) {
     return new PutOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
+  }
+
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another {@link ObjectInfo#version}, or
+   * NO_SUCH_KEY if it is missing. Unlike an etag, a version changes with every write to the key.
+   */
+  public PutOp ifVersion(long version) {
+    return new PutOp(wire.toBuilder().setIfVersion(version));
   }
 
   private PutOp with(UnaryOperator<ObjectRecord.Builder> change) {

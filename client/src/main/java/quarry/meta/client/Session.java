@@ -145,7 +145,11 @@ public sealed class Session permits QuarryClient {
     return scope.await(() -> async.rename(bucket, key, to));
   }
 
-  /** As {@link #rename}, but fails with PRECONDITION_FAILED if the target exists. */
+  public Receipt rename(String bucket, RenameOp rename) {
+    return scope.await(() -> async.rename(bucket, rename));
+  }
+
+  /** Moves an object atomically, but fails with PRECONDITION_FAILED if the target exists. */
   public Receipt renameIfAbsent(String bucket, String key, String to) {
     return scope.await(() -> async.renameIfAbsent(bucket, key, to));
   }

@@ -102,6 +102,7 @@ final class FieldRules {
     require(record.getSize() >= 0, "size must be from 0 to 2^63 - 1");
     label("etag", record.getEtag(), Limits.ETAG_BYTES);
     label("storageClass", record.getStorageClass(), Limits.STORAGE_CLASS_BYTES);
+    label("contentType", record.getContentType(), Limits.CONTENT_TYPE_BYTES);
     length("location", record.getLocation().size(), Limits.LOCATION_BYTES);
     if (record.getUserMetadataCount() > 0) {
       userMetadata(record);

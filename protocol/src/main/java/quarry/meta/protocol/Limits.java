@@ -23,6 +23,9 @@ public final class Limits {
   public static final int STORAGE_CLASS_BYTES = 64;
   public static final int LOCATION_BYTES = 1024;
 
+  /** Room for the longest type and subtype that RFC 6838 allows, and as much for parameters. */
+  public static final int CONTENT_TYPE_BYTES = 512;
+
   /** Names and values together, as in S3. */
   public static final int USER_METADATA_BYTES = 2048;
 

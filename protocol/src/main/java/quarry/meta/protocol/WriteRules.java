@@ -9,6 +9,7 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -32,10 +33,7 @@ final class WriteRules {
     switch (write.getKindCase()) {
       case PUT -> put(write.getPut());
       case DELETE -> delete(write.getDelete());
-      case RENAME -> {
-        FieldRules.key("key", write.getRename().getKey());
-        FieldRules.key("to", write.getRename().getTo());
-      }
+      case RENAME -> rename(write.getRename());
       case BATCH -> batch(write.getBatch());
       case CREATE_BUCKET ->
           FieldRules.time("The bucket's creation time", write.getCreateBucket().getCreatedMs());
@@ -46,7 +44,10 @@ final class WriteRules {
   static ByteString put(Put put) throws InvalidRequest {
     FieldRules.record(put.getRecord());
     require(!(put.getIfAbsent() && put.hasIfMatch()), "ifAbsent and ifMatch exclude each other");
+    require(
+        !(put.getIfAbsent() && put.hasIfVersion()), "ifAbsent and ifVersion exclude each other");
     FieldRules.label("ifMatch", put.getIfMatch(), Limits.ETAG_BYTES);
+    version(put.getIfVersion());
     if (put.getKeepModified()) {
       FieldRules.time("The modification time", put.getRecord().getModifiedMs());
     }
@@ -56,7 +57,18 @@ final class WriteRules {
   private static ByteString delete(Delete delete) throws InvalidRequest {
     FieldRules.key("key", delete.getKey());
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
+    version(delete.getIfVersion());
     return delete.getKey();
+  }
+
+  private static void rename(Rename rename) throws InvalidRequest {
+    FieldRules.key("key", rename.getKey());
+    FieldRules.key("to", rename.getTo());
+    version(rename.getIfVersion());
+  }
+
+  private static void version(long ifVersion) throws InvalidRequest {
+    require(ifVersion >= 0, "ifVersion must be from 0 to 2^63 - 1");
   }
 
   private static void batch(Batch batch) throws InvalidRequest {

@@ -147,6 +147,9 @@ final class ReplyWriter {
     out.writeNumberField("modifiedMs", record.getModifiedMs());
     out.writeNumberField("version", record.getVersion());
     binaryUnlessEmpty("location", record.getLocation());
+    if (!record.getContentType().isEmpty()) {
+      out.writeStringField("contentType", record.getContentType());
+    }
     if (record.getUserMetadataCount() > 0) {
       out.writeObjectFieldStart("userMetadata");
       for (MetadataEntry entry : record.getUserMetadataList()) {

@@ -17,6 +17,9 @@ final class WriteRequests {
     if (in.has("ifMatch")) {
       put.setIfMatch(in.text("ifMatch"));
     }
+    if (in.has("ifVersion")) {
+      put.setIfVersion(in.number("ifVersion"));
+    }
     return put.setKeepModified(in.has("modifiedMs")).build();
   }
 
@@ -27,6 +30,7 @@ final class WriteRequests {
             .setSize(in.number("size"))
             .setEtag(in.text("etag"))
             .setStorageClass(in.textOrEmpty("storageClass"))
+            .setContentType(in.textOrEmpty("contentType"))
             .setModifiedMs(in.numberOrZero("modifiedMs"))
             .setLocation(in.base64OrEmpty("location"));
     in.textMapOrEmpty("userMetadata")
@@ -44,15 +48,22 @@ final class WriteRequests {
     if (in.has("ifMatch")) {
       delete.setIfMatch(in.text("ifMatch"));
     }
+    if (in.has("ifVersion")) {
+      delete.setIfVersion(in.number("ifVersion"));
+    }
     return delete.build();
   }
 
   static Rename rename(Fields in) {
-    return Rename.newBuilder()
-        .setKey(in.utf8("key"))
-        .setTo(in.utf8("to"))
-        .setIfAbsent(in.flag("ifAbsent"))
-        .build();
+    Rename.Builder rename =
+        Rename.newBuilder()
+            .setKey(in.utf8("key"))
+            .setTo(in.utf8("to"))
+            .setIfAbsent(in.flag("ifAbsent"));
+    if (in.has("ifVersion")) {
+      rename.setIfVersion(in.number("ifVersion"));
+    }
+    return rename.build();
   }
 
   static Batch batch(Fields in) {

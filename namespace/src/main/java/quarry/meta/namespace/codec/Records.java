@@ -18,7 +18,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * flags, version, modified, size      one byte and three varints
  * etag                                16 bytes for an MD5; else a length, then hex or text
  * storage class                       a length and text, unless the flags name it
- * location and user metadata          if flagged: a length, then their protobuf fields
+ * location, metadata, content type    if flagged: a length, then their protobuf fields
  * body                                if flagged: the rest
  * </pre>
  *
@@ -54,7 +54,8 @@ public final class Records {
     byte[] hex = Hex.pack(record.getEtag());
     int etagFlag = hex == null ? 0 : hex.length == MD5_BYTES ? ETAG_MD5 : ETAG_HEX;
     int classNumber = classNumber(record.getStorageClass());
-    boolean hasAttributes = !record.getLocation().isEmpty() || record.getUserMetadataCount() > 0;
+    boolean isDescribed = record.getUserMetadataCount() > 0 || !record.getContentType().isEmpty();
+    boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
 
     ByteWriter out = new ByteWriter(64 + record.getLocation().size() + record.getBody().size());
@@ -68,7 +69,7 @@ public final class Records {
     if (classNumber == OTHER_CLASS) {
       out.varint(record.getStorageClassBytes().size()).raw(record.getStorageClassBytes());
     }
-    if (hasAttributes && record.getUserMetadataCount() == 0) {
+    if (hasAttributes && !isDescribed) {
       ByteString location = record.getLocation();
       out.varint(computeBytesSize(ObjectRecord.LOCATION_FIELD_NUMBER, location));
       out.fieldHeader(ObjectRecord.LOCATION_FIELD_NUMBER, location.size()).raw(location);
@@ -82,7 +83,7 @@ public final class Records {
   /**
    * Writes the fields of an {@link ObjectRecord}, except its key.
    *
-   * @param full whether to include the location, user metadata and body
+   * @param full whether to include the location, content type, user metadata and body
    */
   public static void writeFields(byte[] stored, int length, boolean full, ByteWriter out) {
     ByteReader in = new ByteReader(stored, length);
@@ -141,6 +142,12 @@ public final class Records {
     }
   }
 
+  public static long version(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    in.u8();
+    return in.varint();
+  }
+
   /** Returns a copy of an object's record with another version and time. */
   public static byte[] restamp(byte[] stored, long version, long modifiedMs) {
     ByteReader in = new ByteReader(stored);
@@ -196,6 +203,7 @@ public final class Records {
     return ObjectRecord.newBuilder()
         .setLocation(record.getLocation())
         .addAllUserMetadata(record.getUserMetadataList())
+        .setContentType(record.getContentType())
         .build()
         .toByteArray();
   }

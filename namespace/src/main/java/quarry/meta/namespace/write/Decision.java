@@ -88,7 +88,8 @@ final class Decision {
     if (source == null) {
       return Outcome.refused(ErrorCode.NO_SUCH_KEY);
     }
-    if (rename.getIfAbsent() && current(target) != null) {
+    if ((rename.getIfAbsent() && current(target) != null)
+        || (rename.hasIfVersion() && Records.version(source) != rename.getIfVersion())) {
       return Outcome.refused(ErrorCode.PRECONDITION_FAILED);
     }
     long version = draft.nextSerial();
@@ -122,21 +123,32 @@ final class Decision {
     if (put.getIfAbsent() && current(position) != null) {
       return ErrorCode.PRECONDITION_FAILED;
     }
-    return put.hasIfMatch() ? checkEtag(position, put.getIfMatch()) : ErrorCode.OK;
+    return checkStored(
+        position,
+        put.hasIfMatch() ? put.getIfMatch() : null,
+        put.hasIfVersion() ? put.getIfVersion() : null);
   }
 
   private ErrorCode check(int position, Delete delete) {
-    return delete.hasIfMatch() ? checkEtag(position, delete.getIfMatch()) : ErrorCode.OK;
+    return checkStored(
+        position,
+        delete.hasIfMatch() ? delete.getIfMatch() : null,
+        delete.hasIfVersion() ? delete.getIfVersion() : null);
   }
 
-  private ErrorCode checkEtag(int position, String etag) {
+  /** Checks the conditions on a stored record. Null stands for no condition. */
+  private ErrorCode checkStored(int position, @Nullable String etag, @Nullable Long version) {
+    if (etag == null && version == null) {
+      return ErrorCode.OK;
+    }
     byte[] record = current(position);
     if (record == null) {
       return ErrorCode.NO_SUCH_KEY;
     }
-    return Records.decode(record).getEtag().equals(etag)
-        ? ErrorCode.OK
-        : ErrorCode.PRECONDITION_FAILED;
+    boolean holds =
+        (version == null || Records.version(record) == version)
+            && (etag == null || Records.decode(record).getEtag().equals(etag));
+    return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
   }
 
   private void write(int position, Put put, long version) {

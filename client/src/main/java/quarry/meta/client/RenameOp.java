@@ -1,0 +1,27 @@
+package quarry.meta.client;
+
+import quarry.meta.protocol.wire.Rename;
+
+/** Moves an object within its bucket, replacing the target. Immutable. */
+public final class RenameOp {
+  final Rename wire;
+
+  private RenameOp(Rename.Builder wire) {
+    this.wire = wire.build();
+  }
+
+  /** Fails with NO_SUCH_KEY if the source is missing. */
+  public static RenameOp of(String key, String to) {
+    return new RenameOp(Rename.newBuilder().setKey(Utf8.encode(key)).setTo(Utf8.encode(to)));
+  }
+
+  /** Fails with PRECONDITION_FAILED if the target exists. */
+  public RenameOp ifAbsent() {
+    return new RenameOp(wire.toBuilder().setIfAbsent(true));
+  }
+
+  /** Fails with PRECONDITION_FAILED if the source has another {@link ObjectInfo#version}. */
+  public RenameOp ifVersion(long version) {
+    return new RenameOp(wire.toBuilder().setIfVersion(version));
+  }
+}
