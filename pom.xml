@@ -37,6 +37,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <excludedGroups>slow</excludedGroups>
     <aws-sdk.version>2.59.7</aws-sdk.version>
     <protobuf.version>4.36.2</protobuf.version>
     <argLine>-Xmx2g -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
@@ -280,6 +281,13 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- Adds the tests that take long or need programs that .ci/run installs. -->
+    <profile>
+      <id>slow</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
     </profile>
     <!-- The comparison with other systems, which peers/run.sh builds. -->
     <profile>

@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

@@ -31,10 +31,10 @@ class ArchitectureTest {
   @CsvSource({
     "files, files",
     "protocol, protocol",
-    "consensus, consensus",
+    "consensus, consensus protocol",
     "client, client protocol",
     "namespace, namespace protocol",
-    "storage, storage consensus namespace files",
+    "storage, storage consensus namespace protocol files",
     "gateway, gateway protocol",
     "ledgerview, ledgerview client protocol files",
     "faults.check, faults protocol"

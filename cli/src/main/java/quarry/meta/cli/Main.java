@@ -56,6 +56,7 @@ public final class Main {
     // Operating
     commands.put("status", StatusCommand.class);
     commands.put("voter", VoterCommand.class);
+    commands.put("upgrade", UpgradeCommand.class);
     commands.put("credentials", CredentialsCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);

@@ -2,6 +2,7 @@ package quarry.meta.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.Discover;
@@ -67,6 +68,16 @@ public final class ClusterAdmin {
     change(
         Admin.newBuilder().setTransferLeader(id),
         leader -> id.isEmpty() ? leader.getTerm() > term : leader.getId().equals(id));
+  }
+
+  /**
+   * Raises the cluster's format level to the newest. It is refused while a voter is down or any
+   * node runs an older release. Afterwards no older release can join, or open a node's folder.
+   */
+  public void upgrade() {
+    change(
+        Admin.newBuilder().setUpgrade(FormatLevel.NEWEST),
+        leader -> leader.getFormatLevel() >= FormatLevel.NEWEST);
   }
 
   /** Hands the cluster a signed list of revoked credentials, which spreads to every node. */

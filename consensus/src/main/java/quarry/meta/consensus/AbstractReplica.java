@@ -25,6 +25,11 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public int formatLevel() {
+    return parts().formatLevel();
+  }
+
+  @Override
   public ReplicaStatus status() {
     return parts().status();
   }

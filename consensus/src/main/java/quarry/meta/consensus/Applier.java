@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * Feeds committed entries to the state machine, a few bounded batches at a time, and compacts the
@@ -24,7 +25,7 @@ final class Applier {
   private final Log log;
   private final StateMachine stateMachine;
   private Basis submitted;
-  private Basis applied;
+  private volatile Basis applied;
   private int outstanding;
   private boolean fetching;
   private long bytesSinceFlush;
@@ -52,6 +53,11 @@ final class Applier {
   /** What readers can see. */
   Basis applied() {
     return applied;
+  }
+
+  /** Safe on any thread. */
+  int formatLevel() {
+    return FormatLevel.of(applied.getMembership().getFormatLevel());
   }
 
   boolean needsSnapshot() {
@@ -107,8 +113,13 @@ final class Applier {
     Basis.Builder next = submitted.toBuilder().setPosition(Chain.positionOf(entries.getLast()));
     for (Entry entry : entries) {
       bytesSinceFlush += entry.getSerializedSize();
-      if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
-        next.setMembership(Chain.membershipOf(entry));
+      switch (entry.getKind()) {
+        case DATA, BARRIER -> {}
+        case MEMBERSHIP -> next.setMembership(Chain.membershipOf(entry));
+        case UNRECOGNIZED ->
+            throw new IllegalStateException(
+                "entry %d is of kind %d, which this release cannot apply"
+                    .formatted(entry.getIndex(), entry.getKindValue()));
       }
     }
     Basis after = next.build();

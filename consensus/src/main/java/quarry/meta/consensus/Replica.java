@@ -35,6 +35,9 @@ public interface Replica {
   /** The gate for this replica's reads. It never changes, and any thread may use it. */
   ReadGate gate();
 
+  /** The cluster's format level, as of the last entry applied. Safe on any thread. */
+  int formatLevel();
+
   ReplicaStatus status();
 
   /** The leader, as far as this node has heard. Cheap enough to ask after every poll. */

@@ -13,6 +13,7 @@ import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * What voters and listeners share: applying, checking, relaying and catching up, wired together.
@@ -54,6 +55,10 @@ final class ReplicaParts {
 
   KnownVoters voters() {
     return voters;
+  }
+
+  int formatLevel() {
+    return applier.formatLevel();
   }
 
   ReadChecks checks() {
@@ -148,6 +153,7 @@ final class ReplicaParts {
           .setId(settings.self().id())
           .setAddress(settings.self().address())
           .setRole(progress.role())
+          .setNewestLevel(FormatLevel.NEWEST)
           .setAppliedIndex(progress.appliedIndex())
           .setServing(checks.gate().isServing())
           .setCatchingUp(progress.needsSnapshot())

@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * Sends messages to other nodes, connecting as needed. Messages to one peer on one lane normally
@@ -19,4 +20,13 @@ public interface Transport {
   }
 
   void send(Peer to, Lane lane, PeerMessage message);
+
+  /**
+   * The format level that every node which this one can reach or hear is sure to read. It never
+   * falls, not even at a restart, and is at least the level of anything that this node has been
+   * sent. A leader raises the log's level to it.
+   */
+  default int requiredLevel() {
+    return FormatLevel.NEWEST;
+  }
 }

@@ -1,6 +1,7 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -116,7 +117,19 @@ final class FieldRules {
       }
     }
     // They would be stored unchecked, past every limit.
-    require(record.getUnknownFields().asMap().isEmpty(), "The record has unknown fields");
+    known(record);
+  }
+
+  /** Refuses a message with a field that this release would ignore. */
+  static <M extends Message> M known(M message) throws InvalidRequest {
+    if (!message.getUnknownFields().isEmpty()) {
+      throw new InvalidRequest(
+          "%s has unknown fields, numbered %s"
+              .formatted(
+                  message.getDescriptorForType().getName(),
+                  message.getUnknownFields().asMap().keySet()));
+    }
+    return message;
   }
 
   private static void userMetadata(ObjectRecord record) throws InvalidRequest {
@@ -124,7 +137,7 @@ final class FieldRules {
     int bytes = 0;
     for (MetadataEntry entry : record.getUserMetadataList()) {
       require(!entry.getName().isEmpty(), "A user metadata name is empty");
-      require(entry.getUnknownFields().asMap().isEmpty(), "User metadata has unknown fields");
+      known(entry);
       bytes += label("A user metadata name", entry.getName(), Limits.USER_METADATA_BYTES);
       bytes += label("A user metadata value", entry.getValue(), Limits.USER_METADATA_BYTES);
       length("User metadata", bytes, Limits.USER_METADATA_BYTES);

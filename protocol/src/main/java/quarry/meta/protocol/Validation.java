@@ -1,5 +1,6 @@
 package quarry.meta.protocol;
 
+import static quarry.meta.protocol.FieldRules.known;
 import static quarry.meta.protocol.FieldRules.require;
 
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Validation {
   /** Returns the error to reply with, or null if the request is valid. Any thread. */
   public static @Nullable Reply check(Request request) {
     try {
-      envelope(request);
+      envelope(known(request));
       operation(request);
       return null;
     } catch (InvalidRequest e) {
@@ -46,30 +47,34 @@ public final class Validation {
     require(request.getMinIndex() >= 0, "minIndex must be from 0 to 2^63 - 1");
     FieldRules.label("clusterId", request.getClusterId(), Limits.ID_BYTES);
     if (request.hasWriteId()) {
-      WriteRules.id(request.getWriteId());
+      WriteRules.id(known(request.getWriteId()));
     }
   }
 
   private static void operation(Request request) throws InvalidRequest {
     switch (request.getOperationCase()) {
       case STAT -> {
-        FieldRules.bucket(request.getStat().getBucket());
+        FieldRules.bucket(known(request.getStat()).getBucket());
         FieldRules.key("key", request.getStat().getKey());
       }
-      case STAT_MANY -> statMany(request.getStatMany());
-      case STAT_BUCKET -> FieldRules.bucket(request.getStatBucket().getBucket());
-      case LIST_OBJECTS -> listObjects(request.getListObjects());
-      case LIST_BUCKETS -> listBuckets(request.getListBuckets());
-      case WRITE -> WriteRules.write(request.getWrite());
-      case SCAN -> scan(request.getScan());
+      case STAT_MANY -> statMany(known(request.getStatMany()));
+      case STAT_BUCKET -> FieldRules.bucket(known(request.getStatBucket()).getBucket());
+      case LIST_OBJECTS -> listObjects(known(request.getListObjects()));
+      case LIST_BUCKETS -> listBuckets(known(request.getListBuckets()));
+      case WRITE -> WriteRules.write(known(request.getWrite()));
+      case SCAN -> scan(known(request.getScan()));
       case READ_CHANGES ->
           require(
-              request.getReadChanges().getAfterIndex() >= 0,
+              known(request.getReadChanges()).getAfterIndex() >= 0,
               "afterIndex must be from 0 to 2^63 - 1");
-      case ADMIN -> admin(request.getAdmin());
+      case ADMIN -> admin(known(request.getAdmin()));
+      case OPEN_PIN -> known(request.getOpenPin());
+      case CLOSE_PIN -> known(request.getClosePin());
+      case READ_INDEX -> known(request.getReadIndex());
+      case GET_STATUS -> known(request.getGetStatus());
+      case DISCOVER -> known(request.getDiscover());
       case OPERATION_NOT_SET ->
           throw new InvalidRequest("The request names no operation that this node knows");
-      default -> {}
     }
   }
 
@@ -106,7 +111,7 @@ public final class Validation {
   private static void admin(Admin admin) throws InvalidRequest {
     switch (admin.getActionCase()) {
       case ADD_VOTER -> {
-        nodeId(admin.getAddVoter().getId());
+        nodeId(known(admin.getAddVoter()).getId());
         try {
           Addresses.parse(admin.getAddVoter().getAddress());
         } catch (IllegalArgumentException e) {
@@ -116,6 +121,7 @@ public final class Validation {
       case REMOVE_VOTER -> nodeId(admin.getRemoveVoter());
       case TRANSFER_LEADER ->
           FieldRules.label("The voter's id", admin.getTransferLeader(), Limits.ID_BYTES);
+      case UPGRADE -> require(admin.getUpgrade() > 0, "The format level must be at least 1");
       case ACTION_NOT_SET -> throw new InvalidRequest("The request names no known admin action");
       default -> {}
     }

@@ -1,5 +1,6 @@
 package quarry.meta.protocol;
 
+import static quarry.meta.protocol.FieldRules.known;
 import static quarry.meta.protocol.FieldRules.require;
 
 import com.google.protobuf.ByteString;
@@ -33,16 +34,19 @@ final class WriteRules {
     switch (write.getKindCase()) {
       case PUT -> put(write.getPut());
       case DELETE -> delete(write.getDelete());
-      case RENAME -> rename(write.getRename());
-      case BATCH -> batch(write.getBatch());
+      case RENAME -> rename(known(write.getRename()));
+      case BATCH -> batch(known(write.getBatch()));
       case CREATE_BUCKET ->
-          FieldRules.time("The bucket's creation time", write.getCreateBucket().getCreatedMs());
+          FieldRules.time(
+              "The bucket's creation time", known(write.getCreateBucket()).getCreatedMs());
+      case DELETE_BUCKET -> known(write.getDeleteBucket());
+      case OPEN_SESSION -> known(write.getOpenSession());
       default -> {}
     }
   }
 
   static ByteString put(Put put) throws InvalidRequest {
-    FieldRules.record(put.getRecord());
+    FieldRules.record(known(put).getRecord());
     require(!(put.getIfAbsent() && put.hasIfMatch()), "ifAbsent and ifMatch exclude each other");
     require(
         !(put.getIfAbsent() && put.hasIfVersion()), "ifAbsent and ifVersion exclude each other");
@@ -55,7 +59,7 @@ final class WriteRules {
   }
 
   private static ByteString delete(Delete delete) throws InvalidRequest {
-    FieldRules.key("key", delete.getKey());
+    FieldRules.key("key", known(delete).getKey());
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
     version(delete.getIfVersion());
     return delete.getKey();
@@ -95,7 +99,7 @@ final class WriteRules {
   }
 
   private static ByteString operation(BatchOp op) throws InvalidRequest {
-    return switch (op.getOpCase()) {
+    return switch (known(op).getOpCase()) {
       case PUT -> put(op.getPut());
       case DELETE -> delete(op.getDelete());
       case OP_NOT_SET -> throw new InvalidRequest("neither a put nor a delete");

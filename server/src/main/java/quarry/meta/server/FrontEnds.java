@@ -25,6 +25,7 @@ import quarry.meta.server.request.Forwarder;
 import quarry.meta.server.request.ReadWorkers;
 import quarry.meta.server.request.RequestCounters;
 import quarry.meta.server.state.Auditor;
+import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 import quarry.meta.server.status.Discovery;
 import quarry.meta.server.status.NodeMetrics;
@@ -60,6 +61,7 @@ final class FrontEnds {
         () -> host.state.namespace().isResident(), () -> host.storage.store().indexShare());
     changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
+    ClusterLevel level = new ClusterLevel(replica, host.peers);
     Dispatcher.Parts parts =
         new Dispatcher.Parts(
             replica.gate(),
@@ -68,7 +70,8 @@ final class FrontEnds {
             workers,
             changes,
             host.writes,
-            new ControlRequests(host.core, reporter, discovery, host.voter),
+            new ControlRequests(host.core, reporter, discovery, level, host.voter),
+            level,
             counters);
     dispatcher = new Dispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.

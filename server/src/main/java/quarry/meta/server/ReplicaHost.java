@@ -69,7 +69,9 @@ final class ReplicaHost {
             !sizing.isVoter(),
             access,
             core,
-            lifetime.loops("bulk", 1).next());
+            lifetime.loops("bulk", 1).next(),
+            storage.requiredLevel(),
+            storage::requireLevel);
     // The core thread stops first, since it calls all of the above.
     lifetime.keep(() -> Lifetime.stop(core.eventLoop()));
     Host host =

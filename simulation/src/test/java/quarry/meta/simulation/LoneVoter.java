@@ -20,6 +20,7 @@ import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
 import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.Vote;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.Drive;
 import quarry.meta.simulation.disk.SimLog;
@@ -92,7 +93,7 @@ final class LoneVoter {
 
   /** The next entry, as a membership that gives this voter a start id. */
   Entry naming(long term, ByteString startId) {
-    Membership.Builder membership = Membership.newBuilder();
+    Membership.Builder membership = Membership.newBuilder().setFormatLevel(FormatLevel.NEWEST);
     for (String id : List.of("v1", "v2", "v3")) {
       ByteString named = id.equals("v1") ? startId : ByteString.copyFromUtf8(id);
       membership.addMembers(Member.newBuilder().setId(id).setAddress(id).setStartId(named));

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 
 /**
@@ -29,7 +30,9 @@ final class DataFolder implements AutoCloseable {
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
-  private static final StoredFile<Identity> FORMAT = new StoredFile<>("QDIR", Identity.parser());
+
+  /** The identity's version keeps out a release that could misread any part of the folder. */
+  private static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
 
   /**
    * Closing a second channel on the lock file would drop this process's lock, so none is opened.
@@ -45,6 +48,7 @@ final class DataFolder implements AutoCloseable {
   private final Path root;
   private final Identity identity;
   private final FileChannel lock;
+  private volatile int requiredLevel = FormatLevel.FIRST;
 
   DataFolder(Disk disk, StorageOptions options) throws IOException {
     if (!Files.isDirectory(options.folder())) {
@@ -117,23 +121,38 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  void writeIdentity() throws IOException {
-    FORMAT.write(disk, path(IDENTITY), identity);
+  int requiredLevel() {
+    return requiredLevel;
+  }
+
+  /** Marks the folder as this node's, and closes it to every release below the level. */
+  void writeIdentity(int level) throws IOException {
+    Identity stored =
+        level == FormatLevel.FIRST
+            ? identity
+            : identity.toBuilder().setRequiredLevel(level).build();
+    formatAt(level).write(disk, path(IDENTITY), stored);
+    requiredLevel = level;
+  }
+
+  private static StoredFile<Identity> formatAt(int version) {
+    return new StoredFile<>("QDIR", Identity.parser(), version);
   }
 
   /** Refuses another node's folder. One with no readable identity is cleared and claimed. */
   void claim() throws IOException {
     try {
       Identity found = FORMAT.read(path(IDENTITY));
-      if (!found.equals(identity)) {
+      if (!found.toBuilder().clearRequiredLevel().build().equals(identity)) {
         throw new UnusableFolderException(
             "%s belongs to %s, not to %s".formatted(root, describe(found), describe(identity)));
       }
+      requiredLevel = FormatLevel.of(found.getRequiredLevel());
     } catch (DamagedDataException e) {
       for (String part : PARTS) {
         setAside(part, e);
       }
-      writeIdentity();
+      writeIdentity(FormatLevel.FIRST);
     }
   }
 

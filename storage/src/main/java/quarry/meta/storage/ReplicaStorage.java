@@ -1,6 +1,7 @@
 package quarry.meta.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.rocks.RocksStore;
@@ -75,7 +77,7 @@ public final class ReplicaStorage implements AutoCloseable {
       folder.create(DataFolder.STATE, path -> LiveStore.create(disk, path, options, contents));
       folder.create(DataFolder.LOG, path -> FileLog.create(disk, path));
       FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark);
-      folder.writeIdentity();
+      folder.writeIdentity(FormatLevel.NEWEST);
     }
   }
 
@@ -104,6 +106,20 @@ public final class ReplicaStorage implements AutoCloseable {
         e.addSuppressed(alsoFailed);
       }
       throw e;
+    }
+  }
+
+  /** The format level that this node requires of its peers. Any thread. */
+  public int requiredLevel() {
+    return folder.requiredLevel();
+  }
+
+  /** Durably raises {@link #requiredLevel}. No older release can open the folder afterwards. */
+  public void requireLevel(int level) {
+    try {
+      folder.writeIdentity(level);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -15,17 +15,23 @@ import java.util.zip.CRC32C;
  * of all that. The checksum is judged first, so damage is never mistaken for a newer version.
  */
 public final class StoredFile<M extends MessageLite> {
-  private static final int VERSION = 1;
   private static final int FRAME_BYTES = 3 * Integer.BYTES;
 
   /** The largest such file is a manifest, at about 40 bytes for each file of a checkpoint. */
   private static final int MAX_BYTES = 16 << 20;
 
   private final int magic;
+  private final int version;
   private final Parser<M> parser;
 
-  /** Describes one kind of file, by four ASCII letters of its own. */
+  /** Describes one kind of file, by four ASCII letters of its own, that has only version 1. */
   public StoredFile(String magic, Parser<M> parser) {
+    this(magic, parser, 1);
+  }
+
+  /** Describes a kind of file that is written in this version, and read in any up to it. */
+  public StoredFile(String magic, Parser<M> parser, int version) {
+    this.version = version;
     this.magic = ByteBuffer.wrap(magic.getBytes(StandardCharsets.US_ASCII)).getInt();
     this.parser = parser;
   }
@@ -48,7 +54,7 @@ public final class StoredFile<M extends MessageLite> {
 
   public ByteBuffer encode(M message) {
     ByteBuffer bytes = ByteBuffer.allocate(FRAME_BYTES + message.getSerializedSize());
-    bytes.putInt(magic).putInt(VERSION).put(message.toByteArray());
+    bytes.putInt(magic).putInt(version).put(message.toByteArray());
     return bytes.putInt(checksum(bytes.slice(0, bytes.position()))).flip();
   }
 
@@ -60,11 +66,11 @@ public final class StoredFile<M extends MessageLite> {
         || bytes.getInt(end) != checksum(bytes.slice(0, end))) {
       throw new DamagedDataException(name + " fails its checksum");
     }
-    int version = bytes.getInt(Integer.BYTES);
-    if (version != VERSION) {
+    int found = bytes.getInt(Integer.BYTES);
+    if (found < 1 || found > version) {
       throw new UnusableFolderException(
-          "%s has format version %d, but this release reads only version %d"
-              .formatted(name, version, VERSION));
+          "%s has format version %d, but this release reads only up to version %d"
+              .formatted(name, found, version));
     }
     try {
       return parser.parseFrom(bytes.slice(2 * Integer.BYTES, bytes.limit() - FRAME_BYTES));

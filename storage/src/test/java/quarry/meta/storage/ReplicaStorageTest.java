@@ -216,9 +216,9 @@ class ReplicaStorageTest {
   void aNewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
     ByteBuffer identity = ByteBuffer.wrap(Files.readAllBytes(data().resolve("identity")));
     int end = identity.limit() - 4;
-    identity.putInt(4, 2).putInt(end, StoredFile.checksum(identity.slice(0, end)));
+    identity.putInt(4, 3).putInt(end, StoredFile.checksum(identity.slice(0, end)));
     Files.write(data().resolve("identity"), identity.array());
-    assertThatThrownBy(this::open).hasMessageContaining("format version 2");
+    assertThatThrownBy(this::open).hasMessageContaining("format version 3");
     assertThat(data().resolve("damaged")).doesNotExist();
   }
 }

@@ -17,8 +17,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -35,6 +37,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
   private boolean welcomed;
+  private boolean oldNode;
   private boolean closed;
 
   NettyConnection(
@@ -89,7 +92,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void channelActive(ChannelHandlerContext context) {
     ByteBuf hello = context.alloc().buffer();
-    Frames.write(hello, Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION).build());
+    Frames.write(
+        hello,
+        Hello.newBuilder()
+            .setProtocolVersion(Frames.PROTOCOL_VERSION)
+            .setNewestLevel(FormatLevel.NEWEST)
+            .build());
     context.writeAndFlush(hello, context.voidPromise());
   }
 
@@ -107,6 +115,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
       fail("it speaks protocol version " + welcome.getProtocolVersion());
     } else {
       welcomed = true;
+      oldNode = FormatLevel.of(welcome.getNewestLevel()) == FormatLevel.FIRST;
       events.onOpen(welcome.getClusterId());
     }
   }
@@ -123,6 +132,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void send(long id, Request request) {
+    Reply refusal = oldNode ? NewFields.refusalOf(request, "a node runs release 0.1.0") : null;
+    if (refusal != null) {
+      Reply reply = refusal.toBuilder().setId(id).build();
+      bootstrap.config().group().execute(() -> events.onReply(reply));
+      return;
+    }
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(FIRST_BUFFER_BYTES);
       flushSoon.accept(this);

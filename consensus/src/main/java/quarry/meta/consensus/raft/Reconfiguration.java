@@ -8,6 +8,7 @@ import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * A leader's changes to the membership. The set of voters changes by one at a time, and only after
@@ -32,9 +33,13 @@ final class Reconfiguration {
     this.leaderIsSettled = leaderIsSettled;
   }
 
-  /** Names the start ids that the log does not know yet, and promotes a member that is ready. */
+  /** Logs a new format level and new start ids, and promotes a member that is ready. */
   void poll() {
     Membership named = membership();
+    int level = voter.transport().requiredLevel();
+    if (level > FormatLevel.of(named.getFormatLevel())) {
+      named = named.toBuilder().setFormatLevel(level).build();
+    }
     for (Member member : membership().getMembersList()) {
       Standing standing = followers.standingOf(member.getId());
       if (standing != null && !standing.getStartId().equals(member.getStartId())) {

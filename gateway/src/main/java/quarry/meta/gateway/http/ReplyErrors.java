@@ -35,6 +35,7 @@ final class ReplyErrors {
       case CURSOR_COMPACTED -> new Refusal(410, "CursorCompacted", "the changes have left the log");
       case CURSOR_AHEAD -> new Refusal(409, "CursorAhead", "the index is not committed");
       case WRONG_CLUSTER -> new Refusal(409, "WrongCluster", "this is another cluster");
+      case UPGRADE_REQUIRED -> new Refusal(409, "UpgradeRequired", "the format level is too low");
       case ACCESS_DENIED -> Refusal.accessDenied("the operation is not allowed");
       case OK, INTERNAL, UNRECOGNIZED ->
           write ? outcomeUnknown() : new Refusal(500, "InternalError", "the node failed");

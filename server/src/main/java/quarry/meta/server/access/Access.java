@@ -30,6 +30,9 @@ public interface Access extends AutoCloseable {
   /** Whether a node admitted under this id has a voter's credentials. */
   boolean isVoter(String nodeId);
 
+  /** Whether an admitted client is known to be a node. */
+  boolean isNode(Channel channel);
+
   /** Limits an admitted client to its rights. */
   RequestHandler restrict(Channel channel, RequestHandler requests);
 

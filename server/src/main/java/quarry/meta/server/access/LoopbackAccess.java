@@ -23,6 +23,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   }
 
   @Override
+  public boolean isNode(Channel channel) {
+    return false;
+  }
+
+  @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
     return requests;
   }

@@ -88,6 +88,12 @@ public final class TlsAccess implements Access {
   }
 
   @Override
+  public boolean isNode(Channel channel) {
+    Holder holder = admitted.get(channel);
+    return holder != null && holder.role().isNode();
+  }
+
+  @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
     Holder holder = admitted.get(channel);
     return (request, done) -> {

@@ -15,8 +15,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
@@ -40,6 +42,7 @@ public final class NativePort {
     this.welcome =
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
+            .setNewestLevel(FormatLevel.NEWEST)
             .setClusterId(clusterId)
             .setNodeId(nodeId)
             .setListener(peers.isOnListener())
@@ -61,11 +64,15 @@ public final class NativePort {
   }
 
   private @Nullable String objectionTo(Hello hello) {
-    if (hello.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
-      return "this node speaks protocol version " + Frames.PROTOCOL_VERSION;
+    int newest = hello.hasPeer() ? FormatLevel.NEWEST : Frames.PROTOCOL_VERSION;
+    if (hello.getProtocolVersion() < 1 || hello.getProtocolVersion() > newest) {
+      return "this node speaks protocol version " + newest + " at most";
     }
     if (!hello.hasPeer()) {
       return null;
+    }
+    if (isOutdated(hello)) {
+      return outdated();
     }
     if (!hello.getPeer().getClusterId().equals(welcome.getClusterId())) {
       return "this node belongs to another cluster, " + welcome.getClusterId();
@@ -73,6 +80,29 @@ public final class NativePort {
     return Integer.compareUnsigned(hello.getPeer().getLane(), LANES.size()) < 0
         ? null
         : "unknown lane";
+  }
+
+  private boolean isOutdated(Hello hello) {
+    return FormatLevel.of(hello.getNewestLevel()) < peers.requiredLevel();
+  }
+
+  private String outdated() {
+    return "the cluster is at format level " + peers.requiredLevel() + "; upgrade this node";
+  }
+
+  /** An old node forwards its callers' writes as a client, having judged them by old rules. */
+  private RequestHandler handlerFor(Channel channel, Hello hello) {
+    RequestHandler allowed = access.restrict(channel, requests);
+    if (hello.getNewestLevel() >= FormatLevel.NEWEST || !access.isNode(channel)) {
+      return allowed;
+    }
+    return (request, done) -> {
+      if (isOutdated(hello)) {
+        done.accept(Replies.unavailable(outdated()));
+      } else {
+        allowed.handle(request, done);
+      }
+    };
   }
 
   private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
@@ -112,11 +142,10 @@ public final class NativePort {
             channel,
             new Peer(peer.getNodeId(), peer.getAddress()),
             peer.getListener(),
+            FormatLevel.of(hello.getNewestLevel()),
             LANES.get(peer.getLane()));
       } else {
-        channel
-            .pipeline()
-            .addLast(new ClientConnection(channel, access.restrict(channel, requests)));
+        channel.pipeline().addLast(new ClientConnection(channel, handlerFor(channel, hello)));
       }
     }
 

@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Hello;
@@ -54,7 +54,7 @@ final class PeerDialer {
             connecting.addListener(
                 result -> {
                   if (result.isSuccess()) {
-                    NativePort.sendFrame(connecting.channel(), hello(link.lane()));
+                    NativePort.sendFrame(connecting.channel(), hello(link));
                     onConnected.accept(connecting.channel());
                   } else {
                     onFailed.run();
@@ -90,10 +90,11 @@ final class PeerDialer {
         .connect(address);
   }
 
-  private Hello hello(Lane lane) {
+  private Hello hello(PeerLink link) {
     return Hello.newBuilder()
-        .setProtocolVersion(Frames.PROTOCOL_VERSION)
-        .setPeer(introduction.toBuilder().setLane(NativePort.LANES.indexOf(lane)))
+        .setProtocolVersion(link.newestLevel())
+        .setNewestLevel(FormatLevel.NEWEST)
+        .setPeer(introduction.toBuilder().setLane(NativePort.LANES.indexOf(link.lane())))
         .build();
   }
 }

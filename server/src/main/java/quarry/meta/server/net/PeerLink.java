@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.wire.Welcome;
 
@@ -43,13 +44,18 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final Lane lane;
   private final long createdNanos = System.nanoTime();
   private volatile Peer peer;
+  private volatile int newestLevel;
   private boolean greeted;
   private boolean saysListener;
   private boolean refused;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
 
-  PeerLink(PeerNetwork network, Peer peer, Lane lane) {
+  /**
+   * @param newestLevel one that the peer reads, or else refuses the connection for
+   */
+  PeerLink(PeerNetwork network, Peer peer, Lane lane, int newestLevel) {
+    this.newestLevel = newestLevel;
     this.network = network;
     this.peer = peer;
     this.lane = lane;
@@ -63,7 +69,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** The peer has introduced itself. On loopback, its own word is all that tells its role. */
-  void greeted(Peer named, boolean asListener) {
+  void greeted(Peer named, boolean asListener, int level) {
+    newestLevel = level;
     peer = named;
     saysListener = asListener;
     greeted = true;
@@ -71,6 +78,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   Peer peer() {
     return peer;
+  }
+
+  /** The highest format level that the peer is known to read. */
+  int newestLevel() {
+    return newestLevel;
   }
 
   Lane lane() {
@@ -95,6 +107,12 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     return unsent.size() == 1;
   }
 
+  /** As {@link #enqueue}, for a message that must not be dropped or overtaken. */
+  boolean enqueueFirst(PeerMessage message) {
+    unsent.addFirst(message);
+    return unsent.size() == 1;
+  }
+
   void flush() {
     Channel out = channel;
     if (out == null || unsent.isEmpty()) {
@@ -102,7 +120,9 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     }
     List<PeerMessage> messages = unsent;
     unsent = new ArrayList<>();
-    if (out.eventLoop().inEventLoop()) {
+    if (newestLevel < network.requiredLevel()) {
+      out.close();
+    } else if (out.eventLoop().inEventLoop()) {
       write(out, messages);
     } else {
       out.eventLoop().execute(() -> write(out, messages));
@@ -150,7 +170,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     CodedInputStream in =
         UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame)).newCodedInput();
     in.enableAliasing(true);
-    network.received(peer, saysListener, PeerMessage.parseFrom(in));
+    network.received(this, saysListener, PeerMessage.parseFrom(in));
   }
 
   private void onWelcome(ChannelHandlerContext context, Welcome welcome) {
@@ -164,7 +184,10 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       context.close();
       return;
     }
-    greeted(new Peer(welcome.getNodeId(), peer.address()), welcome.getListener());
+    greeted(
+        new Peer(welcome.getNodeId(), peer.address()),
+        welcome.getListener(),
+        FormatLevel.of(welcome.getNewestLevel()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -46,6 +48,8 @@ public final class PeerNetwork implements Transport {
   private final Map<Route, PeerLink> recentlyFailed = new HashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
   private final LongAdder sentBytes = new LongAdder();
+  private final IntConsumer storeLevel;
+  private volatile int requiredLevel;
   private @Nullable Replica replica;
   private volatile long warnedNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
@@ -55,7 +59,11 @@ public final class PeerNetwork implements Transport {
       boolean listener,
       Access access,
       PolledLoop core,
-      EventLoop bulkLoop) {
+      EventLoop bulkLoop,
+      int requiredLevel,
+      IntConsumer storeLevel) {
+    this.requiredLevel = requiredLevel;
+    this.storeLevel = storeLevel;
     this.dialer = new PeerDialer(clusterId, self, listener, access);
     this.listener = listener;
     this.core = core;
@@ -91,6 +99,25 @@ public final class PeerNetwork implements Transport {
   }
 
   /** Safe on any thread. */
+  @Override
+  public int requiredLevel() {
+    return requiredLevel;
+  }
+
+  /**
+   * Stores a higher required level, and tells it on every link ahead of any later message. So each
+   * node has shut older releases out before it sees anything of that level. Core thread only.
+   */
+  public void requireLevel(int level) {
+    if (level > requiredLevel) {
+      LOG.info("Raising the format level to {}: older releases are refused from now on", level);
+      storeLevel.accept(level);
+      requiredLevel = level;
+      links.values().forEach(this::tellLevel);
+    }
+  }
+
+  /** Safe on any thread. */
   public long sentBytes() {
     return sentBytes.sum();
   }
@@ -111,9 +138,9 @@ public final class PeerNetwork implements Transport {
    * Takes over a connection that a peer opened, and moves it to its lane's loop. Called on the
    * channel's loop.
    */
-  void adopt(Channel channel, Peer peer, boolean saysListener, Lane lane) {
-    PeerLink link = new PeerLink(this, peer, lane);
-    link.greeted(peer, saysListener);
+  void adopt(Channel channel, Peer peer, boolean saysListener, int newestLevel, Lane lane) {
+    PeerLink link = new PeerLink(this, peer, lane, newestLevel);
+    link.greeted(peer, saysListener, newestLevel);
     PeerLink.configure(channel);
     channel.pipeline().addLast(link);
     Runnable register =
@@ -122,14 +149,19 @@ public final class PeerNetwork implements Transport {
     channel.eventLoop().execute(() -> channel.deregister().addListener(done -> register.run()));
   }
 
-  void received(Peer from, boolean saysListener, PeerMessage message) {
+  void received(PeerLink link, boolean saysListener, PeerMessage message) {
+    Peer from = link.peer();
     if (!message.getRevocations().isEmpty()) {
       access.offerRevocations(message.getRevocations());
       return;
     }
     onCore(
         () -> {
-          if (replica != null) {
+          if (link.newestLevel() < requiredLevel) {
+            link.close();
+          } else if (message.getRequiredLevel() > 0) {
+            requireLevel(message.getRequiredLevel());
+          } else if (replica != null) {
             replica.onMessage(from, access.isVoter(from.id()) && !saysListener, message);
           }
         });
@@ -142,6 +174,13 @@ public final class PeerNetwork implements Transport {
 
   private boolean isListener(PeerLink link) {
     return !link.peer().id().isEmpty() && !access.isVoter(link.peer().id());
+  }
+
+  private void tellLevel(PeerLink link) {
+    if (requiredLevel > FormatLevel.FIRST
+        && link.enqueueFirst(PeerMessage.newBuilder().setRequiredLevel(requiredLevel).build())) {
+      unflushed.add(link);
+    }
   }
 
   private void tellRevocations(PeerLink link) {
@@ -163,6 +202,7 @@ public final class PeerNetwork implements Transport {
         () -> {
           Route route = routeOf(link);
           PeerLink existing = links.get(route);
+          tellLevel(link);
           tellRevocations(link);
           link.connected(channel);
           watch(link, channel);
@@ -178,8 +218,9 @@ public final class PeerNetwork implements Transport {
   }
 
   private PeerLink dial(Peer to, Route route) {
-    PeerLink link = new PeerLink(this, to, route.lane());
+    PeerLink link = new PeerLink(this, to, route.lane(), requiredLevel);
     links.put(route, link);
+    tellLevel(link);
     tellRevocations(link);
     dialer.dial(
         link,

@@ -14,6 +14,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.server.state.LiveState;
+import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 
 /** Validates each request, from whichever front end, and sends it down its path. */
@@ -31,6 +32,7 @@ public final class Dispatcher implements RequestHandler {
       ChangeFeed changes,
       WritePath writes,
       ControlRequests control,
+      ClusterLevel level,
       RequestCounters counters) {}
 
   private final String clusterId;
@@ -54,6 +56,9 @@ public final class Dispatcher implements RequestHandler {
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     Reply invalid = Validation.check(request);
+    if (invalid == null) {
+      invalid = parts.level().refusalOf(request);
+    }
     if (invalid != null) {
       done.accept(invalid);
     } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {

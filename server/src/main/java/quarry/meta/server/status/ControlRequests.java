@@ -25,11 +25,17 @@ public final class ControlRequests implements RequestHandler {
   private final PolledLoop core;
   private final StatusReporter reporter;
   private final Discovery discovery;
+  private final ClusterLevel level;
   private final @Nullable VoterReplica voter;
   private final AtomicInteger queued = new AtomicInteger();
 
   public ControlRequests(
-      PolledLoop core, StatusReporter reporter, Discovery discovery, @Nullable VoterReplica voter) {
+      PolledLoop core,
+      StatusReporter reporter,
+      Discovery discovery,
+      ClusterLevel level,
+      @Nullable VoterReplica voter) {
+    this.level = level;
     this.core = core;
     this.reporter = reporter;
     this.discovery = discovery;
@@ -66,7 +72,7 @@ public final class ControlRequests implements RequestHandler {
     };
   }
 
-  private static Verdict administer(VoterReplica voter, Admin admin) {
+  private Verdict administer(VoterReplica voter, Admin admin) {
     return switch (admin.getActionCase()) {
       case ADD_VOTER ->
           voter.addVoter(new Peer(admin.getAddVoter().getId(), admin.getAddVoter().getAddress()));
@@ -74,6 +80,7 @@ public final class ControlRequests implements RequestHandler {
       case TRANSFER_LEADER ->
           voter.transferLeadership(
               admin.getTransferLeader().isEmpty() ? null : admin.getTransferLeader());
+      case UPGRADE -> level.raise(voter, admin.getUpgrade());
       case REVOCATIONS -> new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
       case ACTION_NOT_SET -> new Verdict(Verdict.Outcome.REFUSED, "no action was given");
     };

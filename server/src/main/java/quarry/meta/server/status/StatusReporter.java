@@ -10,6 +10,7 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.CatchUpStatus;
 import quarry.meta.protocol.wire.ListenerStatus;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -41,6 +42,8 @@ public final class StatusReporter {
             .setClusterId(clusterId)
             .setAddress(self.getAddress())
             .setTerm(status.term())
+            .setFormatLevel(replica.formatLevel())
+            .setNewestLevel(FormatLevel.NEWEST)
             .setCommitIndex(status.commitIndex())
             .setAppliedIndex(self.getAppliedIndex())
             .setFirstLogIndex(status.logBaseIndex() + 1)

@@ -1,0 +1,23 @@
+package quarry.meta.protocol;
+
+/**
+ * The formats that a cluster may use, in its log, its folders and its messages. A release reads
+ * every level up to its newest, and writes only what the cluster's level allows.
+ */
+public final class FormatLevel {
+  /** That of release 0.1.0. */
+  public static final int FIRST = 1;
+
+  /** What release 0.2.0 adds; docs/formats.md lists it. */
+  public static final int SECOND = 2;
+
+  /** Where a new cluster starts, and where {@code upgrade} takes an older one. */
+  public static final int NEWEST = SECOND;
+
+  private FormatLevel() {}
+
+  /** Reads a level from a message's field, which the first release left at zero. */
+  public static int of(int field) {
+    return Math.max(field, FIRST);
+  }
+}
