@@ -12,6 +12,7 @@ import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
@@ -112,6 +113,14 @@ public final class Namespace implements AutoCloseable {
   /** Returns the object count and digest at {@link #appliedIndex}. */
   public Totals totals() {
     return state.views().position().totals();
+  }
+
+  /**
+   * Returns the settings as of {@link #appliedIndex}, or of the step being applied. It is the same
+   * object until they change, so a caller can cheaply cache what it derives from them.
+   */
+  public Settings settings() {
+    return state.settings();
   }
 
   /** Returns an index that would survive a power cut; 0 once closed. May wait for the disk. */

@@ -13,8 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -30,6 +33,7 @@ final class TestNode implements PipelineHost {
   final List<Runnable> reads = new ArrayList<>();
   final List<Runnable> completions = new ArrayList<>();
   final List<LoggedPayload> log = new ArrayList<>();
+  int formatLevel = FormatLevel.NEWEST;
   long nanos;
   long wallMillis = 1_000;
   MemoryStore store = new MemoryStore();
@@ -81,6 +85,20 @@ final class TestNode implements PipelineHost {
     settle();
     assertThat(reply).isDone();
     return reply.join();
+  }
+
+  Reply edit(SettingsEdit edit) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    pipeline.submit(new Attempt(edit, reply::complete));
+    settle();
+    assertThat(reply).isDone();
+    return reply.join();
+  }
+
+  /** Restarts from the store alone, and leads again. */
+  void flushAndRestart() {
+    namespace.requestFlush();
+    crashAndLead(0);
   }
 
   long openSession() {
@@ -180,6 +198,11 @@ final class TestNode implements PipelineHost {
   public void propose(long proposalEpoch, Payload payload, LongConsumer onCommitted) {
     assertThat(proposalEpoch).isEqualTo(epoch);
     proposals.add(new Proposal(payload.encode(), onCommitted));
+  }
+
+  @Override
+  public int formatLevel() {
+    return formatLevel;
   }
 
   @Override

@@ -50,7 +50,8 @@ public final class NewFields {
           entry("MetadataEntry", 2));
 
   /** New fields that may be sent at any level: an old node refuses them, or may ignore them. */
-  private static final Set<String> ANY_LEVEL = Set.of("Admin.upgrade");
+  private static final Set<String> ANY_LEVEL =
+      Set.of("Admin.upgrade", "Request.caller", "Request.sender");
 
   /** For each message, the fields that are new or can hold one that is. */
   private static final Map<Descriptor, List<FieldDescriptor>> WATCHED = new HashMap<>();

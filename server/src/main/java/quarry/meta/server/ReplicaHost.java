@@ -156,7 +156,7 @@ final class ReplicaHost {
     @Override
     public void leading(long epoch) {
       Objects.requireNonNull(voter).watchWrites(writes::isBusy);
-      writes.lead(epoch, voter::propose);
+      writes.lead(epoch, voter::propose, voter::formatLevel);
     }
 
     @Override

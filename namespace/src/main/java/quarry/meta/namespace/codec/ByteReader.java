@@ -1,5 +1,7 @@
 package quarry.meta.namespace.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Bad input gives a {@link MalformedException}. */
@@ -84,17 +86,25 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, position);
   }
 
+  public String text() {
+    int length = count();
+    return new String(bytes, skip(length), length, UTF_8);
+  }
+
   /** Copies the next bytes to the end of an array. */
   void fill(byte[] target, int from) {
     System.arraycopy(bytes, skip(target.length - from), target, from, target.length - from);
   }
 
-  /** Reads a leading format number, and refuses any but {@code known}. */
-  public void expectFormat(String what, int known) {
+  /** Reads a leading format number, and refuses any that is not {@code known}. */
+  public int expectFormat(String what, int... known) {
     int format = u8();
-    if (format != known) {
-      throw new MalformedException(
-          what + " has format " + format + ", but this version reads only format " + known);
+    for (int each : known) {
+      if (format == each) {
+        return format;
+      }
     }
+    throw new MalformedException(
+        what + " has format " + format + ", but this version reads only " + Arrays.toString(known));
   }
 }

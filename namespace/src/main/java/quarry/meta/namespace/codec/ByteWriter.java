@@ -1,5 +1,7 @@
 package quarry.meta.namespace.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -63,6 +65,12 @@ public final class ByteWriter {
     source.copyTo(room(source.size()), size);
     size += source.size();
     return this;
+  }
+
+  /** Writes a length and UTF-8. */
+  public ByteWriter text(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return varint(utf8.length).raw(utf8);
   }
 
   /** Writes a protobuf integer field, unless it has the default value. */

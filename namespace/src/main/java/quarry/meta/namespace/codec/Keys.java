@@ -11,6 +11,7 @@ import java.util.Arrays;
  * 'o' bucket 0x00 key    an object
  * 'r' slot               recent session events
  * 's' id                 a session
+ * 't' name               a cluster-wide setting
  * 'z'                    where the replica stands
  * </pre>
  *
@@ -22,6 +23,7 @@ public final class Keys {
   public static final byte OBJECT = 'o';
   public static final byte JOURNAL = 'r';
   public static final byte SESSION = 's';
+  public static final byte SETTING = 't';
   public static final byte POSITION = 'z';
 
   private Keys() {}

@@ -10,12 +10,20 @@ import org.jspecify.annotations.Nullable;
  * The content of one log entry: the results of many writes, in the order they were decided. Each
  * key is stored as its difference from the one before, which shrinks batches.
  */
-public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> events) {
+public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> events, Annex annex) {
   private static final int FORMAT = 1;
+
+  /** Ends with an {@link Annex}. The number between belongs to {@link Compression}. */
+  private static final int SECOND_LEVEL_FORMAT = 3;
+
+  /** Whether it holds anything that format level 1 lacks, apart from records' own fields. */
+  public boolean needsSecondLevel() {
+    return !annex.isEmpty() || events.stream().anyMatch(SessionEvent.Claimed.class::isInstance);
+  }
 
   public ByteString encode() {
     ByteWriter out = new ByteWriter(likelyBytes());
-    totals.write(out.u8(FORMAT));
+    totals.write(out.u8(needsSecondLevel() ? SECOND_LEVEL_FORMAT : FORMAT));
     out.varint(effects.size());
     byte[] previous = {};
     for (Effect effect : effects) {
@@ -28,12 +36,13 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
       previous = key;
     }
     SessionEvent.writeAll(events, totals.timeMs(), out);
+    annex.write(out);
     return Compression.pack(out);
   }
 
   public static Payload decode(ByteString encoded) {
     ByteReader in = Compression.unpack(encoded);
-    in.expectFormat("a log entry", FORMAT);
+    int format = in.expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
     Totals totals = Totals.read(in);
     int count = in.count();
     List<Effect> effects = new ArrayList<>(count);
@@ -49,7 +58,8 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
       effects.add(new Effect(new RowKey(key), readValue(in), readValue(in)));
       previous = key;
     }
-    return new Payload(totals, effects, SessionEvent.readAll(in, totals.timeMs()));
+    List<SessionEvent> events = SessionEvent.readAll(in, totals.timeMs());
+    return new Payload(totals, effects, events, format == FORMAT ? Annex.EMPTY : Annex.read(in));
   }
 
   private int likelyBytes() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.PageCache;
 import quarry.meta.namespace.cache.RowCache;
+import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RowKey;
@@ -39,9 +40,10 @@ public final class AppliedState {
   private final Object applyLock = new Object();
 
   private volatile boolean warmingUp = true;
+  private volatile Settings settings;
 
-  /** The sessions and totals from which a new leader starts to decide. */
-  public record Handover(Totals totals, SessionTable sessions) {}
+  /** The sessions, settings and totals from which a new leader starts to decide. */
+  public record Handover(Totals totals, SessionTable sessions, Settings settings) {}
 
   public AppliedState(OrderedStore store, long cacheBytes, long residentBytes, int cellRows) {
     this.store = store;
@@ -55,6 +57,7 @@ public final class AppliedState {
       this.pageCache = new PageCache(pageBytes, position.totals().objects());
       this.resident = new ResidentRows(residentBytes, rowCache.maxObjects(), store::splits);
       this.journal = new SessionJournal(rows, position.journalRows());
+      this.settings = Settings.read(rows);
       resident.startIfDue(position.totals().objects());
       this.views = new Views(viewOf(position, rows));
     } catch (RuntimeException e) {
@@ -66,6 +69,10 @@ public final class AppliedState {
 
   public OrderedStore store() {
     return store;
+  }
+
+  public Settings settings() {
+    return settings;
   }
 
   public Views views() {
@@ -107,12 +114,16 @@ public final class AppliedState {
     payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
     List<Row> batch = new ArrayList<>(effects.size() + 2);
     effects.forEach(effect -> batch.add(new Row(effect.key().bytes(), effect.after())));
+    List<Annex.Setting> changed = new ArrayList<>(0);
+    payloads.forEach(logged -> changed.addAll(logged.getValue().annex().settings()));
+    changed.forEach(setting -> batch.add(Settings.toRow(setting)));
     synchronized (applyLock) {
       Totals totals = recordSessions(payloads);
       journal.save(batch);
       Position position = new Position(lastIndex, basis, totals, journal.rows());
       batch.add(position.toRow());
       store.write(batch);
+      settings = settings.apply(changed);
       rowCache.apply(effects, lastIndex, totals.objects());
       pageCache.apply(effects, lastIndex, totals.objects());
       census.apply(effects, lastIndex);
@@ -177,7 +188,7 @@ public final class AppliedState {
 
   public Handover handover() {
     synchronized (applyLock) {
-      return new Handover(views.position().totals(), journal.table().copy());
+      return new Handover(views.position().totals(), journal.table().copy(), settings);
     }
   }
 

@@ -9,11 +9,26 @@ import quarry.meta.namespace.codec.Outcome;
 
 /** The answers that one client may still ask for again. Not thread-safe. */
 public final class Session {
+  /** In the stored form, stands before the owner's name. No write has this sequence. */
+  private static final long OWNER_MARK = 0;
+
   /** Ascending by sequence. Those before {@code head} are settled, and await removal in bulk. */
   private final List<Answer> answers = new ArrayList<>(0);
 
   private int head;
   private long settledBelow;
+
+  private String owner = "";
+
+  /** The only credential that may use it, or empty if the log names none. */
+  public String owner() {
+    return owner;
+  }
+
+  /** Returns the index of its latest write, which no write has settled; 0 if there was none. */
+  public long lastIndex() {
+    return live().stream().mapToLong(Answer::index).max().orElse(0);
+  }
 
   public long settledBelow() {
     return settledBelow;
@@ -46,15 +61,23 @@ public final class Session {
     }
   }
 
+  void claim(String credential) {
+    owner = credential;
+  }
+
   Session copy() {
     Session copy = new Session();
     copy.answers.addAll(live());
     copy.settledBelow = settledBelow;
+    copy.owner = owner;
     return copy;
   }
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(16 + 24 * size()).varint(settledBelow);
+    if (!owner.isEmpty()) {
+      out.varint(OWNER_MARK).text(owner);
+    }
     for (Answer answer : live()) {
       answer.outcome().write(out.varint(answer.sequence()).varint(answer.index()), 0);
     }
@@ -66,8 +89,12 @@ public final class Session {
     session.settledBelow = in.varint();
     while (in.remaining() > 0) {
       long sequence = in.varint();
-      long index = in.varint();
-      session.answers.add(new Answer(sequence, Outcome.read(in, 0), index));
+      if (sequence == OWNER_MARK) {
+        session.owner = in.text();
+      } else {
+        long index = in.varint();
+        session.answers.add(new Answer(sequence, Outcome.read(in, 0), index));
+      }
     }
     return session;
   }

@@ -38,6 +38,10 @@ public final class SessionTable {
     sessions.remove(id);
   }
 
+  public void claim(long id, String owner) {
+    require(id).claim(owner);
+  }
+
   public void add(long id, Answer answer, long settledBelow) {
     Session session = require(id);
     answers -= session.size();
@@ -49,6 +53,7 @@ public final class SessionTable {
     switch (event) {
       case SessionEvent.Opened(long id) -> open(id);
       case SessionEvent.Expired(long id) -> expire(id);
+      case SessionEvent.Claimed(long id, String owner) -> claim(id, owner);
       case SessionEvent.Answered(long id, long sequence, long settledBelow, Outcome outcome) ->
           add(id, new Answer(sequence, outcome, index), settledBelow);
     }

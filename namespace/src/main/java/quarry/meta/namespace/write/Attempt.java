@@ -29,6 +29,10 @@ public final class Attempt {
   public static final int MIN_BULK_KEYS = 32;
 
   final Request request;
+
+  /** If present, the request is empty and this is what is decided. */
+  final @Nullable SettingsEdit edit;
+
   private final int bytes;
   private final Write.KindCase kind;
   private Consumer<Reply> done;
@@ -49,7 +53,17 @@ public final class Attempt {
 
   /** Takes a validated write. */
   public Attempt(Request request, Consumer<Reply> done) {
+    this(request, null, done);
+  }
+
+  /** Takes a change of settings. Its reply has no body. */
+  public Attempt(SettingsEdit edit, Consumer<Reply> done) {
+    this(Request.getDefaultInstance(), edit, done);
+  }
+
+  private Attempt(Request request, @Nullable SettingsEdit edit, Consumer<Reply> done) {
     this.request = request;
+    this.edit = edit;
     this.done = done;
     this.bytes = request.getSerializedSize();
     this.kind = request.getWrite().getKindCase();
@@ -168,7 +182,7 @@ public final class Attempt {
   }
 
   private static RowKey[] keysOf(Write write) {
-    if (write.hasOpenSession()) {
+    if (write.getBucket().isEmpty() || write.hasOpenSession()) {
       return new RowKey[0];
     }
     List<ByteString> names = objectNames(write);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
@@ -11,21 +12,25 @@ import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.SessionEvent;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.Answer;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Write;
 
 /** A log entry from its first decision until it is applied, with the callers who wait for it. */
 final class Draft {
   private static final int OVERHEAD_BYTES = 16;
 
-  private record Waiter(Consumer<Reply> done, Write.KindCase kind, Answer answer) {}
+  /** Makes a caller's reply, given the index at which the entry was committed. */
+  interface Result {
+    Reply at(long committedIndex);
+  }
+
+  private record Waiter(Consumer<Reply> done, Result result) {}
 
   private final long number;
   private final long timeMs;
   private final List<Effect> effects = new ArrayList<>();
   private final List<SessionEvent> events = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final Annex annex = new Annex(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
   private long serial;
   private long objects;
   private long digest;
@@ -87,23 +92,27 @@ final class Draft {
     events.add(event);
   }
 
-  /** Gives the answer once this entry commits. It belongs to this entry or to an earlier one. */
-  void answerOnCommit(Attempt attempt, Answer answer) {
-    waiters.add(new Waiter(attempt.done(), attempt.kind(), answer));
+  void add(Annex.Setting setting) {
+    annex.settings().add(setting);
+    bytes += setting.name().length() + (setting.value() == null ? 0 : setting.value().size());
+  }
+
+  /** Replies once this entry commits, though the outcome may belong to an earlier one. */
+  void answerOnCommit(Attempt attempt, Result result) {
+    waiters.add(new Waiter(attempt.done(), result));
     bytes += OVERHEAD_BYTES;
     heldKeys += attempt.weight();
     heldBytes += attempt.bytes();
   }
 
   Payload toPayload() {
-    return new Payload(new Totals(number, timeMs, serial, objects, digest), effects, events);
+    return new Payload(new Totals(number, timeMs, serial, objects, digest), effects, events, annex);
   }
 
   void committed(long committedIndex) {
     index = committedIndex;
     for (Waiter waiter : waiters) {
-      waiter.answer.committedAt(committedIndex);
-      waiter.done.accept(WriteReplies.of(waiter.kind, waiter.answer));
+      waiter.done.accept(waiter.result.at(committedIndex));
     }
     waiters.clear();
   }

@@ -5,12 +5,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.Answer;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.protocol.wire.Request;
 
 /**
  * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
@@ -21,7 +18,7 @@ public final class Epoch {
   private final AppliedState state;
   private final PipelineHost host;
   private final WriteLimits limits;
-  private final LeaderSessions sessions;
+  private final Decider decider;
   private final PendingRows pending = new PendingRows();
 
   private final Rounds rounds = new Rounds();
@@ -46,7 +43,7 @@ public final class Epoch {
     this.limits = limits;
     AppliedState.Handover handover = state.handover();
     this.totals = handover.totals();
-    this.sessions = new LeaderSessions(handover.sessions(), limits, host.nanoTime());
+    this.decider = new Decider(handover, pending, host, limits);
   }
 
   public void submit(Attempt attempt) {
@@ -115,27 +112,10 @@ public final class Epoch {
 
   private void decide(Attempt attempt) {
     Draft draft = openDraft();
-    draft.answerOnCommit(attempt, answer(attempt, draft));
+    draft.answerOnCommit(attempt, decider.decide(attempt, draft));
     if (draft.bytes() >= limits.entryBytes()) {
       proposeOpen();
     }
-  }
-
-  private Answer answer(Attempt attempt, Draft draft) {
-    Request request = attempt.request;
-    if (request.getWrite().hasOpenSession()) {
-      return new Answer(0, sessions.open(draft), 0);
-    }
-    Answer earlier = request.hasWriteId() ? sessions.screen(request.getWriteId()) : null;
-    if (earlier != null) {
-      return earlier;
-    }
-    Outcome outcome = new Decision(attempt, pending, draft).decide();
-    Answer answer = new Answer(request.getWriteId().getSequence(), outcome, 0);
-    if (request.hasWriteId()) {
-      sessions.remember(request.getWriteId(), answer, draft);
-    }
-    return answer;
   }
 
   private void refuseUnread(Attempt attempt) {
@@ -147,7 +127,7 @@ public final class Epoch {
   private Draft openDraft() {
     if (open == null) {
       open = new Draft(totals, host.wallMillis());
-      sessions.startEntry(open, host.nanoTime());
+      decider.startEntry(open);
     }
     return open;
   }

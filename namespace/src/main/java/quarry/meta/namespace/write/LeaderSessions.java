@@ -1,6 +1,10 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.SessionEvent;
@@ -13,7 +17,7 @@ import quarry.meta.protocol.wire.WriteId;
 /**
  * The session table as it will be once every decided entry is applied. Only the leader knows how
  * long sessions have been idle, and it logs each expiry, so no replica needs a clock. A new leader
- * counts every session as just used.
+ * counts every session as just used, in the order of their last writes.
  */
 final class LeaderSessions {
   /** Spreads a mass expiry over many entries. */
@@ -25,12 +29,18 @@ final class LeaderSessions {
   /** Longest idle first. */
   private final LinkedHashMap<Long, Long> lastUsedNanos = new LinkedHashMap<>();
 
+  /** Owners that format level 1 cannot log. They hold until the next leader. */
+  private final Map<Long, String> unloggedOwners = new HashMap<>();
+
   private long nowNanos;
 
   LeaderSessions(SessionTable table, WriteLimits limits, long nowNanos) {
     this.table = table;
     this.limits = limits;
-    table.ids().forEach(id -> lastUsedNanos.put(id, nowNanos));
+    table.ids().stream()
+        .map(id -> Map.entry(id, requireNonNull(table.get(id)).lastIndex()))
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(session -> lastUsedNanos.put(session.getKey(), nowNanos));
   }
 
   /** Notes the time, and expires sessions that have been idle for too long. */
@@ -52,9 +62,22 @@ final class LeaderSessions {
     return new Outcome(ErrorCode.OK, id, draft.timeMs());
   }
 
+  /** Gives an open session that has no owner to the credential that is using it, if any. */
+  void claim(long id, String sender, Draft draft, boolean mayLog) {
+    if (sender.isEmpty() || !requireNonNull(table.get(id)).owner().isEmpty()) {
+      return;
+    }
+    if (mayLog) {
+      table.claim(id, sender);
+      draft.add(new SessionEvent.Claimed(id, sender));
+    } else {
+      unloggedOwners.put(id, sender);
+    }
+  }
+
   /** Returns the answer to a write that must not be decided now, or null if it is new. */
-  @Nullable Answer screen(WriteId id) {
-    Session session = table.get(id.getSession());
+  @Nullable Answer screen(WriteId id, String sender) {
+    Session session = find(id.getSession(), sender);
     if (session == null) {
       return refusal(ErrorCode.SESSION_EXPIRED);
     }
@@ -76,6 +99,16 @@ final class LeaderSessions {
     used(id.getSession(), draft);
   }
 
+  /** To any other credential than its owner, a session does not exist. */
+  private @Nullable Session find(long id, String sender) {
+    Session session = table.get(id);
+    if (session == null) {
+      return null;
+    }
+    String owner = session.owner().isEmpty() ? unloggedOwners.get(id) : session.owner();
+    return owner == null || owner.equals(sender) ? session : null;
+  }
+
   private void used(long id, Draft draft) {
     lastUsedNanos.putLast(id, nowNanos);
     while (lastUsedNanos.size() > limits.sessions() || table.answers() > limits.totalAnswers()) {
@@ -84,7 +117,12 @@ final class LeaderSessions {
   }
 
   private void expireLongestIdle(Draft draft) {
-    long id = lastUsedNanos.pollFirstEntry().getKey();
+    expire(lastUsedNanos.firstEntry().getKey(), draft);
+  }
+
+  private void expire(long id, Draft draft) {
+    lastUsedNanos.remove(id);
+    unloggedOwners.remove(id);
     table.expire(id);
     draft.add(new SessionEvent.Expired(id));
   }

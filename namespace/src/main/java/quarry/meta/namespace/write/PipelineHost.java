@@ -20,6 +20,9 @@ public interface PipelineHost {
    */
   void propose(long epoch, Payload payload, LongConsumer onCommitted);
 
+  /** The cluster's format level, as of the last entry applied. */
+  int formatLevel();
+
   /** Stamps records. Nothing else depends on it. */
   long wallMillis();
 

@@ -20,7 +20,19 @@ public final class WriteReplies {
 
   private WriteReplies() {}
 
-  static Reply of(Write.KindCase kind, Answer answer) {
+  static Draft.Result of(Write.KindCase kind, Answer answer) {
+    return index -> {
+      answer.committedAt(index);
+      return replyTo(kind, answer);
+    };
+  }
+
+  /** For a reply that no session remembers. */
+  static Draft.Result of(Reply reply) {
+    return index -> reply.toBuilder().setIndex(index).build();
+  }
+
+  private static Reply replyTo(Write.KindCase kind, Answer answer) {
     Outcome outcome = answer.outcome();
     Reply.Builder reply = Reply.newBuilder().setIndex(answer.index());
     if (outcome.error() != ErrorCode.OK) {

@@ -14,6 +14,7 @@ import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
@@ -169,6 +170,11 @@ public final class Rehearsal implements AutoCloseable {
     public void propose(long epoch, Payload payload, LongConsumer onCommitted) {
       payload.encode();
       onCommitted.accept(namespace.appliedIndex());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevel.NEWEST;
     }
 
     @Override

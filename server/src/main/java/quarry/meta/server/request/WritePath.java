@@ -9,12 +9,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -84,11 +86,13 @@ public final class WritePath implements AutoCloseable {
   }
 
   /** Called on the core thread. */
-  public void lead(long epoch, Proposer proposer) {
+  public void lead(long epoch, Proposer proposer, IntSupplier formatLevel) {
     decider.start(
         () -> {
           endEpoch();
-          pipeline = new WritePipeline(state.namespace(), new Host(proposer), WriteLimits.DEFAULT);
+          pipeline =
+              new WritePipeline(
+                  state.namespace(), new Host(proposer, formatLevel), WriteLimits.DEFAULT);
           pipeline.lead(epoch);
         },
         this::poll);
@@ -112,10 +116,25 @@ public final class WritePath implements AutoCloseable {
 
   /** A NOT_LEADER reply has no body yet. */
   void write(Request request, Consumer<Reply> done) {
-    if (!leading) {
+    if (leading) {
+      offer(new Attempt(request, done));
+    } else {
       done.accept(NOT_LEADER);
-    } else if (!inbox.offer(new Attempt(request, done))) {
-      done.accept(OVERLOADED);
+    }
+  }
+
+  /** As {@link #write}, for the cluster's settings. Answers once the change is committed. */
+  public void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
+    if (leading) {
+      offer(new Attempt(edit, done));
+    } else {
+      done.accept(NOT_LEADER);
+    }
+  }
+
+  private void offer(Attempt attempt) {
+    if (!inbox.offer(attempt)) {
+      attempt.done().accept(OVERLOADED);
     }
   }
 
@@ -191,7 +210,10 @@ public final class WritePath implements AutoCloseable {
   private final class Host implements PipelineHost {
     private final Proposer proposer;
 
-    Host(Proposer proposer) {
+    private final IntSupplier formatLevel;
+
+    Host(Proposer proposer, IntSupplier formatLevel) {
+      this.formatLevel = formatLevel;
       this.proposer = proposer;
     }
 
@@ -241,6 +263,11 @@ public final class WritePath implements AutoCloseable {
             ByteString encoded = payload.encode();
             core.execute(() -> proposer.propose(epoch, encoded, handBack));
           });
+    }
+
+    @Override
+    public int formatLevel() {
+      return formatLevel.getAsInt();
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -53,7 +54,7 @@ class WritePathTest {
 
   @Test
   void batchesThatWereHeldBackAllTakeEffect() {
-    writes.lead(1, this::commit);
+    writes.lead(1, this::commit, () -> FormatLevel.NEWEST);
     send(Write.newBuilder().setCreateBucket(CreateBucket.getDefaultInstance())).join();
 
     assertThat(sendBatches()).allMatch(reply -> reply.join().getError() == ErrorCode.OK);
@@ -64,7 +65,7 @@ class WritePathTest {
   @Test
   void steppingDownAnswersEveryBatchAndLeavesRoomForTheNextEpoch() {
     CompletableFuture<Boolean> proposed = new CompletableFuture<>();
-    writes.lead(1, (_, _, _) -> proposed.complete(true));
+    writes.lead(1, (_, _, _) -> proposed.complete(true), () -> FormatLevel.NEWEST);
     List<CompletableFuture<Reply>> replies = sendBatches();
     proposed.join();
 
@@ -73,7 +74,7 @@ class WritePathTest {
     assertThat(replies.getFirst().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(replies.getLast().join().getError()).isEqualTo(ErrorCode.NOT_LEADER);
     replies.forEach(CompletableFuture::join);
-    writes.lead(2, this::commit);
+    writes.lead(2, this::commit, () -> FormatLevel.NEWEST);
     assertThat(sendBatches())
         .allMatch(reply -> reply.join().getError() == ErrorCode.NO_SUCH_BUCKET);
   }

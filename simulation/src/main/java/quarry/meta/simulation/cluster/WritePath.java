@@ -124,6 +124,11 @@ final class WritePath implements PipelineHost {
   }
 
   @Override
+  public int formatLevel() {
+    return node.replica().formatLevel();
+  }
+
+  @Override
   public long wallMillis() {
     return node.machine().clock().wallMillis();
   }

@@ -1,0 +1,115 @@
+package quarry.meta.namespace.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Annex;
+import quarry.meta.namespace.codec.ByteReader;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * Small named values that the whole cluster shares. They change by log entries, from format level
+ * 2, and every replica stores them with its rows. Each user keeps to a prefix of its own, such as
+ * {@code storage-class/}. Immutable.
+ */
+public final class Settings {
+  /** Every replica holds them in its heap, and one entry may carry them all. */
+  public static final int MAX_BYTES = 4 << 20;
+
+  private final SortedMap<String, ByteString> values;
+
+  private Settings(SortedMap<String, ByteString> values) {
+    this.values = Collections.unmodifiableSortedMap(values);
+  }
+
+  public static Settings none() {
+    return new Settings(new TreeMap<>());
+  }
+
+  public @Nullable ByteString get(String name) {
+    return values.get(name);
+  }
+
+  /** Returns those whose names begin with the prefix, by the rest of their names. */
+  public SortedMap<String, ByteString> under(String prefix) {
+    SortedMap<String, ByteString> found = new TreeMap<>();
+    for (var entry : values.tailMap(prefix).entrySet()) {
+      if (!entry.getKey().startsWith(prefix)) {
+        break;
+      }
+      found.put(entry.getKey().substring(prefix.length()), entry.getValue());
+    }
+    return found;
+  }
+
+  public Settings with(String name, ByteString value) {
+    return apply(List.of(new Annex.Setting(name, value)));
+  }
+
+  public Settings without(String name) {
+    return apply(List.of(new Annex.Setting(name, null)));
+  }
+
+  /** Returns about how much room they take. */
+  public long bytes() {
+    return values.entrySet().stream()
+        .mapToLong(entry -> entry.getKey().length() + entry.getValue().size())
+        .sum();
+  }
+
+  /** Returns the changes that lead from these settings to others. */
+  public List<Annex.Setting> changesTo(Settings next) {
+    List<Annex.Setting> changes = new ArrayList<>();
+    for (String name : values.keySet()) {
+      if (next.get(name) == null) {
+        changes.add(new Annex.Setting(name, null));
+      }
+    }
+    next.values.forEach(
+        (name, value) -> {
+          if (!value.equals(get(name))) {
+            changes.add(new Annex.Setting(name, value));
+          }
+        });
+    return changes;
+  }
+
+  /** Returns this same object if there are no changes. */
+  Settings apply(List<Annex.Setting> changes) {
+    if (changes.isEmpty()) {
+      return this;
+    }
+    SortedMap<String, ByteString> next = new TreeMap<>(values);
+    changes.forEach(change -> next.compute(change.name(), (_, _) -> change.value()));
+    return new Settings(next);
+  }
+
+  /** A row's value is never empty, so it begins with its length. */
+  static Row toRow(Annex.Setting change) {
+    ByteString value = change.value();
+    return new Row(
+        Keys.of(Keys.SETTING, ByteString.copyFromUtf8(change.name())),
+        value == null ? null : new ByteWriter(0).varint(value.size()).raw(value).toArray());
+  }
+
+  static Settings read(StoreView rows) {
+    SortedMap<String, ByteString> values = new TreeMap<>();
+    try (Cursor cursor = rows.cursor(Keys.first(Keys.SETTING), Keys.end(Keys.SETTING))) {
+      while (cursor.next()) {
+        ByteReader value = new ByteReader(cursor.valueBuffer(), cursor.valueLength());
+        values.put(
+            ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1).toStringUtf8(),
+            ByteString.copyFrom(value.raw(value.count())));
+      }
+    }
+    return new Settings(values);
+  }
+}

@@ -1,0 +1,63 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.utf8;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.SettingsEdit;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+class SettingsTest {
+  private final TestNode node = TestNode.with("k");
+
+  @Test
+  void settingsSurviveARestartAndStayOutOfTheDigest() {
+    node.edit(now -> now.with("a/1", utf8("x")).with("a/2", utf8("y")).with("b", utf8("z")));
+    node.edit(now -> now.without("a/1").with("a/é", ByteString.EMPTY));
+    node.flushAndRestart();
+
+    assertThat(node.namespace.settings().under("a/"))
+        .isEqualTo(Map.of("2", utf8("y"), "é", ByteString.EMPTY));
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  @Test
+  void anEditSeesThoseDecidedBeforeItAndIsAnsweredOnlyOnceCommitted() {
+    CompletableFuture<Reply> first = new CompletableFuture<>();
+    node.pipeline.submit(new Attempt(now -> now.with("a/1", utf8("x")), first::complete));
+    node.pipeline.submit(
+        new Attempt(now -> now.with("count", utf8("" + now.under("a/").size())), _ -> {}));
+    node.finishReads();
+    assertThat(first).isNotDone();
+    assertThat(node.namespace.settings().get("a/1")).isNull();
+
+    node.settle();
+    assertThat(first.join().getIndex()).isEqualTo(node.log.size());
+    assertThat(node.namespace.settings().get("count")).isEqualTo(utf8("1"));
+  }
+
+  @Test
+  void aRefusedEditChangesNothing() {
+    Settings before = node.namespace.settings();
+    Reply refused =
+        node.edit(
+            _ -> {
+              throw new SettingsEdit.Refusal("not now");
+            });
+    Reply large = node.edit(now -> now.with("a", utf8("x".repeat(Settings.MAX_BYTES))));
+    node.formatLevel = FormatLevel.FIRST;
+    Reply early = node.edit(now -> now.with("a", utf8("x")));
+
+    assertThat(refused.getMessage()).isEqualTo("not now");
+    assertThat(large.getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(early.getError()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    assertThat(node.namespace.settings()).isSameAs(before);
+  }
+}

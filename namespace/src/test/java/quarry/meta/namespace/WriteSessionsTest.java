@@ -1,0 +1,87 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.put;
+import static quarry.meta.namespace.Requests.request;
+
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** Who may use a session, and which one goes when there are too many. */
+class WriteSessionsTest {
+  private static final WriteLimits THREE_SESSIONS =
+      new WriteLimits(100, 1 << 20, 1 << 20, 1, 3, 100, 100, Duration.ofSeconds(10));
+
+  private final TestNode node = new TestNode(THREE_SESSIONS, 1 << 20);
+
+  WriteSessionsTest() {
+    node.write(Requests.createBucket());
+  }
+
+  /** With enough writes, the owner has moved from the journal into the session's own row. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1100})
+  void anotherCredentialCannotVoidAWriteEvenUnderANewLeader(int writesBetween) {
+    long session = open("ann");
+    long other = open("bob");
+    LongStream.rangeClosed(1, writesBetween).forEach(i -> write("bob", other, i));
+    node.flushAndRestart();
+
+    assertThat(write("bob", session, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
+    assertThat(node.stat("k").getEtag()).isEqualTo("ann");
+    assertThat(write("bob", session, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void atTheFirstLevelOnlyTheLeaderKnowsOwnersAndTheyAreLoggedAfterTheRaise() {
+    int start = node.log.size();
+    node.formatLevel = FormatLevel.FIRST;
+    long session = open("ann");
+    assertThat(write("bob", session, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
+    assertThat(node.log.subList(start, node.log.size()))
+        .noneMatch(entry -> Payload.decode(entry.bytes()).needsSecondLevel());
+
+    node.formatLevel = FormatLevel.SECOND;
+    write("ann", session, 2);
+    node.flushAndRestart();
+    assertThat(write("bob", session, 3)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void aNewLeaderEvictsTheLongestIdleAndNotTheOldest() {
+    long[] ids = {open(""), open(""), open("")};
+    write("", ids[1], 1);
+    write("", ids[2], 1);
+    write("", ids[0], 1);
+    node.flushAndRestart();
+    open("");
+
+    assertThat(LongStream.of(ids).mapToObj(id -> write("", id, 2)))
+        .containsExactly(ErrorCode.OK, ErrorCode.SESSION_EXPIRED, ErrorCode.OK);
+  }
+
+  private long open(String sender) {
+    Request open = from(sender, request(Requests.openSession()));
+    return Requests.body(node.write(open), WriteResult.parser()).getSession();
+  }
+
+  private ErrorCode write(String sender, long session, long sequence) {
+    return node.write(from(sender, request(put("k", sender), session, sequence, sequence)))
+        .getError();
+  }
+
+  private static Request from(String sender, Request request) {
+    return request.toBuilder().setSender(sender).build();
+  }
+}
