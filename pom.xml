@@ -20,6 +20,7 @@
     <module>client</module>
     <module>consensus</module>
     <module>namespace</module>
+    <module>requests</module>
     <module>storage</module>
     <module>security</module>
     <module>gateway</module>

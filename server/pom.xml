@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-requests</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-client</artifactId>
       <version>${project.version}</version>
     </dependency>

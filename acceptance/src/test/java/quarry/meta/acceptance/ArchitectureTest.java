@@ -19,7 +19,10 @@ class ArchitectureTest {
           .importPackages("quarry.meta");
 
   private static final String[] PURE = {
-    "quarry.meta.consensus..", "quarry.meta.namespace..", "quarry.meta.client.routing.."
+    "quarry.meta.consensus..",
+    "quarry.meta.namespace..",
+    "quarry.meta.requests..",
+    "quarry.meta.client.routing.."
   };
 
   @Test
@@ -34,6 +37,7 @@ class ArchitectureTest {
     "consensus, consensus protocol",
     "client, client protocol",
     "namespace, namespace protocol",
+    "requests, requests consensus namespace protocol",
     "storage, storage consensus namespace protocol files",
     "gateway, gateway protocol",
     "ledgerview, ledgerview client protocol files",

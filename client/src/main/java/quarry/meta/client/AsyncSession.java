@@ -46,8 +46,7 @@ public final class AsyncSession {
   /** See {@link Session#stat}. */
   public CompletableFuture<Lookup> stat(String bucket, String key) {
     Stat.Builder stat = Stat.newBuilder().setBucket(bucket).setKey(Utf8.encode(key));
-    return scope.call(
-        scope.read().setStat(stat).build(), (reply, from) -> lookup(key, reply), true);
+    return scope.read(scope.newRead().setStat(stat), (reply, from) -> lookup(key, reply), true);
   }
 
   /** See {@link Session#statMany}. */
@@ -56,30 +55,33 @@ public final class AsyncSession {
     List<String> asked = List.copyOf(keys);
     StatMany.Builder stat = StatMany.newBuilder().setBucket(bucket);
     asked.forEach(key -> stat.addKeys(Utf8.encode(key)));
-    return scope.call(scope.read().setStatMany(stat), (reply, from) -> lookups(asked, reply));
+    return scope.read(scope.newRead().setStatMany(stat), (reply, from) -> lookups(asked, reply));
   }
 
   /** See {@link Session#list}. */
   public CompletableFuture<ListPage> list(ListQuery query) {
-    return scope.call(scope.read().setListObjects(query.wire), (reply, from) -> page(reply));
+    return scope.read(scope.newRead().setListObjects(query.wire), (reply, from) -> page(reply));
   }
 
   /** See {@link Session#statBucket}. */
   public CompletableFuture<Optional<BucketInfo>> statBucket(String bucket) {
-    return scope.call(
-        scope.read().setStatBucket(StatBucket.newBuilder().setBucket(bucket)).build(),
-        (reply, from) ->
-            reply.getError() == ErrorCode.NO_SUCH_BUCKET
-                ? Optional.empty()
-                : Optional.of(
-                    BucketInfo.of(BucketRecord.parseFrom(Scope.checked(reply).getBody()))),
-        true);
+    return statBucket(bucket, (reply, from) -> bucket(reply));
+  }
+
+  /** See {@link Session#statBucketWithIndex}. */
+  public CompletableFuture<Indexed<Optional<BucketInfo>>> statBucketWithIndex(String bucket) {
+    return statBucket(bucket, (reply, from) -> new Indexed<>(reply.getIndex(), bucket(reply)));
+  }
+
+  private <T> CompletableFuture<T> statBucket(String bucket, Scope.Decoder<T> decoder) {
+    return scope.read(
+        scope.newRead().setStatBucket(StatBucket.newBuilder().setBucket(bucket)), decoder, true);
   }
 
   /** See {@link Session#readIndex}. */
   public CompletableFuture<Long> readIndex() {
-    return scope.call(
-        scope.read().setReadIndex(ReadIndex.getDefaultInstance()),
+    return scope.read(
+        scope.newRead().setReadIndex(ReadIndex.getDefaultInstance()),
         (reply, from) -> reply.getIndex());
   }
 
@@ -89,14 +91,20 @@ public final class AsyncSession {
    * gap.
    */
   public CompletableFuture<Indexed<ChangePage>> readChanges(long afterIndex, Duration wait) {
+    return readChanges(afterIndex, 0, wait);
+  }
+
+  CompletableFuture<Indexed<ChangePage>> readChanges(
+      long afterIndex, long afterHash, Duration wait) {
     ReadChanges.Builder changes =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
+            .setAfterHash(afterHash)
             .setWaitMs(Math.toIntExact(wait.toMillis()));
     return scope
         .withTimeout(wait.plusNanos(scope.timeoutNanos()))
-        .call(
-            scope.read().setReadChanges(changes),
+        .read(
+            scope.newRead().setReadChanges(changes),
             (reply, from) ->
                 new Indexed<>(reply.getIndex(), ChangePage.parseFrom(reply.getBody())));
   }
@@ -163,7 +171,8 @@ public final class AsyncSession {
    * error is a reply. A write without a write id gets one. The session's staleness is not applied.
    */
   public CompletableFuture<Reply> send(Request request) {
-    return scope.call(request, (reply, from) -> reply.toBuilder().clearId().build(), true);
+    return scope.call(
+        scope.tie(request), (reply, from) -> reply.toBuilder().clearId().build(), true);
   }
 
   private CompletableFuture<Receipt> write(Write.Builder write) {
@@ -178,6 +187,12 @@ public final class AsyncSession {
     WriteResult result = WriteResult.parseFrom(reply.getBody());
     return new Receipt(
         reply.getIndex(), result.getVersion(), Instant.ofEpochMilli(result.getModifiedMs()));
+  }
+
+  private static Optional<BucketInfo> bucket(Reply reply) throws InvalidProtocolBufferException {
+    return reply.getError() == ErrorCode.NO_SUCH_BUCKET
+        ? Optional.empty()
+        : Optional.of(BucketInfo.of(BucketRecord.parseFrom(Scope.checked(reply).getBody())));
   }
 
   private static Lookup lookup(String key, Reply reply) throws InvalidProtocolBufferException {

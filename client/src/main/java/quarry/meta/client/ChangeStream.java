@@ -8,7 +8,8 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Every change after a cursor, in log order, with no gap and no repeat, from whichever listeners
- * are up. Holds nothing on any node. For one thread at a time.
+ * are up. What it has seen counts as seen by the session that made it. Holds nothing on any node.
+ * For one thread at a time.
  */
 public final class ChangeStream {
   /** Each goes to a random listener. One that has just copied a checkpoint has a very short log. */
@@ -17,12 +18,14 @@ public final class ChangeStream {
   private final Scope scope;
   private final AsyncSession calls;
   private long index;
+  private long hash;
   private long newestIndex;
 
   ChangeStream(Scope session, Cursor start) {
-    this.scope = session.startingAt(start.clusterId(), 0);
+    this.scope = session.within(start);
     this.calls = new AsyncSession(scope);
     this.index = start.index();
+    this.hash = start.hash();
   }
 
   /**
@@ -30,11 +33,15 @@ public final class ChangeStream {
    * if there are none. After a failure it has not moved.
    *
    * @throws QuarryException with CURSOR_COMPACTED if the changes have left the log; start again
-   *     from a {@link Snapshot}
+   *     from a {@link Snapshot}. So too with WRONG_CLUSTER, if the cursor is of another history
    */
   public List<ChangeEntry> next(Duration wait) {
     Indexed<ChangePage> page = fetch(wait);
-    index = Math.max(index, page.value().getLastIndex());
+    // An older node names no hash, which must not wipe the one for the same index.
+    if (page.value().getLastIndex() > index || hash == 0) {
+      index = Math.max(index, page.value().getLastIndex());
+      hash = page.value().getCursor().getHash();
+    }
     newestIndex = Math.max(newestIndex, page.index());
     return page.value().getEntriesList();
   }
@@ -42,7 +49,7 @@ public final class ChangeStream {
   private Indexed<ChangePage> fetch(Duration wait) {
     for (int tries = 1; ; tries++) {
       try {
-        return scope.await(() -> calls.readChanges(index, wait));
+        return scope.await(() -> calls.readChanges(index, hash, wait));
       } catch (QuarryException e) {
         if (e.code() != ErrorCode.CURSOR_COMPACTED || tries == TRIES_IF_COMPACTED) {
           throw e;
@@ -53,7 +60,12 @@ public final class ChangeStream {
 
   /** The position behind the entries returned so far. */
   public Cursor cursor() {
-    return scope.cursorAt(index);
+    return scope.cursorAt(index, hash);
+  }
+
+  /** The position behind one whole entry that {@link #next} has returned. */
+  public Cursor cursorAfter(ChangeEntry entry) {
+    return scope.cursorAt(entry.getIndex(), entry.getHash());
   }
 
   /** How many log entries the stream was behind at its last read. */

@@ -1,16 +1,19 @@
 package quarry.meta.client;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import quarry.meta.protocol.CursorTokens;
+import quarry.meta.protocol.wire.LogCursor;
 
 /**
- * A position in one cluster's log: of a session, a snapshot or a change stream. Another cluster,
- * such as one restored from a backup, refuses it with WRONG_CLUSTER.
+ * A position in one history of one cluster's log: of a session, a snapshot or a change stream.
+ * Another cluster refuses it with WRONG_CLUSTER, and so does the same one once its voters have been
+ * created again or restored.
  *
  * @param clusterId empty only at index 0, where any cluster will do
+ * @param historyId see {@link QuarryClient#historyId}; 0 if unknown
+ * @param hash covers the log up to the index; 0 if unknown
  */
-public record Cursor(String clusterId, long index) {
-  private static final Pattern TOKEN = Pattern.compile("v1:(.*):([0-9]{1,18})");
+public record Cursor(String clusterId, long historyId, long index, long hash) {
+  static final Cursor ANYWHERE = new Cursor("", 0);
 
   public Cursor {
     if (index < 0 || (index > 0 && clusterId.isEmpty())) {
@@ -18,17 +21,29 @@ public record Cursor(String clusterId, long index) {
     }
   }
 
+  /** A cursor that takes whichever history the cluster has. Store whole tokens instead. */
+  public Cursor(String clusterId, long index) {
+    this(clusterId, 0, index, 0);
+  }
+
   /** Reads what {@link #token} wrote. */
   public static Cursor parse(String token) {
-    Matcher parts = TOKEN.matcher(token);
-    if (!parts.matches()) {
-      throw new IllegalArgumentException("Not a cursor (v1:CLUSTER:INDEX): " + token);
-    }
-    return new Cursor(parts.group(1), Long.parseLong(parts.group(2)));
+    return of(CursorTokens.parse(token));
+  }
+
+  /** From a pin or a page of changes in wire form. */
+  public static Cursor of(LogCursor wire) {
+    return new Cursor(wire.getClusterId(), wire.getHistoryId(), wire.getIndex(), wire.getHash());
   }
 
   /** The cursor as text, to be stored or handed to another process. */
   public String token() {
-    return "v1:" + clusterId + ":" + index;
+    return CursorTokens.format(
+        LogCursor.newBuilder()
+            .setClusterId(clusterId)
+            .setHistoryId(historyId)
+            .setIndex(index)
+            .setHash(hash)
+            .build());
   }
 }

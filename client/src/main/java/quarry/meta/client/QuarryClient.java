@@ -45,20 +45,31 @@ public final class QuarryClient extends Session implements AutoCloseable {
 
   /** A session of its own, whose stale reads do not wait for what other sessions have seen. */
   public Session newSession() {
-    return new Session(scope.startingAt("", 0));
+    return new Session(scope.startingAt(Cursor.ANYWHERE));
   }
 
-  /** A session that has seen everything up to the cursor, and works only on that cluster. */
+  /** A session that has seen everything up to the cursor, and works only on that history. */
   public Session resume(Cursor cursor) {
-    return new Session(scope.startingAt(cursor.clusterId(), cursor.index()));
+    return new Session(scope.startingAt(cursor));
   }
 
   /** The cluster's id. Blocks if no node has been reached yet. */
   public String clusterId() {
-    if (scope.lanes().clusterId().isEmpty()) {
+    if (scope.lanes().identity().id().isEmpty()) {
       admin().directory();
     }
-    return scope.lanes().clusterId();
+    return scope.lanes().identity().id();
+  }
+
+  /**
+   * The id of the cluster's history, which is new each time that its voters are created or
+   * restored; 0 at format level 1. Blocks for a read while it is unknown.
+   */
+  public long historyId() {
+    if (scope.lanes().identity().historyId() == 0) {
+      readIndex();
+    }
+    return scope.lanes().identity().historyId();
   }
 
   /** See {@link AsyncSession#send}. */

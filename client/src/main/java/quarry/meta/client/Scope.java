@@ -17,57 +17,65 @@ import quarry.meta.protocol.wire.Request;
  * A session's position and settings, and the step from a request to a result under them.
  *
  * @param index the highest index that the session has seen; shared by all views of it
- * @param clusterId if not empty, the only cluster that may answer
+ * @param origin names the only cluster and history that may answer, as far as it knows them
  * @param maxStalenessMs negative for linearizable reads
  * @param node if not null, the only node that reads go to
  */
 record Scope(
     Lanes lanes,
     AtomicLong index,
-    String clusterId,
+    Cursor origin,
     long timeoutNanos,
     int maxStalenessMs,
     @Nullable String node,
     boolean retry) {
-
   /** Makes a result from a reply. */
   interface Decoder<T> {
     T decode(Reply reply, String address) throws InvalidProtocolBufferException;
   }
 
   Scope(Lanes lanes, Duration timeout) {
-    this(lanes, new AtomicLong(), "", positiveNanos(timeout), -1, null, true);
+    this(lanes, new AtomicLong(), Cursor.ANYWHERE, positiveNanos(timeout), -1, null, true);
   }
 
-  Scope startingAt(String cluster, long start) {
+  /** A session of its own, which has seen everything up to a cursor. */
+  Scope startingAt(Cursor start) {
     return new Scope(
-        lanes, new AtomicLong(start), cluster, timeoutNanos, maxStalenessMs, node, retry);
+        lanes, new AtomicLong(start.index()), start, timeoutNanos, maxStalenessMs, node, retry);
+  }
+
+  /** The same session, for calls that only a cursor's cluster and history may answer. */
+  Scope within(Cursor cursor) {
+    return new Scope(lanes, index, cursor, timeoutNanos, maxStalenessMs, node, retry);
   }
 
   Scope withTimeout(Duration timeout) {
-    return new Scope(lanes, index, clusterId, positiveNanos(timeout), maxStalenessMs, node, retry);
+    return new Scope(lanes, index, origin, positiveNanos(timeout), maxStalenessMs, node, retry);
   }
 
   Scope withMaxStalenessMs(int millis) {
-    return new Scope(lanes, index, clusterId, timeoutNanos, millis, node, retry);
+    return new Scope(lanes, index, origin, timeoutNanos, millis, node, retry);
   }
 
   Scope at(String address) {
-    return new Scope(lanes, index, clusterId, timeoutNanos, maxStalenessMs, address, retry);
+    return new Scope(lanes, index, origin, timeoutNanos, maxStalenessMs, address, retry);
   }
 
   Scope withoutRetries() {
-    return new Scope(lanes, index, clusterId, timeoutNanos, maxStalenessMs, node, false);
+    return new Scope(lanes, index, origin, timeoutNanos, maxStalenessMs, node, false);
   }
 
-  Cursor cursorAt(long position) {
-    return new Cursor(clusterId.isEmpty() ? lanes.clusterId() : clusterId, position);
+  /** The hash is 0 if it is unknown. */
+  Cursor cursorAt(long position, long hash) {
+    String clusterId = origin.clusterId().isEmpty() ? lanes.identity().id() : origin.clusterId();
+    return new Cursor(clusterId, historyId(), position, hash);
   }
 
   /**
-   * Starts a read. A linearizable one reflects all that the session has seen without being told.
+   * Starts a read. A linearizable one reflects all that the session has seen without being told,
+   * and nodes judge those faster that name no index.
    */
-  Request.Builder read() {
+  Request.Builder newRead() {
     Request.Builder request = request();
     if (maxStalenessMs >= 0) {
       request.setMaxStalenessMs(maxStalenessMs).setMinIndex(index.get());
@@ -76,8 +84,24 @@ record Scope(
   }
 
   Request.Builder request() {
-    Request.Builder request = Request.newBuilder();
-    return clusterId.isEmpty() ? request : request.setClusterId(clusterId);
+    Request.Builder request = Request.newBuilder().setHistoryId(historyId());
+    return origin.clusterId().isEmpty() ? request : request.setClusterId(origin.clusterId());
+  }
+
+  /** Ties a request in wire form to this session's history, unless it names one. */
+  Request tie(Request request) {
+    return request.getHistoryId() != 0
+        ? request
+        : request.toBuilder().setHistoryId(historyId()).build();
+  }
+
+  /** Sends a read, whose answer must not be behind the session. */
+  <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder, boolean decodeErrors) {
+    return start(request.build(), index.get(), decoder, decodeErrors);
+  }
+
+  <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder) {
+    return read(request, decoder, false);
   }
 
   /** Sends the request; any error code fails the result. */
@@ -87,14 +111,35 @@ record Scope(
 
   /** Sends the request; with {@code decodeErrors}, every reply goes to the decoder. */
   <T> CompletableFuture<T> call(Request request, Decoder<T> decoder, boolean decodeErrors) {
+    return start(request, 0, decoder, decodeErrors);
+  }
+
+  private <T> CompletableFuture<T> start(
+      Request request, long seen, Decoder<T> decoder, boolean decodeErrors) {
     return lanes.start(
         new Exchange<T>(request, timeoutNanos, node, retry) {
           @Override
           protected T decode(Reply reply, String address) throws InvalidProtocolBufferException {
+            if (reply.getIndex() < seen && reply.getIndex() != 0) {
+              throw wentBack(reply.getIndex(), seen);
+            }
             advanceTo(reply);
             return decoder.decode(decodeErrors ? reply : checked(reply), address);
           }
         });
+  }
+
+  /** Where histories have no id, this is the only sign of another. */
+  private static QuarryException wentBack(long answered, long seen) {
+    return new QuarryException(
+        ErrorCode.WRONG_CLUSTER,
+        "This session has seen index %d, and the cluster is at %d, so it has another history"
+            .formatted(seen, answered),
+        0);
+  }
+
+  private long historyId() {
+    return origin.historyId() != 0 ? origin.historyId() : lanes.identity().historyId();
   }
 
   static Reply checked(Reply reply) {
@@ -117,6 +162,9 @@ record Scope(
   }
 
   private void advanceTo(Reply reply) {
+    if (reply.getHistoryId() != 0) {
+      lanes.identity().learnHistory(reply.getHistoryId());
+    }
     // Nearly always a plain read, so threads that share a session do not contend.
     if (reply.getIndex() > index.get()) {
       index.accumulateAndGet(reply.getIndex(), Math::max);

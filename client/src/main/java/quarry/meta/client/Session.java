@@ -60,7 +60,7 @@ public sealed class Session permits QuarryClient {
 
   /** This session's position, for {@link QuarryClient#resume} in any process. */
   public Cursor cursor() {
-    return scope.cursorAt(index());
+    return scope.cursorAt(index(), 0);
   }
 
   /** Looks up one key. A missing bucket is an error, and a missing key is not. */
@@ -87,8 +87,18 @@ public sealed class Session permits QuarryClient {
     return scope.await(() -> async.statBucket(bucket));
   }
 
+  /** As {@link #statBucket}, with the index that the answer reflects. */
+  public Indexed<Optional<BucketInfo>> statBucketWithIndex(String bucket) {
+    return scope.await(() -> async.statBucketWithIndex(bucket));
+  }
+
   /** Fetches every bucket whose name begins with the prefix, in order. */
   public List<BucketInfo> listBuckets(String prefix) {
+    return listBucketsWithIndex(prefix).value();
+  }
+
+  /** As {@link #listBuckets}, with an index that the whole list reflects at least. */
+  public Indexed<List<BucketInfo>> listBucketsWithIndex(String prefix) {
     return Buckets.list(scope, prefix, 0);
   }
 

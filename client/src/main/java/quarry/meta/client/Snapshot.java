@@ -31,34 +31,33 @@ public final class Snapshot implements AutoCloseable {
 
   private final Scope scope;
   private final Pin pin;
-  private final long index;
 
-  private Snapshot(Scope scope, Pin pin, long index) {
+  private Snapshot(Scope scope, Pin pin) {
     this.scope = scope;
     this.pin = pin;
-    this.index = index;
   }
 
   static CompletableFuture<Snapshot> open(Scope scope, int ranges) {
     if (ranges < 1) {
       throw new IllegalArgumentException("ranges must be at least 1: " + ranges);
     }
-    return scope.call(
-        scope.read().setOpenPin(OpenPin.newBuilder().setRanges(ranges)),
-        (reply, from) ->
-            new Snapshot(
-                scope.at(from).withMaxStalenessMs(-1),
-                Pin.parseFrom(reply.getBody()),
-                reply.getIndex()));
+    return scope.read(
+        scope.newRead().setOpenPin(OpenPin.newBuilder().setRanges(ranges)),
+        (reply, from) -> {
+          Pin pin = Pin.parseFrom(reply.getBody());
+          Cursor cursor = scope.cursorAt(reply.getIndex(), pin.getCursor().getHash());
+          // A session of its own, since the one that opened it moves on.
+          return new Snapshot(scope.startingAt(cursor).at(from).withMaxStalenessMs(-1), pin);
+        });
   }
 
   public long index() {
-    return index;
+    return cursor().index();
   }
 
   /** Where {@link Session#changesAfter} takes over from this snapshot. */
   public Cursor cursor() {
-    return scope.cursorAt(index);
+    return scope.origin();
   }
 
   /** A rough count, for progress reports. */
@@ -75,7 +74,7 @@ public final class Snapshot implements AutoCloseable {
   }
 
   public List<BucketInfo> listBuckets(String prefix) {
-    return Buckets.list(scope, prefix, pin.getPinId());
+    return Buckets.list(scope, prefix, pin.getPinId()).value();
   }
 
   /** Ranges of similar size that cover every object once, in order. */

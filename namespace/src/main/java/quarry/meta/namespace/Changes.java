@@ -2,6 +2,7 @@ package quarry.meta.namespace;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
@@ -18,6 +19,9 @@ import quarry.meta.protocol.wire.ChangePage;
  * of the stream costs a node this work for every write. For one thread.
  */
 public final class Changes {
+  private static final int HASH_TAG =
+      ChangeEntry.HASH_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
+
   private final ByteWriter out;
 
   public Changes(int expectedBytes) {
@@ -36,11 +40,12 @@ public final class Changes {
   }
 
   /** Adds an entry to the page, unless it changed nothing. */
-  public void add(long index, ByteString encoded) {
+  public void add(long index, long hash, ByteString encoded) {
     Payload payload = Payload.decode(encoded);
     if (!payload.effects().isEmpty()) {
       int start = out.beginMessage(ChangePage.ENTRIES_FIELD_NUMBER);
       writeEntry(index, payload);
+      out.u8(HASH_TAG).fixed64(Long.reverseBytes(hash)); // Protobuf is little-endian.
       out.endMessage(start);
     }
   }
@@ -49,9 +54,9 @@ public final class Changes {
     return out.size();
   }
 
-  /** Returns the {@link ChangePage}. Nothing may be added afterwards. */
-  public ByteString finish(long lastIndex) {
-    return out.varintField(ChangePage.LAST_INDEX_FIELD_NUMBER, lastIndex).finish();
+  /** Returns a {@link ChangePage} of the entries alone. Nothing may be added afterwards. */
+  public ByteString finish() {
+    return out.finish();
   }
 
   private void writeEntry(long index, Payload payload) {

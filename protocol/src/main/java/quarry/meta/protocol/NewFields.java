@@ -51,7 +51,12 @@ public final class NewFields {
 
   /** New fields that may be sent at any level: an old node refuses them, or may ignore them. */
   private static final Set<String> ANY_LEVEL =
-      Set.of("Admin.upgrade", "Request.caller", "Request.sender");
+      Set.of(
+          "Admin.upgrade",
+          "ReadChanges.after_hash",
+          "Request.history_id",
+          "Request.caller",
+          "Request.sender");
 
   /** For each message, the fields that are new or can hold one that is. */
   private static final Map<Descriptor, List<FieldDescriptor>> WATCHED = new HashMap<>();

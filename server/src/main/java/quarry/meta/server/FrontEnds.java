@@ -15,15 +15,15 @@ import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.RequestCounters;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
-import quarry.meta.server.request.ChangeFeed;
 import quarry.meta.server.request.Dispatcher;
 import quarry.meta.server.request.Forwarder;
 import quarry.meta.server.request.ReadWorkers;
-import quarry.meta.server.request.RequestCounters;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
@@ -59,7 +59,14 @@ final class FrontEnds {
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
     metrics.registerMemory(
         () -> host.state.namespace().isResident(), () -> host.storage.store().indexShare());
-    changes = new ChangeFeed(host.core, host.storage.log(), replica.gate(), workers);
+    changes =
+        new ChangeFeed(
+            config.clusterId(),
+            host.core,
+            workers.changes(),
+            new SystemClock(),
+            host.storage.log(),
+            replica.gate());
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ClusterLevel level = new ClusterLevel(replica, host.peers);
     Dispatcher.Parts parts =

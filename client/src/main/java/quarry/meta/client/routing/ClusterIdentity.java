@@ -1,5 +1,6 @@
 package quarry.meta.client.routing;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -8,11 +9,21 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class ClusterIdentity {
   private final AtomicReference<String> id = new AtomicReference<>("");
+  private final AtomicLong historyId = new AtomicLong();
 
   /** Returns the id, which is empty until a node has been reached. */
   @SuppressWarnings("NullAway") // Never set to null.
   public String id() {
     return id.get();
+  }
+
+  /** The first history that a reply has named, or 0. Nodes refuse it once they hold another. */
+  public long historyId() {
+    return historyId.get();
+  }
+
+  public void learnHistory(long named) {
+    historyId.compareAndSet(0, named);
   }
 
   boolean admit(String clusterId) {

@@ -48,9 +48,8 @@ public final class Lanes implements AutoCloseable {
     }
   }
 
-  /** The cluster's id, or empty until a node has been reached. */
-  public String clusterId() {
-    return identity.id();
+  public ClusterIdentity identity() {
+    return identity;
   }
 
   /** Starts the call without blocking. */

@@ -12,8 +12,8 @@ import quarry.meta.consensus.Clock;
  * <p>A read first gets its {@link #ticketFor ticket}, then a {@link #judge verdict}. On {@code
  * WAIT} the host parks it, calls {@code Replica.requestCheck} if {@link #isFirstToWait} says so,
  * and asks for a new verdict after each {@code ReplicaEvents.readsAdvanced}. Tickets never fall, so
- * parked reads are released in order of arrival. None needs a timer: if its check does not
- * complete, the replica passes its lag limit, and the verdict turns to {@code REFUSE}.
+ * parked reads are released in order of arrival. If a read's check does not complete, the replica
+ * passes its lag limit, and the verdict turns to {@code REFUSE}.
  */
 public final class ReadGate {
   /** As a staleness bound: the read must reflect every write acknowledged before it began. */
@@ -34,6 +34,7 @@ public final class ReadGate {
   private final AtomicLong newestWaitedFor = new AtomicLong();
   private volatile long nextCheckId = 1;
   private volatile long appliedIndex;
+  private volatile long historyId;
   private volatile @Nullable CheckStart confirmed;
 
   ReadGate(Clock clock, Duration maxLag) {
@@ -86,6 +87,11 @@ public final class ReadGate {
     return appliedIndex;
   }
 
+  /** The id of the history that is applied, or 0 if it has none yet. */
+  public long historyId() {
+    return historyId;
+  }
+
   /** Whether the replica is within its lag limit. */
   public boolean isServing() {
     return stalenessNanos() <= maxLagNanos;
@@ -116,6 +122,11 @@ public final class ReadGate {
   /** On the core thread, before any check that needs the index is confirmed. */
   void applied(long index) {
     appliedIndex = index;
+  }
+
+  /** On the core thread, before the index at which the history begins is shown as applied. */
+  void identify(long id) {
+    historyId = id;
   }
 
   void confirm(CheckStart check) {

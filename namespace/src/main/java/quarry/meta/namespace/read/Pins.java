@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.View;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Views held open for callers. They keep old rows on disk, so they are bounded in number and in
@@ -49,6 +50,16 @@ public final class Pins {
   public Pins(LongSupplier nanoClock, LongSupplier random) {
     this.nanoClock = nanoClock;
     this.random = random;
+  }
+
+  /** The pin that a request reads from, or 0. */
+  public static long idIn(Request request) {
+    return switch (request.getOperationCase()) {
+      case LIST_OBJECTS -> request.getListObjects().getPinId();
+      case LIST_BUCKETS -> request.getListBuckets().getPinId();
+      case SCAN -> request.getScan().getPinId();
+      default -> 0;
+    };
   }
 
   /** Pins a view that the caller holds. Returns the pin's id, or 0 if there is no room. */

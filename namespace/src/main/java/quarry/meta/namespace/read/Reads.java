@@ -42,7 +42,7 @@ public final class Reads {
   }
 
   public Reply read(Request request) {
-    long pinId = pinId(request);
+    long pinId = Pins.idIn(request);
     View view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
     if (view == null) {
       return pinId == 0 ? CLOSED : PIN_LOST;
@@ -156,14 +156,5 @@ public final class Reads {
   private byte @Nullable [] objectRow(View view, ByteString bucket, ByteString name) {
     byte[] key = Keys.object(bucket, name);
     return view.isCopied(key) ? view.rows().get(key) : state.get(view, new RowKey(key));
-  }
-
-  private static long pinId(Request request) {
-    return switch (request.getOperationCase()) {
-      case LIST_OBJECTS -> request.getListObjects().getPinId();
-      case LIST_BUCKETS -> request.getListBuckets().getPinId();
-      case SCAN -> request.getScan().getPinId();
-      default -> 0;
-    };
   }
 }

@@ -16,7 +16,8 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.server.request.Share;
+import quarry.meta.requests.FairShare;
+import quarry.meta.server.loop.NettyLoop;
 
 /**
  * A client's connection to the native port. It stops reading while the client has too much in
@@ -36,14 +37,14 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final RequestHandler requests;
   private final ReplyWriter replies;
-  private final Share share;
+  private final FairShare share;
   private int inFlight;
 
   ClientConnection(Channel channel, RequestHandler requests) {
     this.channel = channel;
     this.requests = requests;
     this.replies = new ReplyWriter(channel);
-    this.share = new Share(channel.eventLoop(), channel::isWritable);
+    this.share = new FairShare(new NettyLoop(channel.eventLoop()), channel::isWritable);
     channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
   }
 
@@ -95,7 +96,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
   }
 
-  private final class Call implements Share.Caller {
+  private final class Call implements FairShare.Caller {
     private final long id;
     private final int weight;
 
@@ -105,7 +106,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    public Share share() {
+    public FairShare share() {
       return share;
     }
 

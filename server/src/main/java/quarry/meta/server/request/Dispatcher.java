@@ -13,6 +13,11 @@ import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.Histories;
+import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.RequestCounters;
+import quarry.meta.server.loop.NettyLoop;
 import quarry.meta.server.state.LiveState;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
@@ -47,7 +52,15 @@ public final class Dispatcher implements RequestHandler {
     this.clusterId = clusterId;
     this.parts = parts;
     for (EventExecutor loop : loops) {
-      ReadPath path = new ReadPath(loop, parts);
+      StoreReads store = new StoreReads(loop, parts);
+      ReadPath path =
+          new ReadPath(
+              new NettyLoop(loop),
+              parts.gate(),
+              store::requestCheck,
+              store,
+              parts.changes(),
+              parts.counters());
       readPaths.add(path);
       loop.execute(() -> localReadPath.set(path));
     }
@@ -65,7 +78,7 @@ public final class Dispatcher implements RequestHandler {
       done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
     } else {
       switch (request.getOperationCase()) {
-        case WRITE -> parts.writes().write(request, reply -> done.accept(finishWrite(reply)));
+        case WRITE -> write(request, done);
         case GET_STATUS, DISCOVER, ADMIN -> parts.control().handle(request, done);
         default -> localReadPath.get().read(request, done);
       }
@@ -77,6 +90,16 @@ public final class Dispatcher implements RequestHandler {
     for (ReadPath path : readPaths) {
       path.wake();
     }
+  }
+
+  private void write(Request request, Consumer<Reply> done) {
+    Reply objection = Histories.objectionToWrite(request, parts.gate());
+    if (objection != null) {
+      done.accept(objection);
+      return;
+    }
+    Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
+    parts.writes().write(request, reply -> telling.accept(finishWrite(reply)));
   }
 
   private Reply finishWrite(Reply reply) {

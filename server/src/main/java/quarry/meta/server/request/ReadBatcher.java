@@ -10,7 +10,8 @@ import java.util.function.IntSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.server.request.ParkedReads.Read;
+import quarry.meta.requests.Read;
+import quarry.meta.requests.RequestCounters;
 
 /**
  * Passes one event loop's reads to workers a few at a time, so that they share the cost of waking a

@@ -49,7 +49,7 @@ public final class ReadWorkers implements AutoCloseable {
     return scans;
   }
 
-  Executor changes() {
+  public Executor changes() {
     return changes;
   }
 

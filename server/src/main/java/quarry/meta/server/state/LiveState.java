@@ -5,16 +5,24 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /** The node's current namespace, which installing a checkpoint replaces. Safe on any thread. */
 public final class LiveState implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveState.class);
+
+  private static final Reply FAILED =
+      Replies.error(ErrorCode.INTERNAL, "the read failed on this node; see its log");
   private static final Reply STOPPED = Replies.unavailable("this node's storage has failed");
 
   /** One store, from its opening until it is replaced. */
@@ -72,15 +80,25 @@ public final class LiveState implements AutoCloseable {
   public Reply read(Request request) {
     try {
       return stopped ? STOPPED : namespace().read(request);
-    } catch (RuntimeException | Error e) {
+    } catch (StoreException | Error e) {
       onFailure.accept(e);
       return STOPPED;
+    } catch (RuntimeException e) {
+      // Stopping would let one retried request stop node after node.
+      LOG.error("A {} request failed", request.getOperationCase(), e);
+      return FAILED;
     }
   }
 
   /** Never waits. A null stands for each request that needs {@link #read}. */
   public @Nullable Reply[] readCached(List<Request> requests) {
-    return stopped ? new Reply[requests.size()] : namespace().readCached(requests);
+    try {
+      return stopped ? new Reply[requests.size()] : namespace().readCached(requests);
+    } catch (RuntimeException e) {
+      // Each is read again by itself, so that only the one at fault fails.
+      LOG.debug("A batch of reads failed", e);
+      return new Reply[requests.size()];
+    }
   }
 
   /** Refuses every later read. */

@@ -10,7 +10,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
-import quarry.meta.server.request.RequestCounters;
+import quarry.meta.requests.RequestCounters;
 
 /** The metrics that are not part of the node's status. A scrape never waits for the core thread. */
 public final class NodeMetrics {

@@ -46,7 +46,7 @@ public final class Node {
   private final List<Peer> configuredVoters;
   private final Replica replica;
   private final WritePath writes;
-  private final ReadPath reads;
+  private final ReadPort reads;
   private final List<Runnable> onDeath = new ArrayList<>();
 
   Node(Cluster cluster, Machine machine, boolean trustDisk) {
@@ -84,7 +84,7 @@ public final class Node {
             new Host(machine.clock(), random, transport, log, state, snapshots, new Events()),
             trustDisk);
     writes = new WritePath(cluster, this);
-    reads = new ReadPath(cluster, this);
+    reads = new ReadPort(cluster, this);
     process.start(this::poll);
     varyLoad(random.nextDouble());
   }
@@ -105,6 +105,10 @@ public final class Node {
 
   public Replica replica() {
     return replica;
+  }
+
+  public ReadPort reads() {
+    return reads;
   }
 
   public Namespace namespace() {
@@ -231,7 +235,8 @@ public final class Node {
   private long poll() {
     writes.poll();
     long deadline = replica.poll();
-    return Math.min(deadline, reads.pollChanges());
+    reads.poll();
+    return deadline;
   }
 
   private void onAppended(Entry entry) {
@@ -278,7 +283,7 @@ public final class Node {
 
     @Override
     public void readsAdvanced() {
-      reads.release();
+      reads.wake();
     }
   }
 }

@@ -11,12 +11,19 @@ import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatBucket;
+import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.world.Dice;
 
@@ -77,12 +84,24 @@ public final class Requests {
     return request(write);
   }
 
-  /** A stat or a listing, default or bounded-stale, for a session that has seen an index. */
+  /** A read of any kind, default or bounded-stale, for a session that has seen an index. */
   Request anyRead(long sessionIndex) {
-    Request.Builder read =
-        dice.chance(0.3)
-            ? list().toBuilder()
-            : Request.newBuilder().setStat(Stat.newBuilder().setBucket(BUCKET).setKey(key()));
+    Request.Builder read = Request.newBuilder();
+    switch (dice.between(0, 17)) {
+      case 0 -> read.setStatMany(StatMany.newBuilder().setBucket(BUCKET).addKeys(key()));
+      case 1 -> read.setStatBucket(StatBucket.newBuilder().setBucket(PASSING_BUCKET));
+      case 2 -> read.setListBuckets(ListBuckets.getDefaultInstance());
+      case 3 -> read.setReadIndex(ReadIndex.getDefaultInstance());
+      case 4 -> read.setOpenPin(OpenPin.newBuilder().setLeaseMs(1));
+      case 5 -> read.setScan(Scan.getDefaultInstance());
+      case 6, 7 ->
+          read.setReadChanges(
+              ReadChanges.newBuilder()
+                  .setAfterIndex(Math.max(0, sessionIndex - dice.between(0, 3)))
+                  .setWaitMs(dice.chance(0.5) ? 0 : 1000));
+      case 8, 9, 10 -> read.mergeFrom(list());
+      default -> read.setStat(Stat.newBuilder().setBucket(BUCKET).setKey(key()));
+    }
     if (dice.chance(0.4)) {
       read.setMaxStalenessMs((int) dice.scale(1, 8_000));
       read.setMinIndex(dice.chance(0.5) ? sessionIndex : 0);

@@ -93,6 +93,9 @@ public final class Workload {
     Node node = dice.pick(cluster.machines()).node();
     if (client != null && dice.chance(0.2)) {
       client.send(request, World.SECONDS, this::advanceSession);
+    } else if (node != null && dice.chance(0.05)) {
+      long away = dice.scale(World.MILLIS, 4 * World.SECONDS);
+      node.reads().submitAndLookAway(request, away, this::advanceSession);
     } else if (node != null) {
       node.handle(request, this::advanceSession);
     }

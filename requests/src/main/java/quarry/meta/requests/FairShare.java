@@ -1,11 +1,9 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
 
-import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.server.request.ParkedReads.Read;
 
 /**
  * One connection's share of the read workers. Only a few milliseconds of its work may be queued for
@@ -13,10 +11,10 @@ import quarry.meta.server.request.ParkedReads.Read;
  * client delays mostly itself. Nothing is passed on while the client is not reading its replies.
  * Used on the connection's loop; the connection bounds how many reads it holds.
  */
-public final class Share {
+public final class FairShare {
   /** Where the reply to a read goes, if it came on a connection that can pipeline. */
   public interface Caller extends Consumer<Reply> {
-    Share share();
+    FairShare share();
   }
 
   /** A list's cost is known only afterwards, so each is taken to be like those before it. */
@@ -28,25 +26,36 @@ public final class Share {
   /** The mean covers about the last eight replies. */
   private static final int MEAN_SHIFT = 3;
 
-  final Window stats = new Window(192, 192);
-  final Window lists = new Window(MIN_LISTS, MAX_LISTS);
+  private final Window stats = new Window(192, 192);
+  private final Window lists = new Window(MIN_LISTS, MAX_LISTS);
 
   /** Pages of megabytes; enough for a mirror's parallel ranges. */
-  final Window scans = new Window(16, 16);
+  private final Window scans = new Window(16, 16);
 
   /** Mostly waiting for news rather than working. */
-  final Window changes = new Window(64, 64);
+  private final Window changes = new Window(64, 64);
 
-  private final EventExecutor loop;
+  private final Loop loop;
   private final BooleanSupplier isWritable;
 
-  public Share(EventExecutor loop, BooleanSupplier isWritable) {
+  public FairShare(Loop loop, BooleanSupplier isWritable) {
     this.loop = loop;
     this.isWritable = isWritable;
   }
 
   boolean isWritable() {
     return isWritable.getAsBoolean();
+  }
+
+  void submit(Read read, FairQueue queue) {
+    Window window =
+        switch (read.request().getOperationCase()) {
+          case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> stats;
+          case READ_CHANGES -> changes;
+          case SCAN -> scans;
+          default -> lists;
+        };
+    window.submit(read, queue);
   }
 
   /** The client is reading its replies again. */
@@ -58,8 +67,8 @@ public final class Share {
   }
 
   /** The reads of one kind. */
-  final class Window {
-    private record Held(Read read, Consumer<Read> workers) {}
+  private final class Window {
+    private record Held(Read read, FairQueue queue) {}
 
     private final ArrayDeque<Held> held = new ArrayDeque<>(0);
     private final int min;
@@ -75,9 +84,12 @@ public final class Share {
       this.limit = max;
     }
 
-    void submit(Read read, Consumer<Read> workers) {
-      held.add(new Held(read, workers));
-      drain();
+    void submit(Read read, FairQueue queue) {
+      if (held.isEmpty() && hasRoom()) {
+        pass(read, queue, false);
+      } else {
+        held.add(new Held(read, queue));
+      }
     }
 
     private void drain() {
@@ -86,18 +98,24 @@ public final class Share {
         return;
       }
       draining = true;
-      while (!held.isEmpty() && passedOn < limit && isWritable()) {
+      while (!held.isEmpty() && hasRoom()) {
         Held next = held.removeFirst();
-        Read read = next.read;
-        passedOn++;
-        next.workers.accept(
-            new Read(read.request(), reply -> finish(read, reply), read.ticket(), read.serve()));
+        pass(next.read, next.queue, true);
       }
       draining = false;
     }
 
+    private boolean hasRoom() {
+      return passedOn < limit && isWritable();
+    }
+
+    private void pass(Read read, FairQueue queue, boolean wasHeld) {
+      passedOn++;
+      queue.pass(read.replyingTo(reply -> finish(read, reply)), wasHeld);
+    }
+
     private void finish(Read read, Reply reply) {
-      if (!loop.inEventLoop()) {
+      if (!loop.isCurrent()) {
         loop.execute(() -> finish(read, reply));
         return;
       }

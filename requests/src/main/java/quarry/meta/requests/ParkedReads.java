@@ -1,50 +1,51 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
 
-import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.check.ReadGate.Verdict;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
 
 /**
- * Holds one event loop's reads until the gate lets them through. Called on that loop, except for
- * {@link #wake}.
+ * Holds one loop's reads until the gate lets them through. Called on that loop, except for {@link
+ * #wake}.
  */
 final class ParkedReads {
   /** About a tenth of a second at full rate. Beyond that, another node would answer sooner. */
-  private static final int MAX_PARKED = 65_536;
+  static final int MAX_PARKED = 65_536;
 
-  private static final Reply LAGGING =
-      Replies.unavailable("this node is cut off or too far behind to answer reads");
+  /** The core thread says when the gate moves, but it may be stuck, and a refusal needs no move. */
+  static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final Reply INDEX_AHEAD =
       Replies.unavailable("minIndex is beyond the end of this cluster's log");
   private static final Reply OVERLOADED =
       Replies.unavailable("too many reads are waiting at this node");
 
-  /** A read, and what to do with it once it may be answered. */
-  record Read(Request request, Consumer<Reply> done, long ticket, Consumer<Read> serve) {
-    /** Whether one verdict, reached after both arrived, holds for both. */
-    boolean waitsLike(Read other) {
-      return ticket == other.ticket && request.getMinIndex() == other.request.getMinIndex();
-    }
-  }
-
-  private final EventExecutor loop;
+  private final Loop loop;
   private final ReadGate gate;
   private final Runnable requestCheck;
+  private final Consumer<Read> serve;
   private final RequestCounters counters;
   private final ArrayDeque<Read> parked = new ArrayDeque<>();
   private final AtomicBoolean wantsWaking = new AtomicBoolean();
   private final Runnable releaseTask = this::release;
+  private final Runnable timerTask = this::onTimer;
+  private boolean timerSet;
 
-  ParkedReads(EventExecutor loop, ReadGate gate, Runnable requestCheck, RequestCounters counters) {
+  ParkedReads(
+      Loop loop,
+      ReadGate gate,
+      Runnable requestCheck,
+      Consumer<Read> serve,
+      RequestCounters counters) {
     this.loop = loop;
     this.gate = gate;
     this.requestCheck = requestCheck;
+    this.serve = serve;
     this.counters = counters;
   }
 
@@ -80,16 +81,35 @@ final class ParkedReads {
     Read judged = null;
     Verdict verdict = Verdict.WAIT;
     for (Read read = parked.poll(); read != null; read = parked.poll()) {
-      if (judged == null || !judged.waitsLike(read)) {
+      if (judged == null || !waitAlike(judged, read)) {
         judged = read;
         verdict = judge(read);
       }
       if (!settle(read, verdict)) {
         parked.addFirst(read);
+        setTimer();
         return;
       }
     }
     wantsWaking.set(false);
+  }
+
+  private void setTimer() {
+    if (!timerSet) {
+      timerSet = true;
+      loop.schedule(timerTask, LOOK_AGAIN_NANOS);
+    }
+  }
+
+  private void onTimer() {
+    timerSet = false;
+    release();
+  }
+
+  /** Whether one verdict, reached after both arrived, holds for both. */
+  private static boolean waitAlike(Read one, Read other) {
+    return one.ticket() == other.ticket()
+        && one.request().getMinIndex() == other.request().getMinIndex();
   }
 
   private Verdict judge(Read read) {
@@ -100,10 +120,10 @@ final class ParkedReads {
   private boolean settle(Read read, Verdict verdict) {
     if (verdict == Verdict.SERVE) {
       counters.reads.increment();
-      read.serve().accept(read);
+      serve.accept(read);
     } else if (verdict == Verdict.REFUSE) {
       boolean ahead = read.request().getMinIndex() != 0 && gate.isServing();
-      refuse(read, ahead ? INDEX_AHEAD : LAGGING);
+      refuse(read, ahead ? INDEX_AHEAD : Freshness.LAGGING);
     }
     return verdict != Verdict.WAIT;
   }

@@ -1,23 +1,29 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.check.HandGate;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.server.request.ParkedReads.Read;
 
-class ShareTest {
+class FairShareTest {
   private final List<Read> atWorkers = new ArrayList<>();
   private final List<Reply> answered = new ArrayList<>();
   private boolean writable = true;
-  private final Share share = new Share(ImmediateEventExecutor.INSTANCE, () -> writable);
+  private final FairShare share = new FairShare(new HandLoop(), () -> writable);
+  private final HandGate replica = new HandGate();
+
+  @BeforeEach
+  void serve() {
+    replica.check(1);
+  }
 
   @Test
   void largePagesNarrowTheWindowAndEveryReadIsStillAnswered() {
@@ -43,10 +49,23 @@ class ShareTest {
     assertThat(answered).hasSize(8000);
   }
 
+  @Test
+  void aReadThatIsHeldPastTheLagLimitIsRefused() {
+    writable = false;
+    submitLists(1, atWorkers::add);
+
+    replica.pass(HandGate.MAX_LAG.plusMillis(1));
+    writable = true;
+    share.resume();
+
+    assertThat(atWorkers).isEmpty();
+    assertThat(answered).containsExactly(Freshness.LAGGING);
+  }
+
   private void submitLists(int count, Consumer<Read> workers) {
+    FairQueue queue = new FairQueue(replica.gate, workers);
     for (int i = 0; i < count; i++) {
-      share.lists.submit(
-          new Read(Request.getDefaultInstance(), answered::add, 0, _ -> {}), workers);
+      queue.accept(new Read(Request.getDefaultInstance(), answered::add, 0, share));
     }
   }
 }

@@ -1,0 +1,46 @@
+package quarry.meta.protocol;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quarry.meta.protocol.wire.LogCursor;
+
+/** Cursors as text. Version 1 names a cluster and an index; version 2 adds the history and hash. */
+public final class CursorTokens {
+  private static final Pattern V1 = Pattern.compile("v1:(.*):([0-9]{1,18})");
+  private static final Pattern V2 =
+      Pattern.compile("v2:(.*):([0-9a-f]{16}):([0-9a-f]{16}):([0-9]{1,18})");
+
+  private CursorTokens() {}
+
+  /** Writes the lowest version that loses nothing. */
+  public static String format(LogCursor cursor) {
+    return cursor.getHistoryId() == 0 && cursor.getHash() == 0
+        ? "v1:" + cursor.getClusterId() + ":" + cursor.getIndex()
+        : "v2:%s:%016x:%016x:%s"
+            .formatted(
+                cursor.getClusterId(), cursor.getHistoryId(), cursor.getHash(), cursor.getIndex());
+  }
+
+  /**
+   * Reads either version.
+   *
+   * @throws IllegalArgumentException if the text is no cursor
+   */
+  public static LogCursor parse(String token) {
+    Matcher parts = (token.startsWith("v1:") ? V1 : V2).matcher(token);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "Not a cursor (v2:CLUSTER:HISTORY:HASH:INDEX or v1:CLUSTER:INDEX): " + token);
+    }
+    LogCursor.Builder cursor =
+        LogCursor.newBuilder()
+            .setClusterId(parts.group(1))
+            .setIndex(Long.parseLong(parts.group(parts.groupCount())));
+    if (token.startsWith("v2:")) {
+      cursor
+          .setHistoryId(Long.parseUnsignedLong(parts.group(2), 16))
+          .setHash(Long.parseUnsignedLong(parts.group(3), 16));
+    }
+    return cursor.build();
+  }
+}

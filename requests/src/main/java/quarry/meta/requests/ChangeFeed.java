@@ -1,0 +1,223 @@
+package quarry.meta.requests;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.Changes;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * Serves the change stream straight from the log, one page per request. The reader holds the
+ * cursor, so a slow one costs nothing here. State belongs to the core thread.
+ */
+public final class ChangeFeed {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
+
+  private static final int DEFAULT_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** Short, so that a reader's timeout need not be long. */
+  private static final long MAX_WAIT_MS = 1_000;
+
+  static final int MAX_WAITING = 1024;
+
+  private static final Reply OVERLOADED = Replies.unavailable("too many change readers");
+  private static final Reply AHEAD =
+      Replies.error(ErrorCode.CURSOR_AHEAD, "the cursor is beyond the end of the cluster's log");
+
+  private record Poll(ReadChanges request, Consumer<Reply> done, long deadlineNanos) {}
+
+  private final String clusterId;
+  private final Executor core;
+  private final Executor decoders;
+  private final Clock clock;
+  private final Log log;
+  private final ReadGate gate;
+  private final List<Poll> waiting = new ArrayList<>();
+
+  /**
+   * Makes a feed with no reader.
+   *
+   * @param core runs an input on the core thread, which then calls {@link #poll}
+   * @param decoders turn entries into pages, and may reject a task
+   */
+  public ChangeFeed(
+      String clusterId, Executor core, Executor decoders, Clock clock, Log log, ReadGate gate) {
+    this.clusterId = clusterId;
+    this.core = core;
+    this.decoders = decoders;
+    this.clock = clock;
+    this.log = log;
+    this.gate = gate;
+  }
+
+  /** From any thread, once the gate has passed the request with its cursor as the least index. */
+  void read(ReadChanges request, Consumer<Reply> done) {
+    if (Long.compareUnsigned(request.getAfterIndex(), gate.appliedIndex()) > 0) {
+      done.accept(AHEAD);
+      return;
+    }
+    long waitMs = Math.min(Integer.toUnsignedLong(request.getWaitMs()), MAX_WAIT_MS);
+    Poll poll = new Poll(request, done, clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs));
+    core.execute(() -> admit(poll));
+  }
+
+  /** Adds to a new pin's reply the cursor at which the stream takes over. From any thread. */
+  void addCursor(Reply opened, Consumer<Reply> done) {
+    core.execute(
+        () -> {
+          long index = opened.getIndex();
+          Pin more = Pin.newBuilder().setCursor(cursor(index, hashAt(index))).build();
+          // Protobuf merges messages that are joined.
+          done.accept(
+              opened.toBuilder().setBody(opened.getBody().concat(more.toByteString())).build());
+        });
+  }
+
+  /**
+   * Answers the readers that have news or have waited long enough. Call it after each poll of the
+   * replica, whose idle checks come often enough to end the waits.
+   */
+  public void poll() {
+    if (!waiting.isEmpty()) {
+      long applied = gate.appliedIndex();
+      long now = clock.nanos();
+      waiting.removeIf(poll -> tryAnswer(poll, applied, now));
+    }
+  }
+
+  private void admit(Poll poll) {
+    long given = poll.request().getAfterHash();
+    long held = hashAt(poll.request().getAfterIndex());
+    if (given != 0 && held != 0 && given != held) {
+      poll.done().accept(Histories.OTHER);
+    } else if (waiting.size() < MAX_WAITING) {
+      waiting.add(poll);
+    } else {
+      poll.done().accept(OVERLOADED);
+    }
+  }
+
+  private boolean tryAnswer(Poll poll, long applied, long now) {
+    long after = poll.request().getAfterIndex();
+    if (after < applied) {
+      answer(poll, applied);
+    } else if (now - poll.deadlineNanos() < 0) {
+      return false;
+    } else if (!refuseIfLagging(poll)) {
+      poll.done().accept(reply(applied, ByteString.EMPTY, cursor(after, hashAt(after))));
+    }
+    return true;
+  }
+
+  private void answer(Poll poll, long applied) {
+    long from = poll.request().getAfterIndex() + 1;
+    // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
+    long to = Math.min(applied, log.last().getIndex());
+    if (from <= log.base().getIndex() || from > to) {
+      poll.done().accept(compacted());
+      return;
+    }
+    int asked = poll.request().getMaxBytes();
+    int maxBytes = asked <= 0 ? DEFAULT_PAGE_BYTES : Math.min(asked, MAX_PAGE_BYTES);
+    List<Entry> recent = log.recent(from, to, maxBytes);
+    if (recent == null) {
+      log.fetch(from, to, maxBytes, entries -> send(poll, entries, applied));
+    } else {
+      send(poll, recent, applied);
+    }
+  }
+
+  private void send(Poll poll, List<Entry> entries, long applied) {
+    if (entries.isEmpty()) {
+      // The log changed under the read. The next attempt finds the entries, or that they are gone.
+      poll.done().accept(Replies.unavailable("the log was being trimmed"));
+    } else if (!refuseIfLagging(poll)) {
+      try {
+        decoders.execute(() -> poll.done().accept(pageOrError(entries, applied)));
+      } catch (RejectedExecutionException full) {
+        poll.done().accept(OVERLOADED);
+      }
+    }
+  }
+
+  /** A poll passed the gate when it arrived, and may since have waited past the lag limit. */
+  private boolean refuseIfLagging(Poll poll) {
+    boolean lagging = !gate.isServing();
+    if (lagging) {
+      poll.done().accept(Freshness.LAGGING);
+    }
+    return lagging;
+  }
+
+  private Reply compacted() {
+    return Replies.error(
+        ErrorCode.CURSOR_COMPACTED,
+        "this node's log starts after index " + log.base().getIndex() + "; take a new snapshot");
+  }
+
+  /** Zero if the log does not hold the index. */
+  private long hashAt(long index) {
+    boolean held = index >= log.base().getIndex() && index <= log.last().getIndex();
+    return held ? log.positionAt(index).getHash() : 0;
+  }
+
+  private Reply pageOrError(List<Entry> entries, long applied) {
+    try {
+      return page(entries, applied);
+    } catch (RuntimeException e) {
+      LOG.error("Cannot decode the changes from index {}", entries.getFirst().getIndex(), e);
+      return Replies.error(ErrorCode.INTERNAL, "this node cannot decode the changes; see its log");
+    }
+  }
+
+  /** Stops early if compressed entries grow into more than a page should hold. */
+  private Reply page(List<Entry> entries, long applied) {
+    int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
+    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES));
+    Entry last = entries.getFirst();
+    for (Entry entry : entries) {
+      if (entry.getKind() == Entry.Kind.DATA) {
+        changes.add(entry.getIndex(), entry.getHash(), entry.getPayload());
+      }
+      last = entry;
+      if (changes.bytes() >= MAX_PAGE_BYTES) {
+        break;
+      }
+    }
+    return reply(applied, changes.finish(), cursor(last.getIndex(), last.getHash()));
+  }
+
+  private static Reply reply(long applied, ByteString entries, LogCursor end) {
+    ChangePage rest = ChangePage.newBuilder().setLastIndex(end.getIndex()).setCursor(end).build();
+    return Reply.newBuilder()
+        .setIndex(applied)
+        .setBody(entries.concat(rest.toByteString()))
+        .build();
+  }
+
+  private LogCursor cursor(long index, long hash) {
+    return LogCursor.newBuilder()
+        .setClusterId(clusterId)
+        .setHistoryId(gate.historyId())
+        .setIndex(index)
+        .setHash(hash)
+        .build();
+  }
+}

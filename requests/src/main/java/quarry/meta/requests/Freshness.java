@@ -1,0 +1,63 @@
+package quarry.meta.requests;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * The one place that decides how fresh a read must be. A read is linearizable unless it carries a
+ * staleness bound or a pin. No rule here names an operation, so a new one is linearizable too. The
+ * node's lag limit applies to all.
+ */
+final class Freshness {
+  static final Reply LAGGING =
+      Replies.unavailable("this node is cut off or too far behind to answer reads");
+
+  /** A pin fixes the index, which no check could move. */
+  private static final long ANY_STALENESS = Long.MAX_VALUE;
+
+  private Freshness() {}
+
+  /** The check that a read, which has already arrived, must wait for. */
+  static long ticketFor(Request request, ReadGate gate) {
+    // A caller that knows more than this node forces a check, which shows whether the node is
+    // merely behind.
+    if (Histories.differ(request, gate)) {
+      return gate.ticket();
+    }
+    long seen = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());
+    return gate.ticketFor(boundOf(request), seen);
+  }
+
+  /** Whether the reply may reflect less than the node has applied, so needs {@link #objection}. */
+  static boolean mayBeBehind(Request request) {
+    return request.getMinIndex() != 0 && isPinned(request);
+  }
+
+  /** The refusal of a reply that would take its session backwards, or null. */
+  static @Nullable Reply objection(Request request, Reply reply) {
+    boolean reflectsData = reply.getError() == ErrorCode.OK || reply.getIndex() != 0;
+    return reflectsData && reply.getIndex() < request.getMinIndex()
+        ? Replies.error(
+            ErrorCode.INVALID_ARGUMENT,
+            "the pin is at index %d, below minIndex; open a new pin, or leave minIndex out"
+                .formatted(reply.getIndex()))
+        : null;
+  }
+
+  private static long boundOf(Request request) {
+    if (request.hasMaxStalenessMs()) {
+      return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getMaxStalenessMs()));
+    }
+    return isPinned(request) ? ANY_STALENESS : ReadGate.LINEARIZABLE;
+  }
+
+  private static boolean isPinned(Request request) {
+    return Pins.idIn(request) != 0;
+  }
+}

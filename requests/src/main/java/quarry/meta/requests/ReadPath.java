@@ -1,0 +1,86 @@
+package quarry.meta.requests;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * One loop's way through a read: it is parked until it is fresh enough, and then answered from the
+ * log or the store. Called on that loop, except for {@link #wake}.
+ */
+public final class ReadPath {
+  private final ReadGate gate;
+  private final ReadRoute store;
+  private final ChangeFeed changes;
+  private final FairQueue toChanges;
+  private final ParkedReads parked;
+
+  /**
+   * Makes a path with no read in it.
+   *
+   * @param requestCheck tells the replica that a read is waiting
+   */
+  public ReadPath(
+      Loop loop,
+      ReadGate gate,
+      Runnable requestCheck,
+      ReadRoute store,
+      ChangeFeed changes,
+      RequestCounters counters) {
+    this.gate = gate;
+    this.store = store;
+    this.changes = changes;
+    this.toChanges =
+        new FairQueue(gate, read -> changes.read(read.request().getReadChanges(), read.done()));
+    this.parked = new ParkedReads(loop, gate, requestCheck, this::serve, counters);
+  }
+
+  /** Takes a valid read. Its reply may come on any thread. */
+  public void read(Request request, Consumer<Reply> done) {
+    FairShare share = done instanceof FairShare.Caller caller ? caller.share() : null;
+    parked.admit(new Read(request, done, Freshness.ticketFor(request, gate), share));
+  }
+
+  /** Called on the core thread when the gate has moved. */
+  public void wake() {
+    parked.wake();
+  }
+
+  private void serve(Read admitted) {
+    Request request = admitted.request();
+    if (Histories.differ(request, gate)) {
+      admitted.done().accept(Histories.OTHER);
+      return;
+    }
+    Read read =
+        Histories.isAsked(request, gate)
+            ? admitted.replyingTo(Histories.telling(request, gate, admitted.done()))
+            : admitted;
+    switch (request.getOperationCase()) {
+      case READ_INDEX -> read.done().accept(Replies.ok(gate.appliedIndex()));
+      case READ_CHANGES -> toChanges.accept(read);
+      case OPEN_PIN -> store.answer(read.replyingTo(reply -> finishPin(reply, read.done())));
+      default -> store.answer(Freshness.mayBeBehind(request) ? guarded(read) : read);
+    }
+  }
+
+  private void finishPin(Reply reply, Consumer<Reply> done) {
+    if (reply.getError() == ErrorCode.OK) {
+      changes.addCursor(reply, done);
+    } else {
+      done.accept(reply);
+    }
+  }
+
+  private static Read guarded(Read read) {
+    return read.replyingTo(
+        reply ->
+            read.done()
+                .accept(
+                    Objects.requireNonNullElse(Freshness.objection(read.request(), reply), reply)));
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The way of a request through a node, from whichever front end. These are state machines with no
+ * threads, clocks or sockets of their own, which both a node and the simulator drive.
+ *
+ * <p>A read enters at {@link quarry.meta.requests.ReadPath}, which holds it until it is as fresh as
+ * {@link quarry.meta.requests.Freshness} demands. It then goes to the {@link
+ * quarry.meta.requests.ChangeFeed} or to the host's {@link quarry.meta.requests.ReadRoute}.
+ */
+@NullMarked
+package quarry.meta.requests;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,37 @@
+package quarry.meta.consensus.check;
+
+import java.time.Duration;
+import quarry.meta.consensus.Clock;
+
+/** A gate and a clock that a test moves by hand, in place of a replica. */
+public final class HandGate implements Clock {
+  public static final Duration MAX_LAG = Duration.ofSeconds(2);
+
+  public final ReadGate gate = new ReadGate(this, MAX_LAG);
+  private long nanos;
+
+  /** Starts a check, and confirms it at an index. */
+  public void check(long index) {
+    CheckStart start = gate.startCheck();
+    gate.applied(index);
+    gate.confirm(start);
+  }
+
+  public void identify(long historyId) {
+    gate.identify(historyId);
+  }
+
+  public void pass(Duration time) {
+    nanos += time.toNanos();
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+}

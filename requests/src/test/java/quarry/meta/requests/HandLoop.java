@@ -1,0 +1,30 @@
+package quarry.meta.requests;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs tasks at once, and timers when a test says so. */
+final class HandLoop implements Loop {
+  private final List<Runnable> timers = new ArrayList<>();
+
+  void fireTimers() {
+    List<Runnable> due = List.copyOf(timers);
+    timers.clear();
+    due.forEach(Runnable::run);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public void schedule(Runnable task, long delayNanos) {
+    timers.add(task);
+  }
+}

@@ -1,0 +1,149 @@
+package quarry.meta.simulation.cluster;
+
+import java.util.function.Consumer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.FairShare;
+import quarry.meta.requests.Loop;
+import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.RequestCounters;
+import quarry.meta.simulation.check.ServedRead;
+import quarry.meta.simulation.world.Probe;
+import quarry.meta.simulation.world.SimProcess;
+
+/** Hands a node's reads to the product's {@link ReadPath}, and each answer to the checkers. */
+public final class ReadPort {
+  /** Pages hold a few records, so that scans and feeds cross many boundaries. */
+  private static final int SCAN_PAGE_BYTES = 100;
+
+  private static final int CHANGE_PAGE_BYTES = 600;
+
+  private record ProcessLoop(SimProcess process) implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      process.after(0, task);
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+      process.after(delayNanos, task);
+    }
+  }
+
+  private record SlowCaller(FairShare share, Consumer<Reply> done) implements FairShare.Caller {
+    @Override
+    public void accept(Reply reply) {
+      done.accept(reply);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Node node;
+  private final ChangeFeed changes;
+  private final ReadPath path;
+  private final FairShare slowShare;
+  private int slowCallerPauses;
+  private long heardAt;
+  private boolean wasSoleVoter;
+
+  ReadPort(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    Replica replica = node.replica();
+    ReadGate gate = replica.gate();
+    Loop loop = new ProcessLoop(node.process());
+    changes =
+        new ChangeFeed(Cluster.ID, loop, Runnable::run, node.machine().clock(), node.log(), gate);
+    path =
+        new ReadPath(
+            loop,
+            gate,
+            replica::requestCheck,
+            new SimReads(node, gate),
+            changes,
+            new RequestCounters());
+    slowShare = new FairShare(loop, () -> slowCallerPauses == 0);
+  }
+
+  /** Takes a read from a caller that then leaves its replies unread for a while. */
+  public void submitAndLookAway(Request request, long nanos, Consumer<Reply> done) {
+    node.process()
+        .run(
+            () -> {
+              slowCallerPauses++;
+              node.process().after(nanos, this::onSlowCallerBack);
+              path.read(withSmallPages(request), new SlowCaller(slowShare, checked(request, done)));
+            });
+  }
+
+  void submit(Request request, Consumer<Reply> done) {
+    path.read(withSmallPages(request), checked(request, done));
+  }
+
+  void onHeardFromPeer() {
+    heardAt = cluster.world().now();
+  }
+
+  void wake() {
+    path.wake();
+  }
+
+  void poll() {
+    changes.poll();
+  }
+
+  private void onSlowCallerBack() {
+    slowCallerPauses--;
+    slowShare.resume();
+  }
+
+  private static Request withSmallPages(Request request) {
+    Request.Builder small = request.toBuilder();
+    switch (request.getOperationCase()) {
+      case SCAN -> small.getScanBuilder().setMaxBytes(SCAN_PAGE_BYTES);
+      case READ_CHANGES -> small.getReadChangesBuilder().setMaxBytes(CHANGE_PAGE_BYTES);
+      default -> {}
+    }
+    return small.build();
+  }
+
+  private Consumer<Reply> checked(Request request, Consumer<Reply> done) {
+    String id = node.machine().id();
+    long arrivedAt = cluster.world().now();
+    long committed = cluster.checkers().history().lastIndex();
+    return reply -> {
+      if (reply.getError() == ErrorCode.UNAVAILABLE) {
+        cluster.world().hit(Probe.READ_REFUSED, id);
+      } else if (reply.getError() == ErrorCode.OK || reply.getIndex() != 0) {
+        if (reply.getIndex() < committed) {
+          cluster.world().hit(Probe.STALE_READ_SERVED, id);
+        }
+        // A pin's reply takes another turn of the core thread, before which it may be paused.
+        long silence = request.hasOpenPin() ? 0 : silentNanos();
+        cluster
+            .checkers()
+            .onServed(new ServedRead(id, request, reply, arrivedAt, committed, silence));
+      }
+      done.accept(reply);
+    };
+  }
+
+  private long silentNanos() {
+    RaftStatus status = node.raftStatus();
+    wasSoleVoter |=
+        status != null
+            && status.membership().getMembersList().stream().filter(m -> !m.getJoining()).count()
+                == 1;
+    return wasSoleVoter ? 0 : cluster.world().now() - heardAt;
+  }
+}
