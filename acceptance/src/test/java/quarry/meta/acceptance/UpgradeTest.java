@@ -1,0 +1,173 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static quarry.meta.acceptance.MixedCluster.Build.NEW;
+import static quarry.meta.acceptance.MixedCluster.Build.OLD;
+import static quarry.meta.acceptance.MixedCluster.PATIENCE;
+import static quarry.meta.launcher.LocalCluster.LEDGERVIEW;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
+import quarry.meta.client.UnavailableException;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.storage.Disk;
+
+/** The upgrade in CHANGELOG.md, under load, against a real build of release 0.1.0. */
+@Tag("slow")
+class UpgradeTest {
+  private MixedCluster cluster;
+  private Traffic traffic;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws Exception {
+    cluster = new MixedCluster(dir, 3, 3);
+    traffic = new Traffic(cluster.client, "traffic");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aClusterUpgradesNodeByNodeAndCanGoBackUntilTheLevelIsRaised() throws Exception {
+    Process oldClient = runReleasedProgram(OLD, "old-client");
+    Process recompiled = runReleasedProgram(NEW, "recompiled");
+    traffic.awaitMore(2000);
+    assertConditionIsRefused();
+
+    restart("listener-1", NEW);
+    restart("voter-1", NEW);
+    cluster.client.admin().transferLeader("voter-1");
+    assertConditionIsRefused();
+    assertThat(upgrade().err()).contains("listener-2, listener-3, voter-2, voter-3");
+
+    // The releases feed and fill one another.
+    restartEmpty("voter-2", NEW);
+    restart("voter-3", NEW);
+    restartEmpty("listener-2", OLD);
+    restartEmpty("voter-2", OLD);
+    restart("voter-1", OLD);
+    restartEmpty("listener-1", OLD);
+
+    for (String id : List.of("voter-1", "voter-2", "listener-1", "listener-2")) {
+      restart(id, NEW);
+    }
+    assertThat(upgrade().err()).contains("listener-3");
+    cluster.stop("listener-3");
+    assertConditionIsRefused();
+    await().atMost(PATIENCE).until(() -> upgrade().code() == 0);
+
+    long version = cluster.client.put("traffic", PutOp.of("m", 1, "e")).version();
+    assertThat(errorOf(PutOp.of("m", 2, "e").ifVersion(version - 1)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    cluster.client.put("traffic", PutOp.of("m", 2, "e").ifVersion(version));
+    assertAnOldListenerIsShutOut("listener-3");
+    assertTheOldReleaseLeavesTheFolderAlone("voter-3");
+    cluster.stop(LEDGERVIEW);
+    cluster.start(LEDGERVIEW, NEW);
+
+    finish(oldClient, "old-client");
+    finish(recompiled, "recompiled");
+    traffic.close();
+    for (ClusterFile.Node node : cluster.file.nodes()) {
+      assertThat(at(node.id()).listAll(ListQuery.of("traffic")).objects())
+          .hasSize((int) traffic.keys() + 1);
+      assertThat(cluster.status(node.id()).getFormatLevel()).isEqualTo(2);
+    }
+    String database = Objects.requireNonNull(cluster.file.ledgerview()).database();
+    Cli.PLAIN.ok("ledgerview", "verify", "--seeds", cluster.seeds(), "--database", database);
+  }
+
+  private void assertConditionIsRefused() {
+    assertThat(errorOf(PutOp.of("a/0", 9, "e").ifVersion(1))).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    assertThat(cluster.client.stat("traffic", "a/0").object().orElseThrow().size()).isZero();
+  }
+
+  private void assertAnOldListenerIsShutOut(String id) throws IOException {
+    cluster.start(id, OLD);
+    await().atMost(PATIENCE).until(() -> cluster.log(id).contains("upgrade this node"));
+    Session old = at(id).withTimeout(Duration.ofSeconds(1)).withMaxStaleness(Duration.ofDays(1));
+    assertThatThrownBy(() -> old.stat("traffic", "a/0")).isInstanceOf(UnavailableException.class);
+    restart(id, NEW);
+  }
+
+  private void assertTheOldReleaseLeavesTheFolderAlone(String id) throws Exception {
+    cluster.stop(id);
+    assertThat(cluster.start(id, OLD).waitFor()).isNotZero();
+    assertThat(cluster.log(id)).contains("has format version 2");
+    assertThat(Path.of(cluster.file.node(id).dataDir(), "damaged")).doesNotExist();
+    cluster.start(id, NEW);
+    cluster.awaitReady(id);
+  }
+
+  private void restart(String id, Build build) throws IOException {
+    cluster.stop(id);
+    startAndServe(id, build);
+  }
+
+  private void restartEmpty(String id, Build build) throws IOException {
+    cluster.stop(id);
+    Disk.deleteTree(Path.of(cluster.file.node(id).dataDir()));
+    startAndServe(id, build);
+  }
+
+  private void startAndServe(String id, Build build) throws IOException {
+    cluster.start(id, build);
+    cluster.awaitReady(id);
+    traffic.awaitMore(200);
+  }
+
+  private Cli.Run upgrade() {
+    return Cli.PLAIN.run("upgrade", "--seeds", cluster.seeds());
+  }
+
+  private Session at(String id) {
+    return cluster.client.newSession().at(cluster.file.node(id).address());
+  }
+
+  private ErrorCode errorOf(PutOp put) {
+    try {
+      cluster.client.put("traffic", put);
+      return ErrorCode.OK;
+    } catch (QuarryException refused) {
+      return refused.code();
+    }
+  }
+
+  private Process runReleasedProgram(Build build, String bucket) throws IOException {
+    return cluster.spawn(
+        bucket,
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-Xmx128m",
+            "-cp",
+            build.root + "/cli/target/lib/*",
+            "src/test/resources/programs/ReleasedProgram.java",
+            cluster.seeds(),
+            bucket));
+  }
+
+  private void finish(Process program, String name) throws Exception {
+    assertThat(program.isAlive()).as(() -> cluster.log(name)).isTrue();
+    program.getOutputStream().write(0);
+    program.getOutputStream().flush();
+    assertThat(program.waitFor()).as(() -> cluster.log(name)).isZero();
+  }
+}
