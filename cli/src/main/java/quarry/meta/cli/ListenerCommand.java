@@ -77,6 +77,7 @@ final class ListenerCommand implements Callable<Integer> {
             dataDir.toString(),
             seeds.stream().map(seed -> new Peer("", seed)).toList(),
             credentials.toString(),
+            List.of(),
             tuning.tuning()));
     return 0;
   }

@@ -47,6 +47,7 @@ final class VoterOptions {
         dataDir,
         voters,
         ".",
+        List.of(),
         tuning.tuning());
   }
 

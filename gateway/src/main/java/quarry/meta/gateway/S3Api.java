@@ -2,6 +2,9 @@ package quarry.meta.gateway;
 
 import io.netty.channel.ChannelPipeline;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import quarry.meta.gateway.http.HttpConnection;
 import quarry.meta.gateway.s3.S3FrontEnd;
 import quarry.meta.protocol.RequestHandler;
@@ -11,12 +14,23 @@ public final class S3Api {
   /** The largest body is that of DeleteObjects: this fits 1,000 longest keys and their markup. */
   private static final int MAX_BODY_BYTES = 2 << 20;
 
+  /**
+   * What the port knows of its node.
+   *
+   * @param hosts the names, {@code *.wildcards} and addresses that the node was given; asked for
+   *     each connection, so that a renewed certificate takes effect
+   * @param formatLevel the cluster's, as the node has applied it
+   */
+  public record Node(String id, Supplier<List<String>> hosts, IntSupplier formatLevel) {}
+
+  private final Node node;
   private final RequestHandler handler;
   private final Credentials credentials;
   private final InstantSource clock;
 
   /** The handler must forward writes to the leader. The clock judges the age of signatures. */
-  public S3Api(RequestHandler handler, Credentials credentials, InstantSource clock) {
+  public S3Api(Node node, RequestHandler handler, Credentials credentials, InstantSource clock) {
+    this.node = node;
     this.handler = handler;
     this.credentials = credentials;
     this.clock = clock;
@@ -24,7 +38,7 @@ public final class S3Api {
 
   /** Serves a new connection. Add TLS to the pipeline first. */
   public void install(ChannelPipeline pipeline) {
-    S3FrontEnd frontEnd = new S3FrontEnd(credentials, clock);
+    S3FrontEnd frontEnd = new S3FrontEnd(node, credentials, clock);
     HttpConnection.install(pipeline, handler, frontEnd, MAX_BODY_BYTES, S3FrontEnd::tooLarge);
   }
 }

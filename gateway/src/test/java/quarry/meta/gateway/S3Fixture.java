@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import quarry.meta.protocol.FormatLevel;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -26,9 +28,11 @@ abstract class S3Fixture {
   final ScriptedNode node = new ScriptedNode();
   final TestCredentials credentials = new TestCredentials();
   final AtomicReference<Duration> nodeClockAhead = new AtomicReference<>(Duration.ZERO);
+  final AtomicReference<List<String>> hosts = new AtomicReference<>(List.of());
+  final AtomicInteger formatLevel = new AtomicInteger(FormatLevel.NEWEST);
   final URI endpoint =
       node.listen(
-          new S3Api(node, credentials, () -> Instant.now().plus(nodeClockAhead.get()))::install);
+          new S3Api(new S3Api.Node("listener-1", hosts::get, formatLevel::get), node, credentials, () -> Instant.now().plus(nodeClockAhead.get()))::install);
   private final List<S3Client> clients = new ArrayList<>();
   final S3Client s3 = client(builder -> builder);
 

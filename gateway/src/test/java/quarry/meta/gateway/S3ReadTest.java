@@ -1,6 +1,7 @@
 package quarry.meta.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.meta.gateway.ScriptedNode.proto;
 import static quarry.meta.gateway.ScriptedNode.request;
 
@@ -22,7 +23,9 @@ import software.amazon.awssdk.services.s3.model.Bucket;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 class S3ReadTest extends S3Fixture {
@@ -54,6 +57,95 @@ class S3ReadTest extends S3Fixture {
     assertThat(head.metadata()).isEqualTo(Map.of("mtime", "1"));
     assertThat(head.sdkHttpResponse().firstMatchingHeader("x-quarry-index")).hasValue("42");
     assertThat(node.requests).containsExactly(request("stat {bucket:'logs' key:'k'}"));
+  }
+
+  @Test
+  void theStoredContentTypeIsServedUnlessTheCallerAsksForAnother() {
+    assertThat(head(r -> {}).contentType()).isEqualTo("application/octet-stream");
+    node.answer(ObjectRecord.class, "content_type:'application/x-directory'");
+    assertThat(head(r -> {}).contentType()).isEqualTo("application/x-directory");
+    assertThat(head(r -> r.responseContentType("text/csv")).contentType()).isEqualTo("text/csv");
+    assertStatus(() -> head(r -> r.responseContentType("a\r\nx: y")), 400);
+  }
+
+  @Test
+  void everyReplyHasADateAndItsOwnRequestId() {
+    HeadObjectResponse first = head(r -> {});
+    assertThat(first.sdkHttpResponse().headers()).containsKeys("date", "server");
+    assertThat(first.responseMetadata().extendedRequestId()).isEqualTo("listener-1");
+    assertThat(first.responseMetadata().requestId())
+        .matches("[0-9A-F]{16}")
+        .isNotEqualTo(head(r -> {}).responseMetadata().requestId());
+    node.refuse(ErrorCode.NO_SUCH_KEY);
+    assertThatThrownBy(() -> head(r -> {}))
+        .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.requestId()).hasSize(16));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          e   | "e"            | true  | true
+          e   | e              | true  | true
+          e   | *              | true  | true
+          e   | "x",, "e"      | true  | true
+          e   | x , e          | true  | true
+          e   | W/"e"          | false | true
+          e   | "x", W/"e"     | false | true
+          e   | "x,e,y"        | false | false
+          a,b | "x", "a,b"     | true  | true
+          é   | "=?UTF-8?B?w6k=?=" | true | true
+          """)
+  void etagsAreComparedAsHttpSays(String stored, String sent, boolean strong, boolean weak) {
+    node.answer(ObjectRecord.class, "etag:'" + stored + "'");
+    assertThat(statusOfHead(r -> r.ifMatch(sent))).isEqualTo(strong ? 200 : 412);
+    assertThat(statusOfHead(r -> r.ifNoneMatch(sent))).isEqualTo(weak ? 304 : 200);
+  }
+
+  @Test
+  void anObjectHasOneVersionAndOnePart() {
+    node.answer(ObjectRecord.class, "size:5 body:'abcde'");
+    var whole = s3.getObjectAsBytes(r -> r.bucket(BUCKET).key("k").versionId("null").partNumber(1));
+    assertThat(whole.asUtf8String()).isEqualTo("abcde");
+    assertThat(whole.response().versionId()).isEqualTo("null");
+    assertThat(whole.response().contentRange()).isEqualTo("bytes 0-4/5");
+    assertThat(statusOfHead(r -> r.partNumber(2))).isEqualTo(416);
+    assertThat(statusOfHead(r -> r.partNumber(0))).isEqualTo(400);
+    assertThat(statusOfHead(r -> r.partNumber(1).range("bytes=0-1"))).isEqualTo(400);
+    assertThat(statusOfHead(r -> r.versionId("v"))).isEqualTo(400);
+  }
+
+  @Test
+  void theExpectedOwnerIsTheOneThatListingsShow() {
+    answerWithKeys(List.of("k"));
+    String owner = s3.listObjects(r -> r.bucket(BUCKET)).contents().getFirst().owner().id();
+    node.answer(ObjectRecord.class, RECORD);
+    assertThat(statusOfHead(r -> r.expectedBucketOwner(owner))).isEqualTo(200);
+    assertThat(statusOfHead(r -> r.expectedBucketOwner("111122223333"))).isEqualTo(403);
+  }
+
+  @Test
+  void versionsAreListedAsInAnUnversionedBucket() {
+    node.answer(
+        ObjectPage.class, "objects {key:'a b' " + RECORD + "} prefixes:'a/' continuation_token:'t'");
+    ListObjectVersionsResponse page =
+        s3.listObjectVersions(
+            r ->
+                r.bucket(BUCKET)
+                    .keyMarker("a")
+                    .versionIdMarker("null")
+                    .delimiter("/")
+                    .encodingType(EncodingType.URL));
+    assertThat(node.requests)
+        .containsExactly(
+            request("list_objects {bucket:'logs' delimiter:'/' start_after:'a' max_keys:1000}"));
+    assertThat(page.versions())
+        .extracting(v -> List.of(v.key(), v.versionId(), v.isLatest(), v.lastModified()))
+        .containsExactly(List.of("a b", "null", true, MODIFIED));
+    assertThat(page.isTruncated()).isTrue();
+    assertThat(page.nextKeyMarker()).isEqualTo("a/");
+    assertThat(page.nextVersionIdMarker()).isEqualTo("null");
   }
 
   @Test
@@ -223,6 +315,14 @@ class S3ReadTest extends S3Fixture {
 
   private HeadObjectResponse head(Consumer<HeadObjectRequest.Builder> changes) {
     return s3.headObject(r -> changes.accept(r.bucket(BUCKET).key("k")));
+  }
+
+  private int statusOfHead(Consumer<HeadObjectRequest.Builder> changes) {
+    try {
+      return head(changes).sdkHttpResponse().statusCode();
+    } catch (S3Exception e) {
+      return e.statusCode();
+    }
   }
 
   private void answerWithKeys(List<String> keys) {

@@ -2,6 +2,8 @@ package quarry.meta.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.gateway.S3Signer.presign;
+import static quarry.meta.gateway.S3Signer.sign;
 import static quarry.meta.gateway.ScriptedNode.raw;
 import static quarry.meta.gateway.ScriptedNode.request;
 
@@ -12,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.gateway.S3Signer.Framing;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -25,12 +28,6 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** Signs with the SDK's signer and sends by hand, so that a request can be damaged on its way. */
 class S3SignatureTest extends S3Fixture {
-  enum Framing {
-    PLAIN,
-    SIGNED_CHUNKS,
-    UNSIGNED_CHUNKS
-  }
-
   @ParameterizedTest
   @CsvSource({
     "PLAIN, /logs/k, /logs/j, SignatureDoesNotMatch",
@@ -74,10 +71,63 @@ class S3SignatureTest extends S3Fixture {
     assertThat(node.requests).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, /k, hello, x-amz-trailer: x-amz-checksum-crc32, InvalidRequest",
+    "PUT, /k, hello, x-amz-sdk-checksum-algorithm: CRC32, InvalidRequest",
+    "PUT, /k, hello, x-amz-decoded-content-length: 6, IncompleteBody",
+    "PUT, /k, hello, Trailer: x-amz-checksum-crc32, NotImplemented",
+    "PUT, /k, hello, Content-Range: bytes 0-4/9, NotImplemented",
+    "PUT, /k, hello, Range: bytes=0-4, NotImplemented",
+    "PUT, /k, hello, x-amz-meta-a: =?UTF-8?B?/w==?=, InvalidArgument",
+    "PUT, /k, hello, x-amz-meta-a: =?klingon?Q?a?=, InvalidArgument",
+    "PUT, /k?x-amz-meta-a=b&X-Amz-Tagging=c, hello, User-Agent: t, NotImplemented",
+    "PUT, '', hello, User-Agent: t, MalformedXML",
+    "PUT, '', '', If-None-Match: *, NotImplemented",
+    "PUT, '', '', x-amz-storage-class: GLACIER, NotImplemented",
+    "DELETE, '', '', If-Match: e, NotImplemented",
+    "DELETE, /k, hello, User-Agent: t, UnexpectedContent",
+    "DELETE, /k, '', 'If-Unmodified-Since: Sat, 01 Mar 2025 09:08:07 GMT', NotImplemented",
+    "POST, ?delete, <Delete><Object><Key>k</Key></Object></Delete>, If-Match: e, NotImplemented",
+    "GET, ?list-type=2, '', If-None-Match: e, NotImplemented",
+    "GET, ?versions&location, '', User-Agent: t, NotImplemented",
+    "GET, ?versions&version-id-marker=null, '', User-Agent: t, InvalidArgument",
+    "GET, /k, '', x-amz-of-the-future: 1, NotImplemented"
+  })
+  void whatAnOperationDoesNotTakeIsRefused(
+      SdkHttpMethod method, String rest, String body, String header, String error)
+      throws IOException {
+    assertThat(raw(endpoint, sign(method, "127.0.0.1/logs" + rest, body, Framing.PLAIN, header)))
+        .contains("<Code>" + error + "</Code>");
+    assertThat(node.requests).isEmpty();
+  }
+
   @Test
-  void aBucketBeforeLocalhostIsTheBucket() throws IOException {
-    raw(endpoint, sign(SdkHttpMethod.GET, "logs.localhost:1/a/b", "", Framing.PLAIN));
-    assertThat(node.requests).containsExactly(request("stat {bucket:'logs' key:'a/b'}"));
+  void theJavaScriptSdksPresignedPutIsHonoured() throws IOException {
+    String url = "127.0.0.1/logs/k?x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32";
+    String extras = "&x-amz-storage-class=GLACIER&x-amz-meta-a=%C3%A9";
+    String ofAnotherBody = url + "&x-amz-checksum-crc32=AAAAAQ%3D%3D";
+    assertThat(raw(endpoint, presign(SdkHttpMethod.PUT, ofAnotherBody, "hi")))
+        .contains("<Code>BadDigest</Code>");
+    String ofNoBody = url + "&x-amz-checksum-crc32=AAAAAA%3D%3D" + extras;
+    assertThat(raw(endpoint, presign(SdkHttpMethod.PUT, ofNoBody, "hi")))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain("AAAAAA==");
+    assertThat(node.requests)
+        .containsExactly(
+            request(
+                """
+                write {bucket:'logs' put {record {key:'k' size:2 body:'hi' storage_class:'GLACIER'
+                  etag:'49f68a5c8493ec2c0bf489821c21fc3b' user_metadata {name:'a' value:'é'}}}}
+                """));
+  }
+
+  @Test
+  void theJavaScriptSdksPresignedGetIsHonoured() throws IOException {
+    String url = "127.0.0.1/logs/k?x-id=GetObject&x-amz-checksum-mode=ENABLED";
+    assertThat(raw(endpoint, presign(SdkHttpMethod.GET, url, ""))).startsWith("HTTP/1.1 200");
+    assertThat(raw(endpoint, presign(SdkHttpMethod.GET, url + "&x-amz-expected-bucket-owner=1", "")))
+        .startsWith("HTTP/1.1 403");
   }
 
   @Test
@@ -125,36 +175,5 @@ class S3SignatureTest extends S3Fixture {
     assertThat(raw(endpoint, get)).startsWith("HTTP/1.1 200");
     nodeClockAhead.set(Duration.ofMinutes(61));
     assertThat(raw(endpoint, get)).contains("has expired");
-  }
-
-  /** Returns the request's bytes. The host is only named in them: nothing connects to it. */
-  private static String sign(SdkHttpMethod method, String address, String body, Framing framing)
-      throws IOException {
-    // The signer leaves a body unsigned only when it expects TLS.
-    boolean signBody = framing != Framing.UNSIGNED_CHUNKS;
-    URI uri = URI.create((signBody ? "http://" : "https://") + address);
-    SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder().method(method).uri(uri);
-    unsigned.putHeader("Content-Length", String.valueOf(body.length()));
-    SignedRequest signed =
-        AwsV4HttpSigner.create()
-            .sign(
-                r ->
-                    r.identity(AwsCredentialsIdentity.create("writer", "writer-secret"))
-                        .request(unsigned.build())
-                        .payload(ContentStreamProvider.fromUtf8String(body))
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, "anywhere")
-                        .putProperty(
-                            AwsV4HttpSigner.CHECKSUM_ALGORITHM, DefaultChecksumAlgorithm.CRC32)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, signBody)
-                        .putProperty(
-                            AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, framing != Framing.PLAIN));
-    StringBuilder out = new StringBuilder(method + " " + address.substring(address.indexOf('/')));
-    out.append(" HTTP/1.1\r\nConnection: close\r\n");
-    signed
-        .request()
-        .forEachHeader((name, values) -> out.append(name + ": " + values.getFirst() + "\r\n"));
-    byte[] framed = signed.payload().orElseThrow().newStream().readAllBytes();
-    return out + "\r\n" + new String(framed, ISO_8859_1);
   }
 }

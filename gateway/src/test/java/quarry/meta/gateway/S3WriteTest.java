@@ -6,12 +6,15 @@ import static quarry.meta.gateway.ScriptedNode.request;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -38,6 +41,7 @@ class S3WriteTest extends S3Fixture {
     assertThat(etag).isEqualTo('"' + MD5 + '"');
     put(s3, r -> r.ifMatch("\"e\""));
     String record = "key:'k' size:9 etag:'" + MD5 + "' body:'" + BODY + "'";
+    record += " content_type:'text/plain; charset=UTF-8'";
     assertThat(node.requests)
         .containsExactly(
             request(
@@ -66,8 +70,53 @@ class S3WriteTest extends S3Fixture {
     assertError(() -> put(s3, r -> r.checksumCRC64NVME("AAAAAAAAAAA=")), 400, "BadDigest");
     assertError(() -> put(s3, r -> r.contentMD5("AAAAAAAAAAAAAAAAAAAAAA==")), 400, "BadDigest");
     assertThat(node.requests).isEmpty();
-    put(s3, r -> r.checksumCRC64NVME("rosUhgp5mIg="));
-    assertThat(node.requests).hasSize(1);
+    assertThat(put(s3, r -> r.checksumCRC64NVME("rosUhgp5mIg=")).checksumCRC64NVME())
+        .isEqualTo("rosUhgp5mIg=");
+    assertThat(put(s3, r -> {}).checksumCRC32()).isEqualTo("y/Q5Jg==");
+  }
+
+  @Test
+  void beforeTheUpgradeAPutLeavesOutItsContentType() {
+    formatLevel.set(FormatLevel.FIRST);
+    put(s3, r -> r.contentType("application/x-directory"));
+    assertThat(node.requests.getFirst().getWrite().getPut().getRecord().getContentType()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "=?UTF-8?B?w4RNw4Raw5XDkSBTMw==?=, ÄMÄZÕÑ S3",
+    "=?iso-8859-1?q?caf=E9_$1?=, café $1",
+    "a =?UTF-8?Q?b?=  =?UTF-8?Q?c?= d, a bc d",
+    "x=?UTF-8?Q?b?=, x=?UTF-8?Q?b?=",
+    "why=? because?=, why=? because?="
+  })
+  void encodedMetadataIsStoredAsItsText(String sent, String stored) {
+    put(s3, r -> r.metadata(Map.of("a", sent)));
+    assertThat(node.requests.getFirst().getWrite().getPut().getRecord().getUserMetadata(0).getValue())
+        .isEqualTo(stored);
+  }
+
+  @Test
+  void onlyTheNullVersionCanBeDeleted() {
+    ObjectIdentifier.Builder object = ObjectIdentifier.builder().key("k");
+    assertError(() -> deleteAll(List.of(object.versionId("v").build())), 400, "InvalidArgument");
+    assertThat(deleteAll(List.of(object.versionId("null").build())).deleted())
+        .containsExactly(DeletedObject.builder().key("k").versionId("null").build());
+    assertThat(s3.deleteObject(r -> r.bucket(BUCKET).key("k").versionId("null")).versionId())
+        .isEqualTo("null");
+    assertThat(node.requests)
+        .containsExactly(
+            request("write {bucket:'logs' batch {ops {delete {key:'k'}}}}"),
+            request("write {bucket:'logs' delete {key:'k'}}"));
+  }
+
+  @Test
+  void aThousandKeysFullOfAmpersandsCanBeDeleted() {
+    List<String> keys = IntStream.range(0, 1000).mapToObj(i -> i + "&".repeat(200)).toList();
+    deleteAll(keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList());
+    assertThat(node.requests.getFirst().getWrite().getBatch().getOpsList())
+        .extracting(op -> op.getDelete().getKey().toStringUtf8())
+        .isEqualTo(keys);
   }
 
   @ParameterizedTest
@@ -90,7 +139,7 @@ class S3WriteTest extends S3Fixture {
 
   @Test
   void bucketsAndSingleDeletesAreTranslated() {
-    s3.createBucket(r -> r.bucket(BUCKET));
+    assertThat(s3.createBucket(r -> r.bucket(BUCKET)).location()).isEqualTo("/logs");
     s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("\"e\""));
     s3.deleteBucket(r -> r.bucket(BUCKET));
     assertThat(node.requests)
@@ -144,9 +193,15 @@ class S3WriteTest extends S3Fixture {
                     RequestBody.empty()),
             () -> s3.abortMultipartUpload(r -> r.bucket(BUCKET).key("k").uploadId("u")),
             () -> s3.deleteObjectTagging(r -> r.bucket(BUCKET).key("k")),
-            () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").versionId("v")),
             () -> s3.deleteBucketPolicy(r -> r.bucket(BUCKET)),
-            () -> s3.listObjectVersions(r -> r.bucket(BUCKET)),
+            () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("*")),
+            () -> put(s3, r -> r.ifMatch("\"a\", \"b\"")),
+            () -> put(s3, r -> r.ifMatch("W/\"e\"")),
+            () ->
+                s3.createBucket(
+                    r ->
+                        r.bucket(BUCKET)
+                            .createBucketConfiguration(c -> c.location(l -> l.name("zone")))),
             () -> s3.getObjectAcl(r -> r.bucket(BUCKET).key("k")),
             () -> put(s3, r -> r.tagging("a=b")),
             () -> put(s3, r -> r.acl("public-read")),

@@ -106,6 +106,7 @@ final class ClusterFolder implements AutoCloseable {
               data(id).getFileName().toString(),
               peers.subList(0, shape.voters()),
               null,
+              spec.hosts,
               NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));
       Files.createDirectories(dir.resolve(id));
       spec.configure.apply(config).write(config(id));

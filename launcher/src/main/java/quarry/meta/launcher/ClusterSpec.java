@@ -22,6 +22,7 @@ public final class ClusterSpec {
   boolean ledgerview = true;
   boolean inventory;
   boolean small;
+  List<String> hosts = List.of();
   Function<String, List<String>> jvmFlags = _ -> List.of();
   Cores cores = Cores.ANY;
   BinaryOperator<String> advertise = (_, listen) -> listen;
@@ -70,6 +71,12 @@ public final class ClusterSpec {
 
   public ClusterSpec logRetention(@Nullable Long bytes) {
     logRetentionBytes = bytes;
+    return this;
+  }
+
+  /** Names under which S3 clients call the nodes, besides {@code localhost}. */
+  public ClusterSpec hosts(List<String> names) {
+    hosts = List.copyOf(names);
     return this;
   }
 

@@ -49,6 +49,13 @@ public final class UpCommand implements Callable<Integer> {
       description = "Log to keep for replicas that fall behind, such as 64MiB or 2g.")
   @Nullable Long logRetention;
 
+  @Option(
+      names = "--host",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Names under which S3 clients call the nodes, besides localhost.")
+  List<String> hosts = new ArrayList<>();
+
   @Option(names = "--small", description = "Use 256 MiB heaps, to fit many nodes on one machine.")
   boolean small;
 
@@ -78,6 +85,7 @@ public final class UpCommand implements Callable<Integer> {
             .basePort(basePort)
             .defaultBasePort(DEFAULT_BASE_PORT)
             .logRetention(logRetention)
+            .hosts(hosts)
             .jvmFlags(jvmFlags)
             .cores(new ClusterSpec.Cores(voterCores, listenerCores, ledgerviewCores));
     out.println("Starting the cluster in " + spec.dir);

@@ -111,12 +111,7 @@ public final class Authority {
   public Path renew(String name, List<String> moreHosts, Duration lifetime) throws IOException {
     X509Certificate old = record(requireValid(name).keyId()).certificate();
     List<String> hosts = new ArrayList<>(moreHosts);
-    try {
-      Objects.requireNonNullElse(old.getSubjectAlternativeNames(), List.<List<?>>of())
-          .forEach(host -> hosts.add(String.valueOf(host.get(1))));
-    } catch (CertificateParsingException e) {
-      throw new IOException("the certificate of " + name + " is damaged", e);
-    }
+    hosts.addAll(Certificates.hosts(old));
     return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.CredentialFolder;
@@ -23,6 +24,7 @@ public final class NodeSecurity {
   private final Supplier<SslContext> nativeTls;
   private final Supplier<SslContext> httpTls;
   private volatile Revocations revocations;
+  private volatile List<String> hosts = List.of();
 
   public NodeSecurity(Path path) throws IOException {
     this.folder = new CredentialFolder(path);
@@ -41,11 +43,18 @@ public final class NodeSecurity {
   private Supplier<SslContext> serverTls(ClientAuth clientAuth, String... protocols)
       throws IOException {
     return folder.tls(
-        (key, certificate) ->
-            SslContextBuilder.forServer(key, certificate)
-                .sslProvider(SslProvider.OPENSSL)
-                .protocols(protocols)
-                .clientAuth(clientAuth));
+        (key, certificate) -> {
+          hosts = Certificates.hosts(certificate);
+          return SslContextBuilder.forServer(key, certificate)
+              .sslProvider(SslProvider.OPENSSL)
+              .protocols(protocols)
+              .clientAuth(clientAuth);
+        });
+  }
+
+  /** The names and addresses in the certificate that callers were last shown. */
+  public List<String> hosts() {
+    return hosts;
   }
 
   public Holder self() {

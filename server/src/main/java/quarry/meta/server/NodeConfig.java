@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.security.Authority;
 
 /**
  * A node's settings. The file lives outside the data folder, so that it survives a lost disk.
@@ -24,6 +26,7 @@ import quarry.meta.protocol.Addresses;
  * @param dataDir relative to the file, unless absolute
  * @param voters for a voter, every voter; for a listener, one or more nodes to join through
  * @param credentials the folder with this node's credentials; needed beyond loopback
+ * @param hosts names under which S3 clients call the node, besides those in its certificate
  */
 public record NodeConfig(
     int version,
@@ -35,6 +38,8 @@ public record NodeConfig(
     String dataDir,
     List<Peer> voters,
     @Nullable String credentials,
+    // Left out when empty, since release 0.1.0 refuses a file with a field that it does not know.
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hosts,
     Tuning tuning) {
   public static final int VERSION = 1;
 
@@ -116,6 +121,8 @@ public record NodeConfig(
       Addresses.parse(voter.address());
     }
     voters = List.copyOf(voters);
+    hosts = List.copyOf(Objects.requireNonNullElse(hosts, List.of()));
+    hosts.forEach(Authority::checkHost);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
   }
 
@@ -147,7 +154,15 @@ public record NodeConfig(
 
   public NodeConfig withTuning(Tuning other) {
     return new NodeConfig(
-        version, id, role, clusterId, listen, advertise, dataDir, voters, credentials, other);
+        version, id, role, clusterId, listen, advertise, dataDir, voters, credentials, hosts, other);
+  }
+
+  /** The names that this file gives the node. */
+  List<String> ownHosts() {
+    return Stream.concat(
+            Stream.of(listen, advertise).map(address -> Addresses.parse(address).getHostString()),
+            hosts.stream())
+        .toList();
   }
 
   public Peer self() {
@@ -165,6 +180,7 @@ public record NodeConfig(
         file.resolveSibling(dataDir).toString(),
         voters,
         credentials == null ? null : file.resolveSibling(credentials).toString(),
+        hosts,
         tuning);
   }
 

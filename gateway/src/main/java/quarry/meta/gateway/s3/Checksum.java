@@ -20,7 +20,14 @@ final class Checksum {
 
   /** Refuses unless the body matches a {@code Content-MD5} or {@code x-amz-checksum-*} header. */
   static void check(String header, String base64, byte[] body) {
-    byte[] actual =
+    if (!of(header, body).equals(base64)) {
+      throw new Refusal(400, "BadDigest", "the body does not match its " + header);
+    }
+  }
+
+  /** Returns the value that such a header has for this body. */
+  static String of(String header, byte[] body) {
+    byte[] checksum =
         switch (header.toLowerCase(Locale.ROOT)) {
           case "content-md5", HEADER_PREFIX + "md5" -> digest("MD5").digest(body);
           case HEADER_PREFIX + "sha1" -> digest("SHA-1").digest(body);
@@ -31,9 +38,7 @@ final class Checksum {
           case HEADER_PREFIX + "crc64nvme" -> crc64Nvme(body);
           default -> throw Refusal.notImplemented("the checksum " + header);
         };
-    if (!Base64.getEncoder().encodeToString(actual).equals(base64)) {
-      throw new Refusal(400, "BadDigest", "the body does not match its " + header);
-    }
+    return Base64.getEncoder().encodeToString(checksum);
   }
 
   static MessageDigest digest(String algorithm) {

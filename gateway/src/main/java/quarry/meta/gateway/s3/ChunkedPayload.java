@@ -2,9 +2,10 @@ package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,23 +38,25 @@ final class ChunkedPayload {
     this.lastSignature = signature.value();
   }
 
-  byte[] read(HttpHeaders headers) {
+  Payload read(S3Request request) {
     ByteArrayOutputStream chunks = new ByteArrayOutputStream();
     for (byte[] chunk = nextChunk(); chunk.length > 0; chunk = nextChunk()) {
       chunks.writeBytes(chunk);
     }
     byte[] body = chunks.toByteArray();
-    if (!String.valueOf(body.length).equals(headers.get("x-amz-decoded-content-length"))) {
-      throw incomplete("its chunks do not add up to x-amz-decoded-content-length");
+    if (!request.has(Member.DECODED_LENGTH)) {
+      throw incomplete("it comes without " + Member.DECODED_LENGTH);
     }
     List<String> trailer = sent.substring(position).lines().filter(l -> !l.isEmpty()).toList();
-    String checksumName = headers.get("x-amz-trailer");
+    String checksumName = request.get(Member.TRAILER);
     if (checksumName != null) {
-      checkTrailer(trailer, checksumName, body);
-    } else if (!trailer.isEmpty()) {
+      String name = checksumName.toLowerCase(Locale.ROOT);
+      return new Payload(body, Map.of(name, checkTrailer(trailer, name, body)));
+    }
+    if (!trailer.isEmpty()) {
       throw incomplete("there are bytes after its last chunk");
     }
-    return body;
+    return new Payload(body, Map.of());
   }
 
   private byte[] nextChunk() {
@@ -77,7 +80,8 @@ final class ChunkedPayload {
     return chunk;
   }
 
-  private void checkTrailer(List<String> lines, String checksumName, byte[] body) {
+  /** Returns the checksum in the trailer. */
+  private String checkTrailer(List<String> lines, String checksumName, byte[] body) {
     String label = checksumName + ':';
     if (lines.size() != (checker == null ? 1 : 2)
         || !lines.getFirst().regionMatches(true, 0, label, 0, label.length())) {
@@ -88,7 +92,9 @@ final class ChunkedPayload {
       String claimed = lines.getLast().replace(TRAILER_SIGNATURE, "").trim();
       checker.checkPart(signature, "-TRAILER", lastSignature + '\n' + hash, claimed);
     }
-    Checksum.check(checksumName, lines.getFirst().substring(label.length()).trim(), body);
+    String checksum = lines.getFirst().substring(label.length()).trim();
+    Checksum.check(checksumName, checksum, body);
+    return checksum;
   }
 
   private static Refusal incomplete(String why) {

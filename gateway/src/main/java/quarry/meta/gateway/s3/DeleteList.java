@@ -1,77 +1,74 @@
 package quarry.meta.gateway.s3;
 
-import java.io.StringReader;
 import java.util.LinkedHashSet;
+import java.util.Locale;
 import java.util.Set;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
-import quarry.meta.gateway.http.Utf8;
+import quarry.meta.protocol.Limits;
 
 /**
  * The body of DeleteObjects.
  *
- * @param keys the distinct keys, in the order given
+ * @param objects the distinct ones, in the order given
  * @param quiet whether the reply should leave them out
  */
-record DeleteList(Set<String> keys, boolean quiet) {
+record DeleteList(Set<Entry> objects, boolean quiet) {
+  record Entry(String key, @Nullable String versionId) {}
+
   static DeleteList parse(byte[] body) {
-    XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
-    factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-    String text = Utf8.decode(body, body.length, "the body");
-    try {
-      return read(factory.createXMLStreamReader(new StringReader(text)));
-    } catch (XMLStreamException e) {
-      throw malformed(String.valueOf(e.getMessage()));
-    }
+    return XmlBody.parse(body, "Delete", DeleteList::read);
   }
 
-  private static DeleteList read(XMLStreamReader xml) throws XMLStreamException {
-    if (!nextChild(xml) || !xml.getLocalName().equals("Delete")) {
-      throw malformed("the root must be <Delete>");
-    }
-    Set<String> keys = new LinkedHashSet<>();
+  private static DeleteList read(XmlBody xml) throws XMLStreamException {
+    Set<Entry> objects = new LinkedHashSet<>();
     boolean quiet = false;
-    while (nextChild(xml)) {
-      switch (xml.getLocalName()) {
-        case "Object" -> keys.add(readKey(xml));
-        case "Quiet" -> quiet = Boolean.parseBoolean(xml.getElementText().trim());
-        default -> throw malformed("unexpected <" + xml.getLocalName() + ">");
+    while (xml.nextChild()) {
+      switch (xml.name()) {
+        case "Object" -> objects.add(readObject(xml));
+        case "Quiet" -> quiet = readBoolean(xml);
+        default -> throw XmlBody.malformed("unexpected <" + xml.name() + ">");
+      }
+      if (objects.size() > Limits.BATCH_KEYS) {
+        throw XmlBody.malformed("it names over " + Limits.BATCH_KEYS + " objects");
       }
     }
-    while (xml.hasNext()) {
-      xml.next(); // Throws if a second document follows.
+    if (objects.isEmpty()) {
+      throw XmlBody.malformed("it names no object");
     }
-    if (keys.isEmpty()) {
-      throw malformed("it names no object");
-    }
-    return new DeleteList(keys, quiet);
+    return new DeleteList(objects, quiet);
   }
 
-  private static String readKey(XMLStreamReader xml) throws XMLStreamException {
+  private static boolean readBoolean(XmlBody xml) throws XMLStreamException {
+    return switch (xml.text().strip().toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw XmlBody.malformed("<Quiet> must be true or false");
+    };
+  }
+
+  private static Entry readObject(XmlBody xml) throws XMLStreamException {
     String key = null;
-    while (nextChild(xml)) {
-      if (!xml.getLocalName().equals("Key")) {
-        throw Refusal.notImplemented(xml.getLocalName() + " in DeleteObjects");
+    String versionId = null;
+    while (xml.nextChild()) {
+      switch (xml.name()) {
+        case "Key" -> {
+          if (key != null) {
+            throw XmlBody.malformed("an <Object> has two keys");
+          }
+          key = xml.text();
+        }
+        case "VersionId" -> {
+          versionId = xml.text();
+          S3Request.requireNullVersion(versionId);
+        }
+        default -> throw Refusal.notImplemented(xml.name() + " in DeleteObjects");
       }
-      if (key != null) {
-        throw malformed("an <Object> has two keys");
-      }
-      key = xml.getElementText();
     }
     if (key == null) {
-      throw malformed("an <Object> has no <Key>");
+      throw XmlBody.malformed("an <Object> has no <Key>");
     }
-    return key;
-  }
-
-  private static boolean nextChild(XMLStreamReader xml) throws XMLStreamException {
-    return xml.nextTag() == XMLStreamConstants.START_ELEMENT;
-  }
-
-  private static Refusal malformed(String why) {
-    return new Refusal(400, "MalformedXML", "the body is not a valid delete list: " + why);
+    return new Entry(key, versionId);
   }
 }

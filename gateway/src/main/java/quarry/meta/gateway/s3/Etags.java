@@ -1,29 +1,53 @@
 package quarry.meta.gateway.s3;
 
-/** Records hold bare etags; S3 shows them in double quotes. */
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quarry.meta.gateway.http.Refusal;
+
+/** Records hold bare etags; S3 shows them in double quotes, and takes them with or without. */
 final class Etags {
+  /** One member of a list, as in RFC 9110, section 8.8.3. A quoted etag may hold commas. */
+  private static final Pattern TAG =
+      Pattern.compile("\\G[ \t,]*+(W/(?=\"))?(?:\"(.*?)\"[ \t]*+|([^,]++))(?:,|$)");
+
+  private static final String ANY = "*";
+
+  private record Tag(String etag, boolean weak) {}
+
   private Etags() {}
 
-  static String quote(String etag) {
-    return '"' + etag + '"';
+  /** Returns a stored etag as a header's value. */
+  static String header(String etag) {
+    return '"' + EncodedWords.encodeIfNeeded(etag) + '"';
   }
 
-  /** Clients send an etag with or without its quotes. */
-  static String unquote(String sent) {
-    boolean quoted = sent.length() >= 2 && sent.startsWith("\"") && sent.endsWith("\"");
-    return quoted ? sent.substring(1, sent.length() - 1) : sent;
+  /** The comparison of {@code If-Match} and {@code If-Range}, which a weak etag never passes. */
+  static boolean matchesStrongly(String header, String etag) {
+    return header.equals(ANY) || parse(header).contains(new Tag(etag, false));
   }
 
-  /** Whether a read's {@code If-Match} or {@code If-None-Match} list covers this etag. */
-  static boolean matches(String header, String etag) {
-    if (header.equals("*") || unquote(header).equals(etag)) {
-      return true;
+  /** The comparison of {@code If-None-Match}. Proxies that compress make etags weak. */
+  static boolean matchesWeakly(String header, String etag) {
+    return header.equals(ANY) || parse(header).stream().anyMatch(tag -> tag.etag.equals(etag));
+  }
+
+  /** Returns the etag of a write's {@code If-Match}. The leader compares with exactly one. */
+  static String single(String header) {
+    List<Tag> tags = parse(header);
+    if (header.equals(ANY) || tags.size() != 1 || tags.getFirst().weak) {
+      throw Refusal.notImplemented("an If-Match on a write that is *, a list or a weak etag");
     }
-    for (String candidate : header.split(",", -1)) {
-      if (unquote(candidate.trim()).equals(etag)) {
-        return true;
-      }
+    return tags.getFirst().etag;
+  }
+
+  private static List<Tag> parse(String header) {
+    List<Tag> tags = new ArrayList<>(1);
+    for (Matcher tag = TAG.matcher(header); tag.find(); ) {
+      String shown = tag.group(2) != null ? tag.group(2) : tag.group(3).strip();
+      tags.add(new Tag(EncodedWords.decode(shown, "an etag"), tag.group(1) != null));
     }
-    return false;
+    return tags;
   }
 }

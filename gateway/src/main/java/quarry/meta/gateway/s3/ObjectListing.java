@@ -1,11 +1,10 @@
 package quarry.meta.gateway.s3;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Comparator;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
@@ -14,64 +13,64 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
 
-/** One page of ListObjectsV2 or ListObjects. They differ only in how they say where to go on. */
+/**
+ * One page of ListObjectsV2, ListObjects or ListObjectVersions. Each object has one version, so
+ * they differ only in their markup, and in how they say where to go on.
+ */
 final class ObjectListing {
-  private static final Set<String> V1_PARAMETERS =
-      Set.of("prefix", "delimiter", "max-keys", "encoding-type", "marker");
-  private static final Set<String> V2_PARAMETERS =
-      Set.of(
-          "list-type",
-          "prefix",
-          "delimiter",
-          "max-keys",
-          "encoding-type",
-          "start-after",
-          "continuation-token",
-          "fetch-owner");
-
-  private final Exchange exchange;
-  private final Target target;
-  private final boolean v2;
+  private final Call call;
+  private final S3Request request;
+  private final Operation operation;
   private final boolean urlEncoded;
   private final int maxKeys;
 
-  ObjectListing(Exchange exchange, Target target) {
-    this.exchange = exchange;
-    this.target = target;
-    v2 = isSet("list-type", "2");
-    target.allowOnly(v2 ? V2_PARAMETERS : V1_PARAMETERS);
-    urlEncoded = isSet("encoding-type", "url");
-    maxKeys = Math.min(target.count("max-keys", Limits.PAGE_KEYS), Limits.PAGE_KEYS);
+  ObjectListing(Call call) {
+    this.call = call;
+    request = call.request();
+    operation = request.operation();
+    requireIfSet(Member.LIST_TYPE, "2");
+    requireIfSet(Member.ENCODING_TYPE, "url");
+    urlEncoded = request.has(Member.ENCODING_TYPE);
+    maxKeys = Math.min(request.count(Member.MAX_KEYS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
+    if (!request.getOrEmpty(Member.VERSION_ID_MARKER).isEmpty()) {
+      S3Request.requireNullVersion(request.get(Member.VERSION_ID_MARKER));
+      if (request.getOrEmpty(Member.KEY_MARKER).isEmpty()) {
+        throw Refusal.invalidArgument("version-id-marker needs a key-marker");
+      }
+    }
   }
 
-  private boolean isSet(String name, String onlyValue) {
-    String value = target.parameter(name);
-    if (value != null && !value.equals(onlyValue)) {
-      throw Refusal.invalidArgument(name + " must be " + onlyValue);
+  private void requireIfSet(Member parameter, String onlyValue) {
+    if (request.has(parameter) && !onlyValue.equals(request.get(parameter))) {
+      throw Refusal.invalidArgument(parameter + " must be " + onlyValue);
     }
-    return value != null;
   }
 
   void start() {
-    fetch(target.parameterOrEmpty("continuation-token"));
+    fetch(request.getOrEmpty(Member.CONTINUATION_TOKEN));
   }
 
   private void fetch(String token) {
+    Member startAfter =
+        switch (operation) {
+          case LIST_OBJECTS_V2 -> Member.START_AFTER;
+          case LIST_VERSIONS -> Member.KEY_MARKER;
+          default -> Member.MARKER;
+        };
     ListObjects.Builder list =
         ListObjects.newBuilder()
-            .setBucket(target.bucket())
-            .setPrefix(utf8("prefix"))
-            .setDelimiter(utf8("delimiter"))
-            .setStartAfter(utf8(v2 ? "start-after" : "marker"))
+            .setBucket(request.bucket())
+            .setPrefix(utf8(Member.PREFIX))
+            .setDelimiter(utf8(Member.DELIMITER))
+            .setStartAfter(utf8(startAfter))
             .setMaxKeys(maxKeys)
             .setContinuationToken(token);
-    exchange.call(
-        Request.newBuilder().setListObjects(list).build(),
-        body -> respond(ObjectPage.parseFrom(body)));
+    call.ask(
+        Request.newBuilder().setListObjects(list), body -> respond(ObjectPage.parseFrom(body)));
   }
 
-  private ByteString utf8(String parameter) {
-    return ByteString.copyFromUtf8(target.parameterOrEmpty(parameter));
+  private ByteString utf8(Member parameter) {
+    return ByteString.copyFromUtf8(request.getOrEmpty(parameter));
   }
 
   private void respond(ObjectPage page) {
@@ -83,24 +82,27 @@ final class ObjectListing {
       fetch(page.getContinuationToken());
       return;
     }
-    Xml xml = Xml.result("ListBucketResult", entries).element("Name", target.bucket());
-    xml.element("Prefix", shown(target.parameterOrEmpty("prefix")));
-    if (v2) {
-      writeV2Position(xml, page, entries);
-    } else {
-      writeV1Position(xml, page);
+    String root = operation == Operation.LIST_VERSIONS ? "ListVersionsResult" : "ListBucketResult";
+    Xml xml = Xml.result(root, entries).element("Name", request.bucket());
+    xml.element("Prefix", shown(request.getOrEmpty(Member.PREFIX)));
+    switch (operation) {
+      case LIST_OBJECTS_V2 -> writeV2Position(xml, page, entries);
+      case LIST_VERSIONS -> writeVersionsPosition(xml, page);
+      default -> writeV1Position(xml, page);
     }
     xml.markup("<MaxKeys>").number(maxKeys).markup("</MaxKeys>");
-    xml.element("Delimiter", shownUnlessEmpty("delimiter"));
-    xml.element("EncodingType", target.parameter("encoding-type"));
+    xml.element("Delimiter", shownUnlessEmpty(Member.DELIMITER));
+    xml.element("EncodingType", request.get(Member.ENCODING_TYPE));
     xml.element("IsTruncated", String.valueOf(truncated));
     writeEntries(xml, page);
-    exchange.respond(xml.finish(HttpResponseStatus.OK));
+    FullHttpResponse response = xml.finish(HttpResponseStatus.OK);
+    response.headers().add(BucketReads.REGION_HEADER, BucketReads.REGION);
+    call.respond(response);
   }
 
   private void writeV2Position(Xml xml, ObjectPage page, int entries) {
-    xml.element("StartAfter", shownUnlessEmpty("start-after"));
-    xml.element("ContinuationToken", target.parameter("continuation-token"));
+    xml.element("StartAfter", shownUnlessEmpty(Member.START_AFTER));
+    xml.element("ContinuationToken", request.get(Member.CONTINUATION_TOKEN));
     if (!page.getContinuationToken().isEmpty()) {
       xml.element("NextContinuationToken", page.getContinuationToken());
     }
@@ -108,9 +110,18 @@ final class ObjectListing {
   }
 
   private void writeV1Position(Xml xml, ObjectPage page) {
-    xml.element("Marker", shown(target.parameterOrEmpty("marker")));
-    if (!page.getContinuationToken().isEmpty() && !target.parameterOrEmpty("delimiter").isEmpty()) {
+    xml.element("Marker", shown(request.getOrEmpty(Member.MARKER)));
+    if (!page.getContinuationToken().isEmpty() && !request.getOrEmpty(Member.DELIMITER).isEmpty()) {
       xml.element("NextMarker", shown(lastEntry(page).toStringUtf8()));
+    }
+  }
+
+  private void writeVersionsPosition(Xml xml, ObjectPage page) {
+    xml.element("KeyMarker", shown(request.getOrEmpty(Member.KEY_MARKER)));
+    xml.element("VersionIdMarker", request.getOrEmpty(Member.VERSION_ID_MARKER));
+    if (!page.getContinuationToken().isEmpty()) {
+      xml.element("NextKeyMarker", shown(lastEntry(page).toStringUtf8()));
+      xml.element("NextVersionIdMarker", S3Request.NULL_VERSION);
     }
   }
 
@@ -124,14 +135,24 @@ final class ObjectListing {
   }
 
   private void writeEntries(Xml xml, ObjectPage page) {
-    String owner = "true".equals(target.parameter("fetch-owner")) ? Xml.OWNER : "";
+    boolean withOwner =
+        operation != Operation.LIST_OBJECTS_V2
+            || Boolean.parseBoolean(request.get(Member.FETCH_OWNER));
+    boolean versions = operation == Operation.LIST_VERSIONS;
+    String opening = versions ? "<Version><Key>" : "<Contents><Key>";
+    String afterKey =
+        versions
+            ? "</Key><VersionId>null</VersionId><IsLatest>true</IsLatest><LastModified>"
+            : "</Key><LastModified>";
+    String closing =
+        "</StorageClass>" + (withOwner ? Xml.OWNER : "") + (versions ? "</Version>" : "</Contents>");
     for (ObjectRecord object : page.getObjectsList()) {
-      xml.markup("<Contents><Key>").text(shown(object.getKey().toStringUtf8()));
-      xml.markup("</Key><LastModified>").time(object.getModifiedMs());
+      xml.markup(opening).text(shown(object.getKey().toStringUtf8()));
+      xml.markup(afterKey).time(object.getModifiedMs());
       xml.markup("</LastModified><ETag>&quot;").text(object.getEtag());
       xml.markup("&quot;</ETag><Size>").number(object.getSize());
       xml.markup("</Size><StorageClass>").text(StorageClasses.of(object));
-      xml.markup("</StorageClass>").markup(owner).markup("</Contents>");
+      xml.markup(closing);
     }
     for (ByteString prefix : page.getPrefixesList()) {
       xml.markup("<CommonPrefixes><Prefix>").text(shown(prefix.toStringUtf8()));
@@ -143,8 +164,8 @@ final class ObjectListing {
     return urlEncoded ? PercentCoding.encodePath(key) : key;
   }
 
-  private @Nullable String shownUnlessEmpty(String parameter) {
-    String value = target.parameterOrEmpty(parameter);
+  private @Nullable String shownUnlessEmpty(Member parameter) {
+    String value = request.getOrEmpty(parameter);
     return value.isEmpty() ? null : shown(value);
   }
 }

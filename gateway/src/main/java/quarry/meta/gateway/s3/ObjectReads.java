@@ -1,17 +1,19 @@
 package quarry.meta.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Responses;
 import quarry.meta.protocol.StorageClasses;
@@ -21,52 +23,83 @@ import quarry.meta.protocol.wire.Stat;
 
 /** HeadObject and GetObject. Both are one stat. */
 final class ObjectReads {
+  /** Each sets the header whose name follows {@code response-} in its own. */
+  private static final List<Member> OVERRIDES =
+      List.copyOf(EnumSet.range(Member.RESPONSE_CACHE_CONTROL, Member.RESPONSE_EXPIRES));
+
+  /** As in S3. */
+  private static final int MAX_PARTS = 10_000;
+
   private ObjectReads() {}
 
-  static void serve(Exchange exchange, Target target) {
-    target.allowOnly(Set.of());
+  static void serve(Call call) {
+    S3Request request = call.request();
+    int part = request.count(Member.PART_NUMBER, 1);
+    if (part < 1 || part > MAX_PARTS) {
+      throw Refusal.invalidArgument("partNumber must be from 1 to " + MAX_PARTS);
+    }
+    if (request.has(Member.PART_NUMBER) && request.has(Member.RANGE)) {
+      throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
+    }
     Stat.Builder stat =
-        Stat.newBuilder().setBucket(target.bucket()).setKey(ByteString.copyFromUtf8(target.key()));
-    exchange.call(
-        Request.newBuilder().setStat(stat).build(),
-        body -> exchange.respond(answer(exchange.head(), ObjectRecord.parseFrom(body))));
+        Stat.newBuilder()
+            .setBucket(request.bucket())
+            .setKey(ByteString.copyFromUtf8(request.key()));
+    call.ask(
+        Request.newBuilder().setStat(stat),
+        body -> call.respond(answer(request, ObjectRecord.parseFrom(body))));
   }
 
-  private static FullHttpResponse answer(HttpRequest request, ObjectRecord record) {
-    requireUnchanged(request.headers(), record);
+  private static FullHttpResponse answer(S3Request request, ObjectRecord record) {
+    requireUnchanged(request, record);
     FullHttpResponse response =
-        isCurrentAtCaller(request.headers(), record)
+        isCurrentAtCaller(request, record)
             ? Responses.empty(HttpResponseStatus.NOT_MODIFIED)
             : content(request, record);
     HttpHeaders headers = response.headers();
-    headers.add(HttpHeaderNames.ETAG, Etags.quote(UserMetadata.headerValue(record.getEtag())));
+    headers.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     headers.add(HttpHeaderNames.LAST_MODIFIED, Dates.http(record.getModifiedMs()));
     headers.add(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     String storageClass = StorageClasses.of(record);
     if (!storageClass.equals(StorageClasses.STANDARD)) {
-      headers.add("x-amz-storage-class", UserMetadata.headerValue(storageClass));
+      headers.add(Member.STORAGE_CLASS.toString(), EncodedWords.encodeIfNeeded(storageClass));
     }
     UserMetadata.write(record.getUserMetadataList(), headers);
+    for (Member override : OVERRIDES) {
+      String value = request.get(override);
+      if (value != null) {
+        override(headers, override.toString(), value);
+      }
+    }
     return response;
   }
 
-  private static void requireUnchanged(HttpHeaders headers, ObjectRecord record) {
-    String etags = headers.get(HttpHeaderNames.IF_MATCH);
-    OptionalLong since = Dates.parseHttp(headers.get(HttpHeaderNames.IF_UNMODIFIED_SINCE));
+  private static void override(HttpHeaders headers, String parameter, String text) {
+    // Netty writes each character of a header as one byte.
+    String value = new String(text.strip().getBytes(UTF_8), ISO_8859_1);
+    if (HttpHeaderValidationUtil.validateValidHeaderValue(value) >= 0) {
+      throw Refusal.invalidArgument(parameter + " holds a control character");
+    }
+    headers.set(parameter.substring("response-".length()), value);
+  }
+
+  private static void requireUnchanged(S3Request request, ObjectRecord record) {
+    String etags = request.get(Member.IF_MATCH);
+    OptionalLong since = Dates.parseHttp(request.get(Member.IF_UNMODIFIED_SINCE));
     boolean changed =
         etags != null
-            ? !Etags.matches(etags, record.getEtag())
+            ? !Etags.matchesStrongly(etags, record.getEtag())
             : since.isPresent() && isModifiedAfter(record, since.getAsLong());
     if (changed) {
       throw Refusal.preconditionFailed();
     }
   }
 
-  private static boolean isCurrentAtCaller(HttpHeaders headers, ObjectRecord record) {
-    String etags = headers.get(HttpHeaderNames.IF_NONE_MATCH);
-    OptionalLong since = Dates.parseHttp(headers.get(HttpHeaderNames.IF_MODIFIED_SINCE));
+  private static boolean isCurrentAtCaller(S3Request request, ObjectRecord record) {
+    String etags = request.get(Member.IF_NONE_MATCH);
+    OptionalLong since = Dates.parseHttp(request.get(Member.IF_MODIFIED_SINCE));
     return etags != null
-        ? Etags.matches(etags, record.getEtag())
+        ? Etags.matchesWeakly(etags, record.getEtag())
         : since.isPresent() && !isModifiedAfter(record, since.getAsLong());
   }
 
@@ -74,13 +107,15 @@ final class ObjectReads {
     return Dates.seconds(record.getModifiedMs()) > epochSecond;
   }
 
-  private static FullHttpResponse content(HttpRequest request, ObjectRecord record) {
-    ByteRange range = range(request.headers(), record);
+  private static FullHttpResponse content(S3Request request, ObjectRecord record) {
+    ByteRange range = range(request, record);
     FullHttpResponse response =
         Responses.of(
             range == null ? HttpResponseStatus.OK : HttpResponseStatus.PARTIAL_CONTENT,
-            HttpHeaderValues.APPLICATION_OCTET_STREAM,
-            request.method().equals(HttpMethod.HEAD) ? new byte[0] : data(record, range));
+            record.getContentType().isEmpty()
+                ? HttpHeaderValues.APPLICATION_OCTET_STREAM
+                : EncodedWords.encodeIfNeeded(record.getContentType()),
+            request.operation() == Operation.HEAD_OBJECT ? new byte[0] : data(record, range));
     long length = range == null ? record.getSize() : range.length();
     response.headers().set(HttpHeaderNames.CONTENT_LENGTH, Long.toString(length));
     if (range != null) {
@@ -91,10 +126,16 @@ final class ObjectReads {
   }
 
   /** A caller resuming a download gets the whole object unless it is still the same one. */
-  private static @Nullable ByteRange range(HttpHeaders headers, ObjectRecord record) {
-    String ifRange = headers.get(HttpHeaderNames.IF_RANGE);
-    return ifRange == null || Etags.unquote(ifRange).equals(record.getEtag())
-        ? ByteRange.parse(headers.get(HttpHeaderNames.RANGE), record.getSize())
+  private static @Nullable ByteRange range(S3Request request, ObjectRecord record) {
+    if (request.has(Member.PART_NUMBER)) {
+      if (request.count(Member.PART_NUMBER, 1) > 1) {
+        throw new Refusal(416, "InvalidPartNumber", "every object here has one part");
+      }
+      return record.getSize() == 0 ? null : new ByteRange(0, record.getSize() - 1);
+    }
+    String ifRange = request.get(Member.IF_RANGE);
+    return ifRange == null || Etags.matchesStrongly(ifRange, record.getEtag())
+        ? ByteRange.parse(request.get(Member.RANGE), record.getSize())
         : null;
   }
 

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.time.InstantSource;
 import java.util.Map;
 import quarry.meta.gateway.Credentials;
+import quarry.meta.gateway.S3Api;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
@@ -17,67 +18,44 @@ public final class S3FrontEnd implements FrontEnd {
   private static final Map<String, String> S3_CODES =
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
 
+  private final S3Api.Node node;
+  private final Hosts hosts;
   private final SignatureChecker checker;
-  private final InstantSource clock;
+  private final CommonHeaders commonHeaders;
 
-  public S3FrontEnd(Credentials credentials, InstantSource clock) {
+  public S3FrontEnd(S3Api.Node node, Credentials credentials, InstantSource clock) {
+    this.node = node;
+    this.hosts = new Hosts(node.hosts().get());
     this.checker = new SignatureChecker(credentials, clock);
-    this.clock = clock;
+    this.commonHeaders = new CommonHeaders(clock, node.id());
   }
 
   @Override
   public void serve(Exchange exchange) {
     HttpRequest head = exchange.head();
-    Target target = Target.parse(head.uri(), head.headers().get(HttpHeaderNames.HOST, ""));
+    String hostBucket = hosts.bucketIn(head.headers().get(HttpHeaderNames.HOST, ""));
+    Target target = Target.parse(head.uri(), hostBucket);
     Signature signature = Signature.of(head.headers(), target);
     exchange.grant(checker.check(head, target, signature));
-    switch (head.method().name()) {
-      case "GET" -> get(exchange, target);
-      case "HEAD" -> head(exchange, target);
-      case "PUT", "POST", "DELETE" -> {
-        WriteHeaders.requireSupported(head.headers());
-        write(exchange, target, Payload.open(head.headers(), exchange.body(), signature, checker));
-      }
-      default -> throw methodNotAllowed();
-    }
+    S3Request request = new S3Request(head, target);
+    run(
+        new Call(exchange, request, commonHeaders),
+        Payload.open(request, exchange.body(), signature, checker));
   }
 
-  private static void get(Exchange exchange, Target target) {
-    if (target.bucket().isEmpty()) {
-      new BucketListing(exchange, target).start();
-    } else if (!target.key().isEmpty()) {
-      ObjectReads.serve(exchange, target);
-    } else if (target.parameter("location") != null) {
-      BucketReads.emptySetting(exchange, target, "location", "LocationConstraint");
-    } else if (target.parameter("versioning") != null) {
-      BucketReads.emptySetting(exchange, target, "versioning", "VersioningConfiguration");
-    } else {
-      new ObjectListing(exchange, target).start();
-    }
-  }
-
-  private static void head(Exchange exchange, Target target) {
-    if (target.bucket().isEmpty()) {
-      throw methodNotAllowed();
-    } else if (target.key().isEmpty()) {
-      BucketReads.head(exchange, target);
-    } else {
-      ObjectReads.serve(exchange, target);
-    }
-  }
-
-  private static void write(Exchange exchange, Target target, byte[] body) {
-    if (target.bucket().isEmpty()) {
-      throw methodNotAllowed();
-    }
-    Writes writes = new Writes(exchange, target);
-    switch (exchange.head().method().name() + (target.key().isEmpty() ? " bucket" : " object")) {
-      case "PUT bucket" -> writes.createBucket(body);
-      case "DELETE bucket" -> writes.deleteBucket();
-      case "POST bucket" -> writes.deleteObjects(body);
-      case "PUT object" -> writes.putObject(body);
-      case "DELETE object" -> writes.deleteObject();
-      default -> throw Refusal.notImplemented("multipart uploads, or any other POST to an object");
+  private void run(Call call, Payload payload) {
+    switch (call.request().operation()) {
+      case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call);
+      case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS -> new ObjectListing(call).start();
+      case LIST_BUCKETS -> new BucketListing(call).start();
+      case HEAD_BUCKET -> BucketReads.head(call);
+      case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
+      case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");
+      case PUT_OBJECT -> new Writes(call).putObject(payload, node.formatLevel().getAsInt());
+      case DELETE_OBJECT -> new Writes(call).deleteObject();
+      case DELETE_OBJECTS -> new Writes(call).deleteObjects(payload.body());
+      case CREATE_BUCKET -> new Writes(call).createBucket(payload.body());
+      case DELETE_BUCKET -> new Writes(call).deleteBucket();
     }
   }
 
@@ -91,21 +69,19 @@ public final class S3FrontEnd implements FrontEnd {
             + " bytes; write larger objects through Quarry");
   }
 
-  private static Refusal methodNotAllowed() {
-    return new Refusal(405, "MethodNotAllowed", "S3 has no such operation on this resource");
-  }
-
   @Override
   public FullHttpResponse render(Refusal refusal, long index) {
     // A message may quote the request, and must stay readable to a strict XML parser.
     String message = Xml.withoutControls(refusal.getMessage());
+    String requestId = commonHeaders.nextRequestId();
     FullHttpResponse response =
         Xml.error()
             .element("Code", S3_CODES.getOrDefault(refusal.code(), refusal.code()))
             .element("Message", message)
+            .element("RequestId", requestId)
+            .element("HostId", node.id())
             .finish(refusal.status());
-    // SDKs correct their clocks by this after RequestTimeTooSkewed.
-    response.headers().set(HttpHeaderNames.DATE, Dates.http(clock.millis()));
+    commonHeaders.addTo(response, requestId);
     return response;
   }
 }

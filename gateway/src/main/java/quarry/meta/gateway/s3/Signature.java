@@ -52,13 +52,18 @@ record Signature(
 
   static Signature of(HttpHeaders headers, Target target) {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    boolean presigned = target.parameter(VALUE_PARAMETER) != null;
+    if (authorization != null && presigned) {
+      throw Refusal.invalidArgument("a presigned URL takes no Authorization header");
+    }
     if (authorization != null) {
       return fromHeader(authorization, headers);
     }
-    if (target.parameter(VALUE_PARAMETER) != null) {
+    if (presigned) {
       return fromQuery(target);
     }
-    throw Refusal.accessDenied("requests must be signed with Signature V4");
+    throw Refusal.accessDenied(
+        "requests must be signed with Signature V4; boto3 presigns so with signature_version='s3v4'");
   }
 
   private static Signature fromHeader(String authorization, HttpHeaders headers) {
@@ -87,7 +92,7 @@ record Signature(
         target.parameterOrEmpty("X-Amz-Date"),
         validSeconds,
         target.parameterOrEmpty("X-Amz-SignedHeaders"),
-        UNSIGNED_PAYLOAD,
+        target.query().getOrDefault("X-Amz-Content-Sha256", UNSIGNED_PAYLOAD),
         target.parameterOrEmpty(VALUE_PARAMETER));
   }
 

@@ -20,6 +20,10 @@ import quarry.meta.gateway.http.Refusal;
 final class SignatureChecker {
   private static final String HMAC = "HmacSHA256";
 
+  /** Every read claims this hash. */
+  private static final String EMPTY_SHA256 =
+      HexFormat.of().formatHex(Checksum.digest("SHA-256").digest());
+
   private final Credentials credentials;
   private final InstantSource clock;
   private final MessageDigest sha256 = Checksum.digest("SHA-256");
@@ -82,7 +86,7 @@ final class SignatureChecker {
   }
 
   String sha256Hex(byte[] bytes) {
-    return HexFormat.of().formatHex(sha256.digest(bytes));
+    return bytes.length == 0 ? EMPTY_SHA256 : HexFormat.of().formatHex(sha256.digest(bytes));
   }
 
   private void useKey(String secret, String scope) {

@@ -2,7 +2,6 @@ package quarry.meta.gateway.s3;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 
@@ -16,21 +15,16 @@ import quarry.meta.gateway.http.Refusal;
  * @param query the parameters; one without a value maps to the empty string
  */
 record Target(String path, String bucket, String key, Map<String, String> query) {
-  /** SDKs pointed at {@code localhost} put the bucket before it, unless told not to. */
-  private static final String VIRTUAL_HOST_SUFFIX = ".localhost";
-
-  static Target parse(String uri, String host) {
+  /** Takes the bucket that the host names, or the empty string if the path starts with it. */
+  static Target parse(String uri, String hostBucket) {
     if (!uri.startsWith("/")) {
       throw new Refusal(400, "InvalidURI", "the URL's path must start with /");
     }
     int question = uri.indexOf('?');
     String path = PercentCoding.decode(question < 0 ? uri : uri.substring(0, question));
     Map<String, String> query = question < 0 ? Map.of() : parseQuery(uri.substring(question + 1));
-
-    int colon = host.lastIndexOf(':');
-    int suffix = (colon < 0 ? host.length() : colon) - VIRTUAL_HOST_SUFFIX.length();
-    if (suffix > 0 && host.startsWith(VIRTUAL_HOST_SUFFIX, suffix)) {
-      return new Target(path, host.substring(0, suffix), path.substring(1), query);
+    if (!hostBucket.isEmpty()) {
+      return new Target(path, hostBucket, path.substring(1), query);
     }
     int slash = path.indexOf('/', 1);
     if (slash == 1) {
@@ -65,7 +59,6 @@ record Target(String path, String bucket, String key, Map<String, String> query)
     return query.getOrDefault(name, "");
   }
 
-  /** Reads a page size. Callers clamp it: Hadoop asks for more than S3 ever returns. */
   int count(String name, int absent) {
     String text = query.get(name);
     if (text == null) {
@@ -80,17 +73,5 @@ record Target(String path, String bucket, String key, Map<String, String> query)
       // Refused below, like a negative number.
     }
     throw Refusal.invalidArgument(name + " must be a whole number from 0 to 2147483647");
-  }
-
-  /**
-   * Refuses parameters that the operation does not know. In S3 a parameter can select another
-   * operation: ignoring {@code ?tagging} on a DELETE would delete the object.
-   */
-  void allowOnly(Set<String> known) {
-    for (String name : query.keySet()) {
-      if (!known.contains(name) && !name.equals("x-id") && !Signature.PARAMETERS.contains(name)) {
-        throw Refusal.notImplemented("the parameter or subresource '" + name + "' here");
-      }
-    }
   }
 }

@@ -2,24 +2,21 @@ package quarry.meta.gateway.s3;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.HexFormat;
 import java.util.Optional;
-import java.util.Set;
-import quarry.meta.gateway.http.Exchange;
+import javax.xml.stream.XMLStreamException;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Responses;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
-import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Request;
@@ -27,102 +24,107 @@ import quarry.meta.protocol.wire.Write;
 
 /** The S3 operations that change something. One instance serves one request. */
 final class Writes {
-  private final Exchange exchange;
-  private final Target target;
-  private final HttpHeaders headers;
+  private final Call call;
+  private final S3Request request;
 
-  Writes(Exchange exchange, Target target) {
-    this.exchange = exchange;
-    this.target = target;
-    this.headers = exchange.head().headers();
+  Writes(Call call) {
+    this.call = call;
+    this.request = call.request();
   }
 
-  /** The body may name a region. A cluster answers to every region, so that one is satisfied. */
   void createBucket(byte[] body) {
-    target.allowOnly(Set.of());
-    if (new String(body, UTF_8).contains("<Tags>")) {
-      throw Refusal.notImplemented("bucket tags");
+    CreateBucket create =
+        body.length == 0
+            ? CreateBucket.getDefaultInstance()
+            : XmlBody.parse(body, "CreateBucketConfiguration", Writes::readConfiguration);
+    FullHttpResponse response = Responses.empty(OK);
+    response.headers().add(HttpHeaderNames.LOCATION, PercentCoding.encodePath('/' + request.bucket()));
+    submit(Write.newBuilder().setCreateBucket(create), response);
+  }
+
+  /** SDKs name their region unasked. A cluster answers to every region, so that is satisfied. */
+  private static CreateBucket readConfiguration(XmlBody xml) throws XMLStreamException {
+    while (xml.nextChild()) {
+      if (!xml.name().equals("LocationConstraint")) {
+        throw Refusal.notImplemented(xml.name() + " in CreateBucket");
+      }
+      xml.text();
     }
-    submit(
-        Write.newBuilder().setCreateBucket(CreateBucket.getDefaultInstance()), Responses.empty(OK));
+    return CreateBucket.getDefaultInstance();
   }
 
   void deleteBucket() {
-    target.allowOnly(Set.of());
     submit(
         Write.newBuilder().setDeleteBucket(DeleteBucket.getDefaultInstance()),
         Responses.empty(NO_CONTENT));
   }
 
-  void putObject(byte[] body) {
-    target.allowOnly(Set.of());
-    if (body.length > Limits.INLINE_BODY_BYTES) {
+  void putObject(Payload payload, int formatLevel) {
+    if (payload.body().length > Limits.INLINE_BODY_BYTES) {
       throw S3FrontEnd.tooLarge();
     }
-    ObjectRecord record = record(body);
-    Put.Builder put =
-        Put.newBuilder()
-            .setRecord(record)
-            .setIfAbsent(headers.contains(HttpHeaderNames.IF_NONE_MATCH));
+    String ifNoneMatch = request.get(Member.IF_NONE_MATCH);
+    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+      throw Refusal.notImplemented("an If-None-Match on a put other than *");
+    }
+    ObjectRecord record = record(payload.body(), formatLevel);
+    Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(ifNoneMatch != null);
     ifMatch().ifPresent(put::setIfMatch);
     FullHttpResponse response = Responses.empty(OK);
-    response.headers().set(HttpHeaderNames.ETAG, Etags.quote(record.getEtag()));
+    response.headers().add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
+    payload.checksums().forEach(response.headers()::add);
+    if (!payload.checksums().isEmpty()) {
+      response.headers().add(Member.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
+    }
     submit(Write.newBuilder().setPut(put), response);
   }
 
-  private ObjectRecord record(byte[] body) {
-    ObjectRecord.Builder record =
-        ObjectRecord.newBuilder()
-            .setKey(ByteString.copyFromUtf8(target.key()))
-            .setSize(body.length)
-            .setEtag(HexFormat.of().formatHex(Checksum.digest("MD5").digest(body)))
-            .setStorageClass(headers.get("x-amz-storage-class", ""))
-            .setBody(ByteString.copyFrom(body));
-    UserMetadata.read(headers)
-        .forEach(
-            (name, value) ->
-                record.addUserMetadata(MetadataEntry.newBuilder().setName(name).setValue(value)));
-    return record.build();
+  private ObjectRecord record(byte[] body, int formatLevel) {
+    // SDKs send a type unasked. To refuse it where it cannot be stored would stop every put.
+    String contentType =
+        formatLevel < FormatLevel.SECOND ? "" : request.getOrEmpty(Member.CONTENT_TYPE);
+    return ObjectRecord.newBuilder()
+        .setKey(ByteString.copyFromUtf8(request.key()))
+        .setSize(body.length)
+        .setEtag(HexFormat.of().formatHex(Checksum.digest("MD5").digest(body)))
+        .setStorageClass(request.getOrEmpty(Member.STORAGE_CLASS))
+        .setContentType(contentType)
+        .addAllUserMetadata(UserMetadata.read(request))
+        .setBody(ByteString.copyFrom(body))
+        .build();
   }
 
   void deleteObject() {
-    target.allowOnly(Set.of());
-    if (headers.contains(HttpHeaderNames.IF_NONE_MATCH)) {
-      throw Refusal.notImplemented("If-None-Match on a delete");
-    }
-    Delete.Builder delete = Delete.newBuilder().setKey(ByteString.copyFromUtf8(target.key()));
+    Delete.Builder delete = Delete.newBuilder().setKey(ByteString.copyFromUtf8(request.key()));
     ifMatch().ifPresent(delete::setIfMatch);
     submit(Write.newBuilder().setDelete(delete), Responses.empty(NO_CONTENT));
   }
 
   /** One atomic batch, which is more than S3 promises. */
   void deleteObjects(byte[] body) {
-    target.allowOnly(Set.of("delete"));
-    if (target.parameter("delete") == null) {
-      throw Refusal.notImplemented("uploads from a form");
-    }
     DeleteList list = DeleteList.parse(body);
     Batch.Builder batch = Batch.newBuilder();
+    list.objects().stream()
+        .map(DeleteList.Entry::key)
+        .distinct()
+        .forEach(key -> batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key)));
     Xml result = Xml.result("DeleteResult", 0);
-    for (String key : list.keys()) {
-      batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key));
-      if (!list.quiet()) {
-        result.markup("<Deleted>").element("Key", key).markup("</Deleted>");
+    if (!list.quiet()) {
+      for (DeleteList.Entry object : list.objects()) {
+        result.markup("<Deleted>").element("Key", object.key());
+        result.element("VersionId", object.versionId()).markup("</Deleted>");
       }
     }
     submit(Write.newBuilder().setBatch(batch), result.finish(OK));
   }
 
   private Optional<String> ifMatch() {
-    String header = headers.get(HttpHeaderNames.IF_MATCH);
-    if ("*".equals(header)) {
-      throw Refusal.notImplemented("If-Match: * on a write");
-    }
-    return Optional.ofNullable(header).map(Etags::unquote);
+    return Optional.ofNullable(request.get(Member.IF_MATCH)).map(Etags::single);
   }
 
   private void submit(Write.Builder write, FullHttpResponse onSuccess) {
-    Request request = Request.newBuilder().setWrite(write.setBucket(target.bucket())).build();
-    exchange.call(request, result -> exchange.respond(onSuccess));
+    call.ask(
+        Request.newBuilder().setWrite(write.setBucket(request.bucket())),
+        result -> call.respond(onSuccess));
   }
 }

@@ -15,9 +15,11 @@ import quarry.meta.gateway.http.Responses;
  * strict parser then fails, and none reads a different key.
  */
 final class Xml {
-  /** Objects and buckets have no owners here, but some clients need the element. */
+  /** One account owns every bucket and object. */
+  static final String OWNER_ID = "quarry-meta";
+
   static final String OWNER =
-      "<Owner><ID>quarry-meta</ID><DisplayName>quarry-meta</DisplayName></Owner>";
+      "<Owner><ID>" + OWNER_ID + "</ID><DisplayName>" + OWNER_ID + "</DisplayName></Owner>";
 
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
 

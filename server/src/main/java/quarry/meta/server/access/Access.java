@@ -2,6 +2,7 @@ package quarry.meta.server.access;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
@@ -38,6 +39,9 @@ public interface Access extends AutoCloseable {
 
   /** The callers of the HTTP and S3 ports. */
   Credentials httpCredentials();
+
+  /** The names and addresses in this node's certificate, as of the last connection. */
+  List<String> hosts();
 
   /** Gives this node's credentials to the client that forwards writes. */
   QuarryClient.Builder identify(QuarryClient.Builder client);

@@ -2,6 +2,7 @@ package quarry.meta.server.access;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
@@ -30,6 +31,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
     return requests;
+  }
+
+  @Override
+  public List<String> hosts() {
+    return List.of();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -110,6 +111,11 @@ public final class TlsAccess implements Access {
   @Override
   public Credentials httpCredentials() {
     return new KeyCredentials(security);
+  }
+
+  @Override
+  public List<String> hosts() {
+    return security.hosts();
   }
 
   @Override

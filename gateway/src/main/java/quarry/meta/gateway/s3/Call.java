@@ -1,0 +1,43 @@
+package quarry.meta.gateway.s3;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import quarry.meta.gateway.http.Exchange;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * All that an operation has to work with. It hides the raw request, so that nothing can be read
+ * that {@link Member} does not list. Event loop only.
+ */
+final class Call {
+  private final Exchange exchange;
+  private final S3Request request;
+  private final CommonHeaders commonHeaders;
+
+  Call(Exchange exchange, S3Request request, CommonHeaders commonHeaders) {
+    this.exchange = exchange;
+    this.request = request;
+    this.commonHeaders = commonHeaders;
+  }
+
+  S3Request request() {
+    return request;
+  }
+
+  /** Asks the node. An error ends the call. */
+  void ask(Request.Builder question, Exchange.Continuation then) {
+    exchange.call(question.build(), then);
+  }
+
+  /** The log index of the node's last reply, or 0 if there was none. */
+  long index() {
+    return exchange.index();
+  }
+
+  void respond(FullHttpResponse response) {
+    if (request.has(Member.VERSION_ID)) {
+      response.headers().add("x-amz-version-id", S3Request.NULL_VERSION);
+    }
+    commonHeaders.addTo(response, commonHeaders.nextRequestId());
+    exchange.respond(response);
+  }
+}

@@ -1,0 +1,138 @@
+package quarry.meta.gateway.s3;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Utf8;
+
+/** A request's head, once {@link Member} has allowed each of its headers and parameters. */
+final class S3Request {
+  /** The id of the one version that an object has in a bucket without versioning. */
+  static final String NULL_VERSION = "null";
+
+  private final Operation operation;
+  private final Target target;
+
+  /** By the name under which each was sent; a header's in lower case. */
+  private final Map<String, String> values = new HashMap<>();
+
+  private boolean hasChecksums;
+
+  S3Request(HttpRequest head, Target target) {
+    this.operation = Operation.of(head.method(), target);
+    this.target = target;
+    target.query().forEach(this::addParameter);
+    for (Iterator<Map.Entry<String, String>> all = head.headers().iteratorAsString();
+        all.hasNext(); ) {
+      Map.Entry<String, String> header = all.next();
+      String name = header.getKey().toLowerCase(Locale.ROOT);
+      Member member = Member.ofHeader(name);
+      if (member != null) {
+        add(member, name, text(name, header.getValue()));
+      }
+    }
+    String owner = get(Member.EXPECTED_OWNER);
+    if (owner != null && !owner.equals(Xml.OWNER_ID)) {
+      throw Refusal.accessDenied("the owner of every bucket here is " + Xml.OWNER_ID);
+    }
+    requireNullVersion(get(Member.VERSION_ID));
+  }
+
+  /** A presigned URL may carry S3's headers as parameters, and the JavaScript SDK's all do. */
+  private void addParameter(String name, String value) {
+    if (Signature.PARAMETERS.contains(name)) {
+      return;
+    }
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    Member header =
+        lowerCase.startsWith(Member.S3_HEADER_PREFIX) ? Member.ofHeader(lowerCase) : null;
+    if (header != null) {
+      add(header, lowerCase, value);
+    } else {
+      add(Member.ofParameter(name), name, value);
+    }
+  }
+
+  private void add(Member member, String name, String value) {
+    member.check(operation, value);
+    hasChecksums |= member == Member.CHECKSUMS;
+    String earlier = values.put(name, value);
+    if (earlier != null && member.isList()) {
+      values.put(name, earlier + ',' + value);
+    } else if (earlier != null && !earlier.equals(value)) {
+      throw Refusal.invalidArgument(name + " is given twice");
+    }
+  }
+
+  /** Netty reads each byte of a header as one character. */
+  private static String text(String name, String sent) {
+    for (int i = 0; i < sent.length(); i++) {
+      if (sent.charAt(i) >= 0x80) {
+        return Utf8.decode(sent.getBytes(ISO_8859_1), sent.length(), name);
+      }
+    }
+    return sent;
+  }
+
+  static void requireNullVersion(@Nullable String versionId) {
+    if (versionId != null && !versionId.equals(NULL_VERSION)) {
+      throw Refusal.invalidArgument("buckets are not versioned, so the only version id is null");
+    }
+  }
+
+  Operation operation() {
+    return operation;
+  }
+
+  String bucket() {
+    return target.bucket();
+  }
+
+  String key() {
+    return target.key();
+  }
+
+  @Nullable String get(Member member) {
+    return values.get(member.toString());
+  }
+
+  String getOrEmpty(Member member) {
+    return values.getOrDefault(member.toString(), "");
+  }
+
+  boolean has(Member member) {
+    return get(member) != null;
+  }
+
+  /** Whether a member that is usually a header was sent in the URL. */
+  boolean isInUrl(String name) {
+    return target.query().keySet().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  /** Returns the headers of a row that stands for many, by their whole names. */
+  SortedMap<String, String> all(Member family) {
+    SortedMap<String, String> found = new TreeMap<>();
+    if (family != Member.CHECKSUMS || hasChecksums) {
+      values.forEach(
+          (name, value) -> {
+            if (Member.ofHeader(name) == family) {
+              found.put(name, value);
+            }
+          });
+    }
+    return found;
+  }
+
+  /** Reads a count. Callers clamp a page size: Hadoop asks for more than S3 ever returns. */
+  int count(Member parameter, int absent) {
+    return target.count(parameter.toString(), absent);
+  }
+}
