@@ -14,7 +14,8 @@ final class CertificateOptions {
       names = "--host",
       split = ",",
       paramLabel = "NAME",
-      description = "Names, *.wildcards or addresses under which HTTPS and S3 clients call the nodes.")
+      description =
+          "Names, *.wildcards or addresses under which HTTPS and S3 clients call the nodes.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(names = "--days", paramLabel = "N", description = "How long it is valid. Default: 365.")

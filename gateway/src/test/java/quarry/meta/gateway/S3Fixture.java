@@ -32,7 +32,12 @@ abstract class S3Fixture {
   final AtomicInteger formatLevel = new AtomicInteger(FormatLevel.NEWEST);
   final URI endpoint =
       node.listen(
-          new S3Api(new S3Api.Node("listener-1", hosts::get, formatLevel::get), node, credentials, () -> Instant.now().plus(nodeClockAhead.get()))::install);
+          new S3Api(
+                  new S3Api.Node("listener-1", hosts::get, formatLevel::get),
+                  node,
+                  credentials,
+                  () -> Instant.now().plus(nodeClockAhead.get()))
+              ::install);
   private final List<S3Client> clients = new ArrayList<>();
   final S3Client s3 = client(builder -> builder);
 

@@ -141,13 +141,20 @@ class S3ModelTest extends S3Fixture {
   private static Object sample(SdkField<?> field) {
     Map<MarshallingType<?>, Object> byType =
         Map.of(
-            MarshallingType.STRING, "x",
-            MarshallingType.INTEGER, 1,
-            MarshallingType.LONG, 1L,
-            MarshallingType.BOOLEAN, true,
-            MarshallingType.INSTANT, Instant.EPOCH,
-            MarshallingType.LIST, List.of("x"),
-            MarshallingType.MAP, Map.of("x", "x"));
+            MarshallingType.STRING,
+            "x",
+            MarshallingType.INTEGER,
+            1,
+            MarshallingType.LONG,
+            1L,
+            MarshallingType.BOOLEAN,
+            true,
+            MarshallingType.INSTANT,
+            Instant.EPOCH,
+            MarshallingType.LIST,
+            List.of("x"),
+            MarshallingType.MAP,
+            Map.of("x", "x"));
     return SAMPLES.getOrDefault(
         field.memberName(), Objects.requireNonNull(byType.get(field.marshallingType())));
   }

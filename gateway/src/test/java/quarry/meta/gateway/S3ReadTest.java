@@ -128,7 +128,8 @@ class S3ReadTest extends S3Fixture {
   @Test
   void versionsAreListedAsInAnUnversionedBucket() {
     node.answer(
-        ObjectPage.class, "objects {key:'a b' " + RECORD + "} prefixes:'a/' continuation_token:'t'");
+        ObjectPage.class,
+        "objects {key:'a b' " + RECORD + "} prefixes:'a/' continuation_token:'t'");
     ListObjectVersionsResponse page =
         s3.listObjectVersions(
             r ->

@@ -1,6 +1,5 @@
 package quarry.meta.gateway;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.gateway.S3Signer.presign;
 import static quarry.meta.gateway.S3Signer.sign;
@@ -8,20 +7,13 @@ import static quarry.meta.gateway.ScriptedNode.raw;
 import static quarry.meta.gateway.ScriptedNode.request;
 
 import java.io.IOException;
-import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.gateway.S3Signer.Framing;
-import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
-import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
-import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
@@ -126,7 +118,8 @@ class S3SignatureTest extends S3Fixture {
   void theJavaScriptSdksPresignedGetIsHonoured() throws IOException {
     String url = "127.0.0.1/logs/k?x-id=GetObject&x-amz-checksum-mode=ENABLED";
     assertThat(raw(endpoint, presign(SdkHttpMethod.GET, url, ""))).startsWith("HTTP/1.1 200");
-    assertThat(raw(endpoint, presign(SdkHttpMethod.GET, url + "&x-amz-expected-bucket-owner=1", "")))
+    assertThat(
+            raw(endpoint, presign(SdkHttpMethod.GET, url + "&x-amz-expected-bucket-owner=1", "")))
         .startsWith("HTTP/1.1 403");
   }
 

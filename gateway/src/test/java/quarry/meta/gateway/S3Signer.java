@@ -1,17 +1,10 @@
 package quarry.meta.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
-import static quarry.meta.gateway.ScriptedNode.raw;
-import static quarry.meta.gateway.ScriptedNode.request;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.URL;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -20,9 +13,6 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.AuthLoc
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** Signs with the SDK's signer, for requests that are sent by hand. */
 final class S3Signer {
@@ -35,7 +25,8 @@ final class S3Signer {
   private S3Signer() {}
 
   /** Returns the request's bytes. The host is only named in them: nothing connects to it. */
-  static String sign(SdkHttpMethod method, String address, String body, Framing framing, String... headers)
+  static String sign(
+      SdkHttpMethod method, String address, String body, Framing framing, String... headers)
       throws IOException {
     // The signer leaves a body unsigned only when it expects TLS.
     boolean signBody = framing != Framing.UNSIGNED_CHUNKS;
@@ -56,7 +47,8 @@ final class S3Signer {
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, "anywhere")
                         .putProperty(
-                            AwsV4HttpSigner.CHECKSUM_ALGORITHM, framing == Framing.PLAIN ? null : DefaultChecksumAlgorithm.CRC32)
+                            AwsV4HttpSigner.CHECKSUM_ALGORITHM,
+                            framing == Framing.PLAIN ? null : DefaultChecksumAlgorithm.CRC32)
                         .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, signBody)
                         .putProperty(

@@ -92,7 +92,8 @@ class S3WriteTest extends S3Fixture {
   })
   void encodedMetadataIsStoredAsItsText(String sent, String stored) {
     put(s3, r -> r.metadata(Map.of("a", sent)));
-    assertThat(node.requests.getFirst().getWrite().getPut().getRecord().getUserMetadata(0).getValue())
+    assertThat(
+            node.requests.getFirst().getWrite().getPut().getRecord().getUserMetadata(0).getValue())
         .isEqualTo(stored);
   }
 
@@ -113,7 +114,9 @@ class S3WriteTest extends S3Fixture {
   @Test
   void aThousandKeysFullOfAmpersandsCanBeDeleted() {
     List<String> keys = IntStream.range(0, 1000).mapToObj(i -> i + "&".repeat(200)).toList();
-    deleteAll(keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList());
+    var objects = keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
+    // Quietly, since the SDK reads the reply with the JDK's default limit on entities.
+    s3.deleteObjects(r -> r.bucket(BUCKET).delete(d -> d.objects(objects).quiet(true)));
     assertThat(node.requests.getFirst().getWrite().getBatch().getOpsList())
         .extracting(op -> op.getDelete().getKey().toStringUtf8())
         .isEqualTo(keys);

@@ -113,7 +113,8 @@ final class Certificates {
   /** Returns the names and addresses that a node's certificate is valid for. */
   static List<String> hosts(X509Certificate certificate) {
     try {
-      return Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())
+      return Objects.requireNonNullElse(
+              certificate.getSubjectAlternativeNames(), List.<List<?>>of())
           .stream()
           .map(host -> String.valueOf(host.get(1)))
           .toList();

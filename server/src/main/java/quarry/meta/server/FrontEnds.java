@@ -95,9 +95,20 @@ final class FrontEnds {
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
     ports.open(
-        Ports.S3, http(access, new S3Api(forwarder, credentials, InstantSource.system())::install));
+        Ports.S3,
+        http(
+            access,
+            new S3Api(s3Node(access), forwarder, credentials, InstantSource.system())::install));
     ports.open(Ports.NATIVE, nativePort::install);
     host.start(this::afterPoll, dispatcher::wakeReads);
+  }
+
+  private S3Api.Node s3Node(Access access) {
+    List<String> own = config.ownHosts();
+    return new S3Api.Node(
+        config.id(),
+        () -> Stream.concat(own.stream(), access.hosts().stream()).toList(),
+        host.replica::formatLevel);
   }
 
   private static Consumer<ChannelPipeline> http(Access access, Consumer<ChannelPipeline> api) {

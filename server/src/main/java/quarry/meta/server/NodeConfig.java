@@ -154,7 +154,17 @@ public record NodeConfig(
 
   public NodeConfig withTuning(Tuning other) {
     return new NodeConfig(
-        version, id, role, clusterId, listen, advertise, dataDir, voters, credentials, hosts, other);
+        version,
+        id,
+        role,
+        clusterId,
+        listen,
+        advertise,
+        dataDir,
+        voters,
+        credentials,
+        hosts,
+        other);
   }
 
   /** The names that this file gives the node. */

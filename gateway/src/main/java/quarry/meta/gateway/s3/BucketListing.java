@@ -25,7 +25,8 @@ final class BucketListing {
   BucketListing(Call call) {
     this.call = call;
     this.request = call.request();
-    this.pageSize = Math.min(request.count(Member.MAX_BUCKETS, Limits.PAGE_BUCKETS), Limits.PAGE_BUCKETS);
+    this.pageSize =
+        Math.min(request.count(Member.MAX_BUCKETS, Limits.PAGE_BUCKETS), Limits.PAGE_BUCKETS);
     if (pageSize == 0) {
       throw Refusal.invalidArgument("max-buckets must be at least 1");
     }

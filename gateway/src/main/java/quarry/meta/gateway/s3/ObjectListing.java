@@ -145,7 +145,9 @@ final class ObjectListing {
             ? "</Key><VersionId>null</VersionId><IsLatest>true</IsLatest><LastModified>"
             : "</Key><LastModified>";
     String closing =
-        "</StorageClass>" + (withOwner ? Xml.OWNER : "") + (versions ? "</Version>" : "</Contents>");
+        "</StorageClass>"
+            + (withOwner ? Xml.OWNER : "")
+            + (versions ? "</Version>" : "</Contents>");
     for (ObjectRecord object : page.getObjectsList()) {
       xml.markup(opening).text(shown(object.getKey().toStringUtf8()));
       xml.markup(afterKey).time(object.getModifiedMs());

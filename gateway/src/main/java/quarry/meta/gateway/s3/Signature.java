@@ -63,7 +63,8 @@ record Signature(
       return fromQuery(target);
     }
     throw Refusal.accessDenied(
-        "requests must be signed with Signature V4; boto3 presigns so with signature_version='s3v4'");
+        "requests must be signed with Signature V4; boto3 presigns so with"
+            + " signature_version='s3v4'");
   }
 
   private static Signature fromHeader(String authorization, HttpHeaders headers) {

@@ -38,7 +38,9 @@ final class Writes {
             ? CreateBucket.getDefaultInstance()
             : XmlBody.parse(body, "CreateBucketConfiguration", Writes::readConfiguration);
     FullHttpResponse response = Responses.empty(OK);
-    response.headers().add(HttpHeaderNames.LOCATION, PercentCoding.encodePath('/' + request.bucket()));
+    response
+        .headers()
+        .add(HttpHeaderNames.LOCATION, PercentCoding.encodePath('/' + request.bucket()));
     submit(Write.newBuilder().setCreateBucket(create), response);
   }
 
@@ -107,7 +109,8 @@ final class Writes {
     list.objects().stream()
         .map(DeleteList.Entry::key)
         .distinct()
-        .forEach(key -> batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key)));
+        .forEach(
+            key -> batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key)));
     Xml result = Xml.result("DeleteResult", 0);
     if (!list.quiet()) {
       for (DeleteList.Entry object : list.objects()) {
