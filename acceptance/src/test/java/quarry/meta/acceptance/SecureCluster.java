@@ -24,7 +24,7 @@ import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.Ports;
-import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
@@ -124,7 +124,11 @@ final class SecureCluster implements AutoCloseable {
     PeerHello.Builder peer =
         PeerHello.newBuilder().setClusterId(clusterId).setNodeId(nodeId).setAddress("127.0.0.1:1");
     Hello hello =
-        Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION).setPeer(peer).build();
+        Hello.newBuilder()
+            .setProtocolVersion(FormatLevel.NEWEST)
+            .setNewestLevel(FormatLevel.NEWEST)
+            .setPeer(peer)
+            .build();
     try (Socket socket =
         jdkTls(name).getSocketFactory().createSocket("127.0.0.1", listenerPort())) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
