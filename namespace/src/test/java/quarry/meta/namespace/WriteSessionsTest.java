@@ -12,8 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.CloseSession;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
 /** Who may use a session, and which one goes when there are too many. */
@@ -69,6 +71,19 @@ class WriteSessionsTest {
 
     assertThat(LongStream.of(ids).mapToObj(id -> write("", id, 2)))
         .containsExactly(ErrorCode.OK, ErrorCode.SESSION_EXPIRED, ErrorCode.OK);
+  }
+
+  @Test
+  void onlyItsOwnerClosesASession() {
+    long session = open("ann");
+    Request close =
+        request(Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session)));
+
+    node.write(from("bob", close));
+    assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
+    node.write(from("ann", close));
+    node.flushAndRestart();
+    assertThat(write("ann", session, 2)).isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
 
   private long open(String sender) {

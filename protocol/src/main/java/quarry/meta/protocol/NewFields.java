@@ -56,7 +56,8 @@ public final class NewFields {
           "ReadChanges.after_hash",
           "Request.history_id",
           "Request.caller",
-          "Request.sender");
+          "Request.sender",
+          "Request.decide_by");
 
   /** For each message, the fields that are new or can hold one that is. */
   private static final Map<Descriptor, List<FieldDescriptor>> WATCHED = new HashMap<>();

@@ -46,6 +46,9 @@ public final class Validation {
   private static void envelope(Request request) throws InvalidRequest {
     require(request.getMinIndex() >= 0, "minIndex must be from 0 to 2^63 - 1");
     FieldRules.label("clusterId", request.getClusterId(), Limits.ID_BYTES);
+    if (request.hasDecideBy()) {
+      known(request.getDecideBy());
+    }
     if (request.hasWriteId()) {
       WriteRules.id(known(request.getWriteId()));
     }

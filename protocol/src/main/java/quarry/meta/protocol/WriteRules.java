@@ -28,7 +28,7 @@ final class WriteRules {
 
   static void write(Write write) throws InvalidRequest {
     require(write.getKindCase() != Write.KindCase.KIND_NOT_SET, "The write is of no known kind");
-    if (!write.hasOpenSession()) {
+    if (!write.hasOpenSession() && !write.hasCloseSession()) {
       FieldRules.bucket(write.getBucket());
     }
     switch (write.getKindCase()) {
@@ -41,6 +41,7 @@ final class WriteRules {
               "The bucket's creation time", known(write.getCreateBucket()).getCreatedMs());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
       case OPEN_SESSION -> known(write.getOpenSession());
+      case CLOSE_SESSION -> known(write.getCloseSession());
       default -> {}
     }
   }

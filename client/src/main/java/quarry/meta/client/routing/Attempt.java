@@ -12,6 +12,9 @@ final class Attempt {
   /** Whether its slowness has caused a further attempt. */
   boolean hedged;
 
+  /** Whether it went to a former leader, so that the call has moved on without its answer. */
+  boolean superseded;
+
   // The neighbours in InFlight's order of sending.
   @Nullable Attempt older;
   @Nullable Attempt newer;

@@ -28,8 +28,13 @@ public abstract class Call {
 
   long deadline;
 
-  /** Attempts that await a reply: two while a read is hedged, otherwise at most one. */
+  /** Attempts that await a reply: one, and any hedges or superseded ones. */
   int liveAttempts;
+
+  int supersededAttempts;
+
+  /** Whether it can neither end nor be sent again until its superseded attempts have ended. */
+  boolean awaitsSuperseded;
 
   /** Whether an attempt has ended without the node saying that it did nothing. */
   boolean inDoubt;
@@ -77,6 +82,11 @@ public abstract class Call {
   /** Whether the request changes nothing. */
   public final boolean isRead() {
     return kind == Kind.QUICK_READ || kind == Kind.SLOW_READ;
+  }
+
+  /** Whether it is a write that has happened, or still could, for all that is known. */
+  final boolean mayHappen() {
+    return !isRead() && (inDoubt || liveAttempts > 0);
   }
 
   /** Whether a node that takes long over this call is in trouble. */

@@ -98,6 +98,11 @@ public final class Dispatcher {
   public void close() {
     closed = true;
     readClock();
+    Remote leader = router.leader();
+    Link toLeader = leader == null ? null : leader.firstLink();
+    if (toLeader != null) {
+      router.session.close(toLeader);
+    }
     remotes.all().forEach(remote -> remote.close("the client is closed"));
     router.removeWaiting(call -> true).forEach(call -> giveUp(call, "The client is closed"));
   }
@@ -139,10 +144,17 @@ public final class Dispatcher {
     if (leader != null && !leader.equals(writesGoTo)) {
       writesGoTo = leader;
       inFlight.sentBy(now, each -> each.call.kind == Call.Kind.WRITE).stream()
-          .filter(attempt -> !attempt.link.remote.address.equals(leader))
-          .forEach(attempt -> lose(attempt, "no longer the leader"));
+          .filter(attempt -> !attempt.superseded && !attempt.link.remote.address.equals(leader))
+          .forEach(this::supersede);
     }
     router.drain();
+  }
+
+  /** Sends a write again at once, yet still listens: a refusal spares it from being in doubt. */
+  private void supersede(Attempt attempt) {
+    attempt.superseded = true;
+    attempt.call.supersededAttempts++;
+    retry(attempt.call, attempt.link.remote.address + ": no longer the leader");
   }
 
   private void settle(Attempt attempt) {
@@ -157,12 +169,20 @@ public final class Dispatcher {
   private void lose(Attempt attempt, String reason) {
     settle(attempt);
     attempt.call.inDoubt = !attempt.call.isRead();
-    retry(attempt.call, attempt.link.remote.address + ": " + reason);
+    retryAfter(attempt, attempt.link.remote.address + ": " + reason);
+  }
+
+  private void retryAfter(Attempt ended, String problem) {
+    Call call = ended.call;
+    if (!ended.superseded || (call.awaitsSuperseded && call.liveAttempts == 0)) {
+      call.awaitsSuperseded = false;
+      retry(call, problem);
+    }
   }
 
   private void retry(Call call, String problem) {
     call.lastProblem = problem;
-    if (call.done || call.liveAttempts > 0) {
+    if (call.done || call.liveAttempts > call.supersededAttempts) {
       return;
     }
     if (closed || !call.retry || (call.kind == Call.Kind.ADMIN && call.inDoubt)) {
@@ -178,7 +198,14 @@ public final class Dispatcher {
     Call call = attempt.call;
     Remote remote = attempt.link.remote;
     settle(attempt);
-    switch (Verdict.of(call, reply.getError())) {
+    router.leaderClock.onReply(reply, now);
+    Verdict verdict = Verdict.of(call, reply);
+    if (attempt.superseded && !Verdict.isDecided(reply.getError())) {
+      call.inDoubt |= verdict == Verdict.DOUBTFUL || verdict == Verdict.UNKNOWABLE;
+      retryAfter(attempt, describe(remote, reply));
+      return;
+    }
+    switch (verdict) {
       case ANSWER -> {
         if (call.isPrompt()) {
           remote.onServed(now);
@@ -197,6 +224,14 @@ public final class Dispatcher {
         call.inDoubt = true;
         onRefused(call, remote, reply);
       }
+      case TOO_LATE -> {
+        if (router.leaderClock.leavesTimeFor(call)) {
+          retry(call, describe(remote, reply));
+        } else {
+          giveUp(call, describe(remote, reply));
+        }
+      }
+      case TOO_EARLY_TO_TELL -> call.awaitsSuperseded = true;
       case NEW_SESSION -> {
         router.session.onExpired(call);
         router.session.unstamp(call);
@@ -225,12 +260,18 @@ public final class Dispatcher {
     return reply.getMessage().isEmpty() ? reply.getError().name() : reply.getMessage();
   }
 
-  private static void timeOut(Call call, String problem) {
+  private void timeOut(Call call, String problem) {
     giveUp(call, "Gave up after " + call.timeoutNanos / 1_000_000 + " ms; " + problem);
   }
 
-  private static void giveUp(Call call, String why) {
-    call.finish(Verdict.giveUp(call, why), "");
+  /** An attempt with a {@code decide_by} may still be decided until the call's deadline. */
+  private void giveUp(Call call, String why) {
+    if (call.request.hasDecideBy() && call.mayHappen() && !closed && now - call.deadline < 0) {
+      call.lastProblem = why;
+      router.hold(call);
+    } else {
+      call.finish(Verdict.giveUp(call, why), "");
+    }
   }
 
   private final class LinkEvents implements Link.Observer {

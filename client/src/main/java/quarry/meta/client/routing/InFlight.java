@@ -62,6 +62,7 @@ final class InFlight {
     attempt.older = null;
     attempt.newer = null;
     attempt.call.liveAttempts--;
+    attempt.call.supersededAttempts -= attempt.superseded ? 1 : 0;
   }
 
   /** Returns the matching attempts sent up to the given time, oldest first. */

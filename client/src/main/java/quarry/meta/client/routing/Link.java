@@ -26,8 +26,8 @@ final class Link implements Network.Events {
   /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
   private static final long DEAD_AFTER_NANOS = MILLISECONDS.toNanos(3000);
 
-  /** No attempt has this id, so the answer is only a sign of life. */
-  private static final long PING_ID = 0;
+  /** No attempt has this id, so an answer to it is only a sign of life. */
+  private static final long UNHEEDED_ID = 0;
 
   private static final Request PING =
       Request.newBuilder().setDiscover(Discover.newBuilder().setPing(true)).build();
@@ -67,6 +67,10 @@ final class Link implements Network.Events {
     connection.send(attempt.id, attempt.call.request);
   }
 
+  void sendUnheeded(Request request) {
+    connection.send(UNHEEDED_ID, request);
+  }
+
   /** An attempt was answered or given up. */
   void settle() {
     owed--;
@@ -96,7 +100,7 @@ final class Link implements Network.Events {
     if (open && !probing && owed > 0 && now - quietSince > nanos) {
       probing = true;
       probedAt = now;
-      connection.send(PING_ID, PING);
+      sendUnheeded(PING);
     }
     return open && probing;
   }

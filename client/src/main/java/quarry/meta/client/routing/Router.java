@@ -14,6 +14,7 @@ final class Router {
   final WriteSession session;
   final Balancer balancer;
   final Deadlines deadlines;
+  final LeaderClock leaderClock = new LeaderClock();
 
   private final Remotes remotes;
   private final InFlight inFlight;
@@ -22,7 +23,8 @@ final class Router {
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
   private final ArrayDeque<Call> writes = new ArrayDeque<>();
   private final ArrayDeque<Call> others = new ArrayDeque<>();
-  private final List<ArrayDeque<Call>> queues = List.of(others, writes, reads);
+  private final ArrayDeque<Call> held = new ArrayDeque<>();
+  private final List<ArrayDeque<Call>> queues = List.of(others, writes, reads, held);
 
   /** The time of the input being handled. */
   private long now;
@@ -61,6 +63,12 @@ final class Router {
     }
   }
 
+  /** Keeps a call until its deadline, without sending it again. */
+  void hold(Call call) {
+    held.add(call);
+    deadlines.add(call);
+  }
+
   /** Sends the waiting calls that now can be. */
   void drain() {
     for (int left = others.size(); left > 0; left--) {
@@ -94,6 +102,9 @@ final class Router {
   void send(Call call, Link link) {
     if (call.isPrompt()) {
       link.remote.onSent(call, now);
+    }
+    if (call.request.hasDecideBy()) {
+      call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }
     link.send(inFlight.add(call, link, now));
   }
@@ -142,6 +153,9 @@ final class Router {
 
   /** Returns false if the call must wait. */
   private boolean trySend(Call call) {
+    if (call.done) {
+      return true;
+    }
     Link link;
     if (call.node != null) {
       link = linkTo(remotes.get(call.node, now), call.retry);

@@ -1,6 +1,7 @@
 package quarry.meta.client.routing;
 
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -15,33 +16,54 @@ enum Verdict {
   REFUSED,
   /** The attempt may have happened; another under the same id will tell. */
   DOUBTFUL,
+  /** The attempt came after its {@code decide_by}, which was based on an old reading. */
+  TOO_LATE,
+  /** The attempt did nothing. What that means depends on superseded ones, which have yet to end. */
+  TOO_EARLY_TO_TELL,
   /** No attempt has happened, and the next needs a new session. */
   NEW_SESSION,
   /** The write may have happened, and no further attempt can tell. */
   UNKNOWABLE;
 
-  static Verdict of(Call call, ErrorCode code) {
-    return switch (code) {
-      case UNAVAILABLE, NOT_LEADER -> REFUSED;
+  /** Judges the reply to an attempt that no longer counts as live. */
+  static Verdict of(Call call, Reply reply) {
+    if (isDecided(reply.getError())) {
+      return ANSWER;
+    }
+    return switch (reply.getError()) {
+      case UNAVAILABLE, NOT_LEADER -> reply.getCause() == Cause.TOO_LATE ? TOO_LATE : REFUSED;
       case OUTCOME_UNKNOWN -> DOUBTFUL;
-      // Decided in the log and remembered, so the same for every attempt.
+      case SESSION_EXPIRED -> unlessInDoubt(call, call.stamped ? NEW_SESSION : ANSWER);
+      case INTERNAL, UNRECOGNIZED -> call.isRead() ? ANSWER : UNKNOWABLE;
+      // These speak only of this attempt: rights, for one, may have changed since an earlier one.
+      default -> unlessInDoubt(call, ANSWER);
+    };
+  }
+
+  /** Whether a write's outcome is logged and remembered, and so the same for every attempt. */
+  static boolean isDecided(ErrorCode code) {
+    return switch (code) {
       case OK,
           NO_SUCH_KEY,
           NO_SUCH_BUCKET,
           BUCKET_ALREADY_EXISTS,
           BUCKET_NOT_EMPTY,
           PRECONDITION_FAILED ->
-          ANSWER;
-      case SESSION_EXPIRED -> call.inDoubt ? UNKNOWABLE : call.stamped ? NEW_SESSION : ANSWER;
-      case INTERNAL, UNRECOGNIZED -> call.isRead() ? ANSWER : UNKNOWABLE;
-      // These speak only of this attempt: rights, for one, may have changed since an earlier one.
-      default -> call.inDoubt ? UNKNOWABLE : ANSWER;
+          true;
+      default -> false;
     };
+  }
+
+  private static Verdict unlessInDoubt(Call call, Verdict verdict) {
+    if (call.inDoubt) {
+      return UNKNOWABLE;
+    }
+    return call.mayHappen() ? TOO_EARLY_TO_TELL : verdict;
   }
 
   /** The reply for a call that ends without an answer. */
   static Reply giveUp(Call call, String why) {
-    if (!call.isRead() && (call.inDoubt || call.liveAttempts > 0)) {
+    if (call.mayHappen()) {
       return Replies.error(
           ErrorCode.OUTCOME_UNKNOWN, "The change may or may not have been made. " + why);
     }

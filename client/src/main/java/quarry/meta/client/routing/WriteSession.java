@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.CloseSession;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenSession;
 import quarry.meta.protocol.wire.Reply;
@@ -56,7 +57,8 @@ final class WriteSession {
   static boolean needsId(Call call) {
     return call.kind == Call.Kind.WRITE
         && !call.request.hasWriteId()
-        && !call.request.getWrite().hasOpenSession();
+        && !call.request.getWrite().hasOpenSession()
+        && !call.request.getWrite().hasCloseSession();
   }
 
   /** Gives the write an id, or returns false while the session is being opened or is full. */
@@ -100,6 +102,15 @@ final class WriteSession {
   void unstamp(Call call) {
     call.request = call.request.toBuilder().clearWriteId().build();
     call.stamped = false;
+  }
+
+  /** Asks the leader to free the session. If that goes unheard, it expires once idle. */
+  void close(Link toLeader) {
+    if (session != 0) {
+      Write.Builder close =
+          Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
+      toLeader.sendUnheeded(Request.newBuilder().setWrite(close).build());
+    }
   }
 
   private void open() {

@@ -156,10 +156,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void close() {
     closed = true;
-    if (pending != null) {
-      pending.release();
-      pending = null;
-    }
+    flush();
     if (channel != null) {
       channel.close();
     }

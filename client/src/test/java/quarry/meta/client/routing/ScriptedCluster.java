@@ -76,6 +76,10 @@ final class ScriptedCluster implements Network {
             ? sessionDenial
             : Replies.ok(1, WriteResult.newBuilder().setSession(++sessions).build());
       }
+      if (request.getWrite().hasCloseSession()) {
+        closedSessions.add(request.getWrite().getCloseSession().getSession());
+        return Replies.ok(1);
+      }
       writes.add(request);
       return script.apply(request);
     }
@@ -109,6 +113,7 @@ final class ScriptedCluster implements Network {
 
   final Map<String, Node> nodes = new LinkedHashMap<>();
   final Dispatcher dispatcher;
+  final List<Long> closedSessions = new ArrayList<>();
   @Nullable Reply sessionDenial;
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
   private String leader = "v1";

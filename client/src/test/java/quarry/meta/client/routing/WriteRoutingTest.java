@@ -17,8 +17,11 @@ import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
@@ -26,6 +29,9 @@ import quarry.meta.protocol.wire.WriteId;
 class WriteRoutingTest {
   private static final Request WRITE =
       Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+
+  private static final Request BOUNDED_WRITE =
+      WRITE.toBuilder().setDecideBy(LeaderTime.getDefaultInstance()).build();
 
   private final ScriptedCluster cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("l1")));
   private final Node first = cluster.node("v1");
@@ -109,11 +115,7 @@ class WriteRoutingTest {
 
   @Test
   void expiredSessionIsReplacedUnseenIfNothingIsInDoubt() {
-    first.script =
-        request ->
-            request.getWriteId().getSession() == 1
-                ? Replies.error(SESSION_EXPIRED, "")
-                : Replies.ok(5);
+    expireFirstSessionAt(first);
     assertThat(cluster.stream(WRITE, 1, 10)).allMatch(write -> write.code() == OK);
     assertThat(first.writes.stream().map(Request::getWriteId).filter(id -> id.getSession() == 2))
         .extracting(WriteId::getSequence)
@@ -159,6 +161,91 @@ class WriteRoutingTest {
     cluster.dispatcher.close();
     assertThat(sent.code()).isEqualTo(OUTCOME_UNKNOWN);
     assertThat(unsent.code()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  void closingFreesTheSession() {
+    cluster.dispatcher.close();
+
+    assertThat(cluster.closedSessions).containsExactly(1L);
+  }
+
+  /** The former leader's refusals come slowly, and the new leader's first. */
+  @Test
+  void pipelinedWritesThatAFormerLeaderRefusedAreNotInDoubt() {
+    expireFirstSessionAt(second);
+    first.answersAtOnce = 1;
+    cluster.elect("v2");
+
+    assertThat(cluster.stream(WRITE, 1, 200)).allMatch(write -> write.code() == OK);
+    assertThat(second.writes.stream().filter(write -> write.getWriteId().getSession() == 2))
+        .hasSize(200);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OK", "OUTCOME_UNKNOWN"})
+  void aFormerLeadersLateAnswerIsHeededBeforeANewSessionIsTried(ErrorCode late) {
+    expireFirstSessionAt(second);
+    first.script = request -> Replies.error(late, "");
+    first.answersAtOnce = 0;
+    Result write = cluster.start(WRITE);
+    cluster.elect("v2");
+    cluster.run(1000);
+    first.answersAtOnce = 100;
+
+    assertThat(cluster.finish(write).code()).isEqualTo(late);
+    assertThat(second.writes).containsOnly(first.writes.get(0));
+  }
+
+  @Test
+  void aBoundLiesBeforeTheDeadlineOnTheLeadersClock() {
+    LeaderTime reading = LeaderTime.newBuilder().setClock(7).setNanos(1_000_000_000_000L).build();
+    first.script =
+        request -> request.getDecideBy().getClock() == 7 ? Replies.ok(5) : tooLate(reading);
+
+    Result write = cluster.call(BOUNDED_WRITE);
+
+    assertThat(write.code()).isEqualTo(OK);
+    assertThat(write.tookMs).isEqualTo(2);
+    // Of the 4,999 ms that were left: less a tenth, and a second.
+    assertThat(first.writes.get(1).getDecideBy().getNanos() - reading.getNanos())
+        .isEqualTo(3_499_100_000L);
+  }
+
+  @Test
+  void aBoundedWriteThatIsAlwaysLateIsUnavailable() {
+    first.script = request -> tooLate(LeaderTime.newBuilder().setClock(7).build());
+    first.answersEveryMs = 500;
+
+    assertThat(cluster.call(BOUNDED_WRITE).code()).isEqualTo(UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION_EXPIRED", "ACCESS_DENIED", "INTERNAL"})
+  void aBoundedWriteIsNotCalledUnknownBeforeItsDeadline(ErrorCode refusal) {
+    first.script = request -> null;
+    Result write = cluster.start(BOUNDED_WRITE);
+    first.kill();
+    second.script = request -> Replies.error(refusal, "no");
+    cluster.elect("v2");
+
+    assertThat(cluster.finish(write).code()).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(write.tookMs).isGreaterThanOrEqualTo(ScriptedCluster.TIMEOUT_MS);
+  }
+
+  private static Reply tooLate(LeaderTime reading) {
+    return Replies.unavailable("").toBuilder()
+        .setCause(Cause.TOO_LATE)
+        .setLeaderTime(reading)
+        .build();
+  }
+
+  private static void expireFirstSessionAt(Node node) {
+    node.script =
+        request ->
+            request.getWriteId().getSession() == 1
+                ? Replies.error(SESSION_EXPIRED, "")
+                : Replies.ok(5);
   }
 
   private Result startAndLose() {

@@ -182,7 +182,7 @@ public final class Attempt {
   }
 
   private static RowKey[] keysOf(Write write) {
-    if (write.getBucket().isEmpty() || write.hasOpenSession()) {
+    if (write.getBucket().isEmpty() || write.hasOpenSession() || write.hasCloseSession()) {
       return new RowKey[0];
     }
     List<ByteString> names = objectNames(write);
@@ -204,7 +204,7 @@ public final class Attempt {
           write.getBatch().getOpsList().stream()
               .map(op -> op.hasPut() ? op.getPut().getRecord().getKey() : op.getDelete().getKey())
               .toList();
-      case CREATE_BUCKET, DELETE_BUCKET, OPEN_SESSION, KIND_NOT_SET -> List.of();
+      case CREATE_BUCKET, DELETE_BUCKET, OPEN_SESSION, CLOSE_SESSION, KIND_NOT_SET -> List.of();
     };
   }
 }

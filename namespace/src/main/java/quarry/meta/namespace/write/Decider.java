@@ -5,8 +5,10 @@ import quarry.meta.namespace.state.Answer;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 
 /** Settles each attempt of one epoch in turn: as a retry, as a refusal, or as a new write. */
 final class Decider {
@@ -15,13 +17,26 @@ final class Decider {
           Replies.error(
               ErrorCode.UPGRADE_REQUIRED, "this needs format level 2; run 'quarry-meta upgrade'"));
 
+  private static final Draft.Result TOO_LATE =
+      WriteReplies.of(
+          Replies.unavailable("the write reached the leader too late").toBuilder()
+              .setCause(Cause.TOO_LATE)
+              .build());
+
   private final PipelineHost host;
+  private final DeadlineClock deadlines;
   private final PendingRows pending;
   private final LeaderSessions sessions;
   private final LeaderSettings settings;
 
-  Decider(AppliedState.Handover start, PendingRows pending, PipelineHost host, WriteLimits limits) {
+  Decider(
+      long epoch,
+      AppliedState.Handover start,
+      PendingRows pending,
+      PipelineHost host,
+      WriteLimits limits) {
     this.host = host;
+    this.deadlines = new DeadlineClock(epoch, host);
     this.pending = pending;
     this.sessions = new LeaderSessions(start.sessions(), limits, host.nanoTime());
     this.settings = new LeaderSettings(start.settings());
@@ -33,34 +48,53 @@ final class Decider {
 
   /** Adds to the draft whatever the attempt changes. */
   Draft.Result decide(Attempt attempt, Draft draft) {
-    boolean isSecondLevel = host.formatLevel() >= FormatLevel.SECOND;
+    Draft.Result result = decide(attempt, draft, host.formatLevel() >= FormatLevel.SECOND);
+    return attempt.request.hasDecideBy()
+        ? index -> result.at(index).toBuilder().setLeaderTime(deadlines.now()).build()
+        : result;
+  }
+
+  private Draft.Result decide(Attempt attempt, Draft draft, boolean isSecondLevel) {
+    Request request = attempt.request;
     if (attempt.edit != null) {
       return isSecondLevel
           ? WriteReplies.of(settings.edit(attempt.edit, draft))
           : NEEDS_SECOND_LEVEL;
     }
-    return WriteReplies.of(attempt.kind(), answer(attempt, draft, isSecondLevel));
+    if (request.getWrite().hasOpenSession() || request.getWrite().hasCloseSession()) {
+      Outcome outcome = openOrClose(request, draft, isSecondLevel);
+      return WriteReplies.of(attempt.kind(), new Answer(0, outcome, 0));
+    }
+    // A retry is answered even if it is late: the first attempt was not.
+    Answer earlier =
+        request.hasWriteId() ? sessions.screen(request.getWriteId(), request.getSender()) : null;
+    if (earlier != null) {
+      return WriteReplies.of(attempt.kind(), earlier);
+    }
+    if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
+      return TOO_LATE;
+    }
+    return decideNew(attempt, draft, isSecondLevel);
   }
 
-  private Answer answer(Attempt attempt, Draft draft, boolean isSecondLevel) {
+  private Outcome openOrClose(Request request, Draft draft, boolean isSecondLevel) {
+    Write write = request.getWrite();
+    if (write.hasCloseSession()) {
+      return sessions.close(write.getCloseSession().getSession(), request.getSender(), draft);
+    }
+    Outcome opened = sessions.open(draft);
+    sessions.claim(opened.number(), request.getSender(), draft, isSecondLevel);
+    return opened;
+  }
+
+  private Draft.Result decideNew(Attempt attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
-    if (request.getWrite().hasOpenSession()) {
-      Outcome opened = sessions.open(draft);
-      sessions.claim(opened.number(), request.getSender(), draft, isSecondLevel);
-      return new Answer(0, opened, 0);
-    }
-    if (request.hasWriteId()) {
-      Answer earlier = sessions.screen(request.getWriteId(), request.getSender());
-      if (earlier != null) {
-        return earlier;
-      }
-      sessions.claim(request.getWriteId().getSession(), request.getSender(), draft, isSecondLevel);
-    }
     Outcome outcome = new Decision(attempt, pending, draft).decide();
     Answer answer = new Answer(request.getWriteId().getSequence(), outcome, 0);
     if (request.hasWriteId()) {
+      sessions.claim(request.getWriteId().getSession(), request.getSender(), draft, isSecondLevel);
       sessions.remember(request.getWriteId(), answer, draft);
     }
-    return answer;
+    return WriteReplies.of(attempt.kind(), answer);
   }
 }

@@ -42,7 +42,8 @@ final class Decision {
       case RENAME -> rename(write.getRename());
       case BATCH -> batch(write.getBatch().getOpsList());
       case DELETE_BUCKET -> deleteBucket();
-      case CREATE_BUCKET, OPEN_SESSION, KIND_NOT_SET -> Outcome.refused(ErrorCode.INVALID_ARGUMENT);
+      case CREATE_BUCKET, OPEN_SESSION, CLOSE_SESSION, KIND_NOT_SET ->
+          Outcome.refused(ErrorCode.INVALID_ARGUMENT);
     };
   }
 

@@ -43,7 +43,7 @@ public final class Epoch {
     this.limits = limits;
     AppliedState.Handover handover = state.handover();
     this.totals = handover.totals();
-    this.decider = new Decider(handover, pending, host, limits);
+    this.decider = new Decider(number, handover, pending, host, limits);
   }
 
   public void submit(Attempt attempt) {

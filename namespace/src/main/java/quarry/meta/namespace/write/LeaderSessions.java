@@ -62,6 +62,14 @@ final class LeaderSessions {
     return new Outcome(ErrorCode.OK, id, draft.timeMs());
   }
 
+  /** Succeeds whether or not the sender has such a session. */
+  Outcome close(long id, String sender, Draft draft) {
+    if (find(id, sender) != null) {
+      expire(id, draft);
+    }
+    return new Outcome(ErrorCode.OK, 0, draft.timeMs());
+  }
+
   /** Gives an open session that has no owner to the credential that is using it, if any. */
   void claim(long id, String sender, Draft draft, boolean mayLog) {
     if (sender.isEmpty() || !requireNonNull(table.get(id)).owner().isEmpty()) {
