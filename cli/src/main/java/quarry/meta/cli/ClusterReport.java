@@ -50,6 +50,9 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     if (!isAvailable()) {
       advice.add(whyStuck());
     }
+    if (!listeners().isEmpty() && listeners().stream().noneMatch(Survey.Node::isReady)) {
+      advice.add("No listener is ready, so the voters may have to answer every read.");
+    }
     for (Survey.Node node : nodes) {
       if (node.status() == null) {
         advice.add(node.id() + " does not answer (" + node.problem() + ")." + remedy(node));
@@ -91,7 +94,9 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
   }
 
   private static String remedy(Survey.Node node) {
-    return node.voter() ? " Start or repair it, or use 'voter replace'." : "";
+    return node.voter()
+        ? " Start or repair it, or use 'voter replace'."
+        : " Start it, unless it was retired.";
   }
 
   private boolean counts(Survey.Node voter) {

@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -51,7 +52,11 @@ final class Failures {
     }
     line.getErr().println("quarry-meta: " + message);
     if (line.getParseResult().hasMatchedOption("--json")) {
-      line.getOut().println(Output.object().put("error", name).put("message", message));
+      ObjectNode json = Output.object().put("error", name).put("message", message);
+      if (failure instanceof QuarryException refused && refused.index() != 0) {
+        json.put("index", refused.index());
+      }
+      line.getOut().println(json);
     }
     return code;
   }

@@ -9,6 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.BucketInfo;
+import quarry.meta.client.Indexed;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.Listing;
@@ -51,7 +52,10 @@ final class ListCommand extends ClientCommand {
     Session session = freshness.apply(client);
     try (Snapshot snapshot = pinned ? session.snapshot() : null) {
       if (target == null) {
-        printBuckets(snapshot == null ? session.listBuckets("") : snapshot.listBuckets(""));
+        printBuckets(
+            snapshot == null
+                ? session.listBucketsWithIndex("")
+                : new Indexed<>(snapshot.index(), snapshot.listBuckets("")));
       } else {
         ListQuery query = query(ObjectPath.prefix(target));
         printPages(snapshot == null ? session.listAll(query) : snapshot.listAll(query));
@@ -68,8 +72,8 @@ final class ListCommand extends ClientCommand {
         .maxKeys((int) Math.min(remaining, Limits.PAGE_KEYS));
   }
 
-  private void printBuckets(List<BucketInfo> buckets) {
-    buckets.stream()
+  private void printBuckets(Indexed<List<BucketInfo>> buckets) {
+    buckets.value().stream()
         .filter(bucket -> bucket.name().compareTo(startAfter) > 0)
         .limit(remaining)
         .forEach(
@@ -79,7 +83,8 @@ final class ListCommand extends ClientCommand {
                     () ->
                         Output.object()
                             .put("name", bucket.name())
-                            .put("createdMs", bucket.created().toEpochMilli())));
+                            .put("createdMs", bucket.created().toEpochMilli())
+                            .put("index", buckets.index())));
   }
 
   private void printPages(Listing listing) {

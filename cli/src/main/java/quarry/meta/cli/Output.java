@@ -34,6 +34,15 @@ final class Output {
     out().append(json ? asJson.get().toString() : text.get()).append('\n');
   }
 
+  /** Prints a line that is no result, and so as text goes to standard error. */
+  void printAside(String text, Supplier<ObjectNode> asJson) {
+    if (json) {
+      out().append(asJson.get().toString()).append('\n');
+    } else {
+      err().println(text);
+    }
+  }
+
   /** Prints what a write did, such as "Created logs". */
   void printReceipt(String done, Receipt receipt) {
     print(

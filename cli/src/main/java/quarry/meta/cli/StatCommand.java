@@ -29,7 +29,12 @@ final class StatCommand extends ClientCommand {
             .orElseThrow(
                 () ->
                     QuarryException.of(
-                        Replies.error(ErrorCode.NO_SUCH_KEY, path + " does not exist")));
+                        Replies.error(
+                                ErrorCode.NO_SUCH_KEY,
+                                path + " does not exist at index " + found.index())
+                            .toBuilder()
+                            .setIndex(found.index())
+                            .build()));
     output.print(
         () -> describe(object, found.index()),
         () -> Output.object().put("index", found.index()).set("object", ObjectJson.of(object)));

@@ -31,6 +31,7 @@ final class StatusCommand extends ClientCommand {
     ObjectNode json =
         Output.object()
             .put("clusterId", report.authority().getClusterId())
+            .put("historyId", report.authority().getHistoryId())
             .put("available", report.isAvailable())
             .put("leader", report.leader().orElse(null))
             .put("term", report.authority().getTerm())

@@ -48,7 +48,11 @@ final class StatusText {
             "Voters",
             report.voters().size()
                 + (tolerance < 0 ? "; no quorum" : "; " + tolerance + " more may fail"))
-        .row("Listeners", ready + " of " + report.listeners().size() + " ready")
+        .row(
+            "Listeners",
+            report.listeners().isEmpty()
+                ? "none is connected, so the voters answer every read"
+                : ready + " of " + report.listeners().size() + " ready")
         .toString();
   }
 

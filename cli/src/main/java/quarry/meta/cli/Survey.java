@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,7 +59,11 @@ final class Survey {
       askAll(authority().getVotersList().stream().map(VoterStatus::getAddress).toList(), true);
     }
     Map<String, String> listeners = listenerAddresses();
+    Map<String, String> missing = missingListeners(listeners);
     askAll(listeners.values(), false);
+    // Those that are alive can say what is wrong, but each dead one may cost a timeout.
+    askAll(missing.values().stream().limit(ASKED_AT_ONCE).toList(), false);
+    listeners.putAll(missing);
 
     List<Node> nodes = new ArrayList<>();
     authority().getVotersList().forEach(v -> nodes.add(node(v.getId(), v.getAddress(), true)));
@@ -108,12 +113,26 @@ final class Survey {
     return addresses;
   }
 
+  private Map<String, String> missingListeners(Map<String, String> present) {
+    Map<String, String> missing = new TreeMap<>();
+    for (NodeStatus status : answers.values()) {
+      status
+          .getMissingListenersList()
+          .forEach(each -> missing.put(each.getId(), each.getAddress()));
+    }
+    missing.keySet().removeAll(present.keySet());
+    missing.values().removeAll(Set.copyOf(present.values()));
+    return missing;
+  }
+
   private Node node(String id, String address, boolean voter) {
     NodeStatus status = answers.get(id);
     String problem =
         status != null
             ? status.getProblem()
-            : failures.getOrDefault(address, "another node answers at " + address);
+            : failures.getOrDefault(
+                address,
+                asked.containsKey(address) ? "another node answers at " + address : "not asked");
     return new Node(id, address, voter, status, problem);
   }
 }

@@ -19,13 +19,16 @@ import quarry.meta.protocol.wire.ChangeEntry;
 final class WatchCommand extends ClientCommand {
   private static final Duration POLL = Duration.ofSeconds(1);
 
+  /** How often a filter that passes over every change shows how far it has got. */
+  private static final Duration QUIET = Duration.ofSeconds(2);
+
   @Parameters(arity = "0..1", paramLabel = "BUCKET[/PREFIX]", description = "Default: everything.")
   private String target = "";
 
   @Option(
       names = "--after",
       paramLabel = "INDEX|CURSOR",
-      description = "Begin behind this log index or cursor. Default: now.")
+      description = "Begin behind this cursor, or this whole log entry. Default: now.")
   private @Nullable String after;
 
   @Option(
@@ -37,28 +40,42 @@ final class WatchCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) {
     ObjectPath filter = ObjectPath.prefix(target);
-    Cursor start = start(client);
-    output.err().println("Watching after " + start.token());
-    ChangeStream stream = client.changesAfter(start);
+    WatchPosition position = start(client);
+    output.err().println("Watching after " + position.token());
+    ChangeStream stream = client.changesAfter(position.cursor());
+    long shownNanos = System.nanoTime();
+    boolean passedOver = false;
     while (remaining > 0 && output.isOpen()) {
       for (ChangeEntry entry : next(stream)) {
-        if (remaining > 0) {
-          entry.getChangesList().stream()
-              .filter(change -> matches(filter, change))
-              .forEach(change -> print(new Cursor(start.clusterId(), entry.getIndex()), change));
+        if (remaining <= 0) {
+          break;
         }
+        for (int i = position.changesSeen(); i < entry.getChangesCount(); i++) {
+          position = position.next(entry, stream.cursorAfter(entry));
+          passedOver = !matches(filter, entry.getChanges(i));
+          if (!passedOver) {
+            print(entry.getIndex(), position, entry.getChanges(i));
+            shownNanos = System.nanoTime();
+          }
+        }
+        position = new WatchPosition(stream.cursorAfter(entry), 0);
+      }
+      // Or the last cursor that was shown would in time fall out of the log.
+      if (passedOver && remaining > 0 && System.nanoTime() - shownNanos >= QUIET.toNanos()) {
+        printProgress(position);
+        shownNanos = System.nanoTime();
+        passedOver = false;
       }
     }
     return ExitCode.OK;
   }
 
-  private Cursor start(QuarryClient client) {
-    if (after == null) {
-      return new Cursor(client.clusterId(), client.readIndex());
+  private WatchPosition start(QuarryClient client) {
+    if (after != null && !after.matches("[0-9]{1,18}")) {
+      return WatchPosition.parse(after);
     }
-    return after.matches("[0-9]{1,18}")
-        ? new Cursor(client.clusterId(), Long.parseLong(after))
-        : Cursor.parse(after);
+    long index = after == null ? client.readIndex() : Long.parseLong(after);
+    return new WatchPosition(new Cursor(client.clusterId(), client.historyId(), index, 0), 0);
   }
 
   /** An outage only delays a watch, since its cursor has not moved. */
@@ -76,22 +93,28 @@ final class WatchCommand extends ClientCommand {
         && change.getKey().toStringUtf8().startsWith(filter.key());
   }
 
-  private void print(Cursor cursor, Change change) {
+  private void printProgress(WatchPosition position) {
+    output.printAside(
+        "Watching after " + position.token(),
+        () -> json(position.cursor().index(), position, "progress"));
+  }
+
+  private void print(long index, WatchPosition position, Change change) {
     remaining--;
     ObjectPath path = new ObjectPath(change.getBucket(), change.getKey().toStringUtf8());
     String size = change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
     output.print(
-        () -> "%d  %-13s  %s%s".formatted(cursor.index(), kind(change), path, size),
-        () -> json(cursor, path, change));
+        () -> "%d  %-13s  %s%s".formatted(index, kind(change), path, size),
+        () -> json(index, position, path, change));
   }
 
-  private static ObjectNode json(Cursor cursor, ObjectPath path, Change change) {
-    ObjectNode json =
-        Output.object()
-            .put("index", cursor.index())
-            .put("cursor", cursor.token())
-            .put("kind", kind(change))
-            .put("bucket", path.bucket());
+  private static ObjectNode json(long index, WatchPosition position, String kind) {
+    return Output.object().put("index", index).put("cursor", position.token()).put("kind", kind);
+  }
+
+  private static ObjectNode json(
+      long index, WatchPosition position, ObjectPath path, Change change) {
+    ObjectNode json = json(index, position, kind(change)).put("bucket", path.bucket());
     if (change.getKind() == Change.Kind.OBJECT) {
       json.put("key", path.key());
     }

@@ -30,6 +30,11 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public boolean holdsOtherHistory() {
+    return parts().checks().isDiverged() || (parts().fence().isFencedOut() && !gate().isServing());
+  }
+
+  @Override
   public ReplicaStatus status() {
     return parts().status();
   }

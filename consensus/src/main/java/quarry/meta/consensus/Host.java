@@ -14,4 +14,8 @@ public record Host(
     Log log,
     StateMachine stateMachine,
     Snapshots snapshots,
-    ReplicaEvents events) {}
+    ReplicaEvents events) {
+  Host withTransport(Transport other) {
+    return new Host(clock, random, other, log, stateMachine, snapshots, events);
+  }
+}

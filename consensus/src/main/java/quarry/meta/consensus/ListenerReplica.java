@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import java.util.concurrent.TimeUnit;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
@@ -12,6 +13,9 @@ import quarry.meta.consensus.wire.PeerMessage;
  * committed entries. No voter ever waits for it.
  */
 public final class ListenerReplica extends AbstractReplica {
+  /** The host still has waits to end after each poll. */
+  private static final long DIVERGED_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Host host;
   private final Applier applier;
   private final ReplicaParts parts;
@@ -33,7 +37,9 @@ public final class ListenerReplica extends AbstractReplica {
 
   @Override
   public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
-    parts.onMessage(from, fromVoter, message);
+    if (!parts.checks().isDiverged() && parts.fence().admits(from, fromVoter, message)) {
+      parts.onMessage(from, fromVoter, message);
+    }
   }
 
   @Override
@@ -45,6 +51,10 @@ public final class ListenerReplica extends AbstractReplica {
   public long poll() {
     RelayTree tree = parts.tree();
     ReadChecks checks = parts.checks();
+    if (checks.isDiverged()) {
+      // It neither feeds its history to others nor gives up its data, which may be the last copy.
+      return host.clock().nanos() + DIVERGED_POLL_NANOS;
+    }
     if (tree.parent() != null) {
       route = tree.checkRoute();
       checks.keepApart(tree.checkGapNanos());

@@ -26,8 +26,11 @@ public interface Log {
   /** The membership entries held, oldest first, without reading the disk. */
   List<Entry> membershipEntries();
 
-  /** Adds the entry that follows the last one. */
+  /** Adds the entry that follows the last one. Never waits for the disk. */
   void append(Entry entry);
+
+  /** Whether so much waits for the disk that the replica must stop taking in more. */
+  boolean isBackedUp();
 
   /** Drops the entries after an index, which is not below the base. */
   void truncateAfter(long index);

@@ -38,6 +38,9 @@ public interface Replica {
   /** The cluster's format level, as of the last entry applied. Safe on any thread. */
   int formatLevel();
 
+  /** Whether this replica has found that the voters have another history than its own. */
+  boolean holdsOtherHistory();
+
   ReplicaStatus status();
 
   /** The leader, as far as this node has heard. Cheap enough to ask after every poll. */

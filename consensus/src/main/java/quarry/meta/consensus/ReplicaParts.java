@@ -22,6 +22,7 @@ final class ReplicaParts {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaParts.class);
 
   private final ReplicaSettings settings;
+  private final HistoryFence fence;
   private final Host host;
   private final Progress progress;
   private final KnownVoters voters;
@@ -38,13 +39,14 @@ final class ReplicaParts {
 
   ReplicaParts(
       ReplicaSettings settings,
-      Host host,
+      Host ports,
       Applier applier,
       KnownVoters voters,
       Progress progress,
       Witness witness) {
     this.settings = settings;
-    this.host = host;
+    this.fence = new HistoryFence(ports.transport(), applier::applied);
+    this.host = ports.withTransport(fence);
     this.applier = applier;
     this.voters = voters;
     this.progress = progress;
@@ -59,6 +61,11 @@ final class ReplicaParts {
 
   int formatLevel() {
     return applier.formatLevel();
+  }
+
+  /** Every message goes out and comes in through this. */
+  HistoryFence fence() {
+    return fence;
   }
 
   ReadChecks checks() {
@@ -82,8 +89,12 @@ final class ReplicaParts {
   /** What reads wait for comes first. Returns when to poll again. */
   long poll() {
     long now = host.clock().nanos();
-    applier.poll(now, progress.commitIndex());
-    checks.confirm(progress.appliedIndex());
+    // Followers can commit without the leader's disk. Writes that are not applied fill its
+    // pipeline, which then refuses more.
+    if (!host.log().isBackedUp() || progress.role() != NodeInfo.Role.LEADER) {
+      applier.poll(now, progress.commitIndex());
+    }
+    checks.confirm(applier.applied());
     checks.forEachDueAnswer(tree::onAnswering);
     long treeAt = tree.poll(now);
     checks.answerChildren();
@@ -100,7 +111,12 @@ final class ReplicaParts {
    */
   void restartLogAt(Position committed) {
     Log log = host.log();
-    if (committed.getIndex() > progress.commitIndex()
+    // Terms never fall along one log, and all of a listener's is committed.
+    if (!progress.isVoter()
+        && committed.getIndex() > log.last().getIndex()
+        && committed.getTerm() < log.last().getTerm()) {
+      checks.onDiverged(log.last().getIndex());
+    } else if (committed.getIndex() > progress.commitIndex()
         && committed.getIndex() > log.base().getIndex()
         && !Chain.holds(log, committed)) {
       LOG.info(
@@ -179,6 +195,11 @@ final class ReplicaParts {
     @Override
     public void restartLogAt(Position committed) {
       ReplicaParts.this.restartLogAt(committed);
+    }
+
+    @Override
+    public void onDiverged() {
+      checks.onDiverged(host.log().last().getIndex());
     }
   }
 

@@ -101,6 +101,9 @@ public final class VoterReplica extends AbstractReplica {
 
   @Override
   public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
+    if (!parts.fence().admits(from, fromVoter, message)) {
+      return;
+    }
     if (raft != null && fromVoter) {
       if (message.hasRaft()) {
         raft.onMessage(from, message.getRaft());
@@ -191,8 +194,7 @@ public final class VoterReplica extends AbstractReplica {
     Basis basis = applier.applied();
     if (suspended == null) {
       raft =
-          new Raft(
-              options, host.clock(), host.random(), host.transport(), host.log(), store, basis);
+          new Raft(options, host.clock(), host.random(), parts.fence(), host.log(), store, basis);
     } else {
       suspended.resume(basis);
       raft = suspended;

@@ -102,9 +102,12 @@ transfer-leader | {} | admin {transfer_leader:''}
     node.answer(BucketPage.class, "buckets {name:'b' created_ms:1}");
     assertThat(body(post("list-buckets", "{}")))
         .isEqualTo("{'index':42,'buckets':[{'name':'b','createdMs':1}],'truncated':false}");
-    node.answer(Pin.class, "pin_id:7 splits:'a' estimated_objects:9");
+    node.answer(
+        Pin.class, "pin_id:7 splits:'a' estimated_objects:9 cursor {cluster_id:'c' index:42}");
     assertThat(body(post("open-pin", "{}")))
-        .isEqualTo("{'index':42,'pin':'0000000000000007','splits':['YQ=='],'estimatedObjects':9}");
+        .isEqualTo(
+            "{'index':42,'pin':'0000000000000007','splits':['YQ=='],'estimatedObjects':9,"
+                + "'clusterId':'c','cursor':'v1:c:42'}");
     node.answer(ScanPage.class, "buckets {bucket:'b' objects {key:'k' " + RECORD + "}} next:'a'");
     assertThat(body(post("scan", "{'pin':'0000000000000007'}")))
         .isEqualTo(
@@ -118,6 +121,7 @@ transfer-leader | {} | admin {transfer_leader:''}
     node.answer(
         ChangePage.class,
         """
+        cursor {cluster_id:'c' history_id:10 hash:11 index:9}
         last_index:9 entries {index:8 time_ms:1 changes {kind:BUCKET_CREATED bucket:'b'}
           changes {bucket:'b' key:'k' after {%s}} changes {bucket:'b' key:'k' before {%s}}}
         """
@@ -128,7 +132,8 @@ transfer-leader | {} | admin {transfer_leader:''}
                 + "{'kind':'create-bucket','bucket':'b'},"
                 + ("{'kind':'put','bucket':'b','key':'k','after':{'key':'k'," + SHOWN + "}},")
                 + ("{'kind':'delete','bucket':'b','key':'k','before':{'key':'k'," + SHOWN + "}}")
-                + "]}],'lastIndex':9}");
+                + "]}],'lastIndex':9,'clusterId':'c','historyId':'000000000000000a',"
+                + "'cursor':'v2:c:000000000000000a:000000000000000b:9'}");
   }
 
   @ParameterizedTest

@@ -6,9 +6,14 @@ import quarry.meta.protocol.wire.LogCursor;
 
 /** Cursors as text. Version 1 names a cluster and an index; version 2 adds the history and hash. */
 public final class CursorTokens {
-  private static final Pattern V1 = Pattern.compile("v1:(.*):([0-9]{1,18})");
+  /**
+   * Counts changes of the next entry that were seen. Whoever reads whole entries sees them again.
+   */
+  private static final String PART = "(?:\\+[0-9]{1,9})?";
+
+  private static final Pattern V1 = Pattern.compile("v1:(.*):([0-9]{1,18})" + PART);
   private static final Pattern V2 =
-      Pattern.compile("v2:(.*):([0-9a-f]{16}):([0-9a-f]{16}):([0-9]{1,18})");
+      Pattern.compile("v2:(.*):([0-9a-f]{16}):([0-9a-f]{16}):([0-9]{1,18})" + PART);
 
   private CursorTokens() {}
 

@@ -16,6 +16,7 @@ import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.CheckMessage;
 import quarry.meta.consensus.wire.CheckRequest;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -145,7 +146,9 @@ public final class ReadChecks {
   }
 
   /** Releases the reads whose check names an entry that is applied. */
-  public void confirm(long appliedIndex) {
+  public void confirm(Basis applied) {
+    long appliedIndex = applied.getPosition().getIndex();
+    gate.identify(applied.getMembership().getHistory().getId());
     gate.applied(appliedIndex);
     CheckStart newest = null;
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().commit().getIndex() <= appliedIndex) {
@@ -154,9 +157,25 @@ public final class ReadChecks {
         newest = check.start();
       }
     }
-    if (newest != null) {
+    if (newest != null && !diverged) {
       gate.confirm(newest);
       host.events().readsAdvanced();
+    }
+  }
+
+  /** Whether this replica has found that it holds another history than the voters. */
+  public boolean isDiverged() {
+    return diverged;
+  }
+
+  /** Stops reads until a restart: the voters never committed this replica's entry at an index. */
+  public void onDiverged(long index) {
+    if (!diverged) {
+      diverged = true;
+      gate.close();
+      host.events().readsAdvanced();
+      LOG.error(
+          "{} has another history than the voters at {}, and refuses reads", self.id(), index);
     }
   }
 
@@ -231,6 +250,11 @@ public final class ReadChecks {
     if (newest == null) {
       return;
     }
+    // What was applied before a check started was committed before it, too.
+    if (commit.getIndex() < newest.appliedIndex()) {
+      onDiverged(newest.appliedIndex());
+      return;
+    }
     lastAnsweredNanos = host.clock().nanos();
     pacer.answered(newest, lastAnsweredNanos);
     if (unconfirmed.size() == MAX_QUEUED) {
@@ -243,15 +267,10 @@ public final class ReadChecks {
     }
   }
 
-  /** Histories fork only if an operator vouched for a disk that was old. Reads then stop. */
   private boolean agreesWithLog(Position commit) {
     Log log = host.log();
-    if (!diverged && commit.getIndex() >= log.base().getIndex() && !Chain.holds(log, commit)) {
-      diverged = true;
-      LOG.error(
-          "{} holds another entry {} than the leader, and refuses reads; empty its data folder",
-          self.id(),
-          commit.getIndex());
+    if (commit.getIndex() >= log.base().getIndex() && !Chain.holds(log, commit)) {
+      onDiverged(commit.getIndex());
     }
     return !diverged;
   }

@@ -114,7 +114,7 @@ public final class ReadGate {
 
   /** On the core thread, before any message of the check is sent. */
   CheckStart startCheck() {
-    CheckStart start = new CheckStart(nextCheckId, clock.nanos(), clock.wallMillis());
+    CheckStart start = new CheckStart(nextCheckId, clock.nanos(), clock.wallMillis(), appliedIndex);
     nextCheckId = start.id() + 1;
     return start;
   }
@@ -131,6 +131,11 @@ public final class ReadGate {
 
   void confirm(CheckStart check) {
     confirmed = check;
+  }
+
+  /** Refuses every read until another check is confirmed. */
+  void close() {
+    confirmed = null;
   }
 
   private boolean hasApplied(long unsignedIndex) {

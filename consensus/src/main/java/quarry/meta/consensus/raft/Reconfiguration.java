@@ -5,6 +5,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
@@ -38,7 +39,7 @@ final class Reconfiguration {
     Membership named = membership();
     int level = voter.transport().requiredLevel();
     if (level > FormatLevel.of(named.getFormatLevel())) {
-      named = named.toBuilder().setFormatLevel(level).build();
+      named = named.toBuilder().setFormatLevel(level).setHistory(history()).build();
     }
     for (Member member : membership().getMembersList()) {
       Standing standing = followers.standingOf(member.getId());
@@ -106,6 +107,17 @@ final class Reconfiguration {
         && followers.isVerified(link)
         && followers.isReachable(link)
         && link.isCaughtUp();
+  }
+
+  /** The log's history, or a new one if it has none yet. */
+  private History history() {
+    if (membership().hasHistory()) {
+      return membership().getHistory();
+    }
+    return History.newBuilder()
+        .setId(voter.random().nextLong() | 1)
+        .setSinceIndex(membership().getIndex() == 0 ? 0 : voter.log().lastIndex() + 1)
+        .build();
   }
 
   private Membership membership() {

@@ -220,9 +220,12 @@ final class Children {
     if (!suits) {
       return FeedRefusal.Reason.UNSUITABLE;
     }
-    return follow.getMayCopy() && restartPoint.beatsReplayAfter(follow.getLast().getIndex())
+    FeedRefusal.Reason obstacle = ChildFeed.obstacle(node, follow.getLast());
+    return obstacle == null
+            && follow.getMayCopy()
+            && restartPoint.beatsReplayAfter(follow.getLast().getIndex())
         ? FeedRefusal.Reason.BEHIND
-        : ChildFeed.obstacle(node, follow.getLast());
+        : obstacle;
   }
 
   private boolean hasPlace(boolean forVoter, Follow follow) {

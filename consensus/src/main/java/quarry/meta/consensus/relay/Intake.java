@@ -13,10 +13,8 @@ import quarry.meta.consensus.wire.Position;
  * as committed by the parent or by a check, so the log never needs truncating.
  */
 final class Intake {
-  /** Nothing waits for these syncs. They only show that the disk keeps up. */
+  /** Nothing waits for these syncs. They keep what a crash loses, and each sync, small. */
   private static final int SYNC_EVERY_BATCHES = 32;
-
-  private static final int MAX_UNSYNCED_BATCHES = 128;
 
   private final Log log;
   private final Progress progress;
@@ -70,11 +68,6 @@ final class Intake {
   /** The newest entry in the log that has been named as committed, or else the log's base. */
   long committedIndex() {
     return Math.clamp(committedIndex, log.base().getIndex(), log.last().getIndex());
-  }
-
-  /** Whether the disk is so far behind that the parent should stop sending. */
-  boolean isBackedUp() {
-    return appendedBytes - syncedBytes > MAX_UNSYNCED_BATCHES * batchBytes;
   }
 
   /** The log has been changed by someone else, so held entries may no longer follow it. */

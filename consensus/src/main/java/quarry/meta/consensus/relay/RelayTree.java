@@ -34,6 +34,9 @@ public final class RelayTree {
 
     /** No node can continue this log, so it must go on from a committed entry further ahead. */
     void restartLogAt(Position committed);
+
+    /** A node that is current has committed another entry than this listener's last. */
+    void onDiverged();
   }
 
   private final TreeNode node;

@@ -150,6 +150,9 @@ final class Uplink {
       leaveParent();
     }
     if (fromParent || search.isTrial(subscription)) {
+      if (showsAnotherHistory(refusal)) {
+        owner.onDiverged();
+      }
       node.voters().learn(refusal.getVoters());
       search.onRefusal(subscription, refusal);
     }
@@ -180,12 +183,21 @@ final class Uplink {
       search.stop();
     }
     ParentLink link = parent;
-    long pingAt =
-        link == null ? Long.MAX_VALUE : link.poll(now, !intake.isBackedUp(), this::follow);
+    // While the disk is backed up, the parent's window closes, and no other is opened.
+    boolean backedUp = node.log().isBackedUp();
+    long pingAt = link == null ? Long.MAX_VALUE : link.poll(now, !backedUp, this::follow);
     boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.SHALLOWER;
-    return motive == Motive.NONE
+    return motive == Motive.NONE || backedUp
         ? pingAt
         : Math.min(pingAt, search.poll(now, this::demand, link, unfed));
+  }
+
+  /** Only a voter can have logged an entry that was never committed. */
+  private boolean showsAnotherHistory(FeedRefusal refusal) {
+    return refusal.getReason() == FeedRefusal.Reason.DIVERGED
+        && !node.progress().isVoter()
+        && refusal.getNodesCount() > 0
+        && refusal.getNodes(0).getServing();
   }
 
   private Motive motive(long now) {

@@ -69,7 +69,7 @@ class CheckPacerTest {
   @Test
   void aPacedNodeWaitsOutItsPaceEvenForALoneCaller() {
     CheckPacer paced = new CheckPacer(IDLE_NANOS, MILLISECONDS.toNanos(10));
-    CheckStart first = new CheckStart(1, 0, 0);
+    CheckStart first = new CheckStart(1, 0, 0, 0);
     paced.started(first);
     paced.answered(first, 1);
     paced.request();
@@ -78,7 +78,7 @@ class CheckPacerTest {
   }
 
   private CheckStart start(long id, long nanos) {
-    CheckStart check = new CheckStart(id, nanos, 0);
+    CheckStart check = new CheckStart(id, nanos, 0, 0);
     pacer.started(check);
     return check;
   }

@@ -38,7 +38,7 @@ final class Operations {
     read("open-pin", (in, out) -> out.setOpenPin(ReadRequests.openPin(in)));
     read("close-pin", (in, out) -> out.setClosePin(ClosePin.newBuilder().setPinId(in.id("pin"))));
     read("scan", (in, out) -> out.setScan(ReadRequests.scan(in)));
-    read("changes", (in, out) -> out.setReadChanges(ReadRequests.changes(in)));
+    read("changes", (in, out) -> ReadRequests.changes(in, out));
 
     admin(
         "add-voter",
@@ -59,8 +59,12 @@ final class Operations {
     }
     return in -> {
       Request.Builder request = Request.newBuilder();
+      request.setClusterId(in.textOrEmpty("clusterId"));
+      if (in.has("historyId")) {
+        request.setHistoryId(in.id("historyId"));
+      }
       operation.accept(in, request);
-      return request.setClusterId(in.textOrEmpty("clusterId")).build();
+      return request.build();
     };
   }
 

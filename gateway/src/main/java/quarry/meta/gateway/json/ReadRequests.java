@@ -1,10 +1,14 @@
 package quarry.meta.gateway.json;
 
 import com.google.protobuf.ByteString;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatMany;
@@ -65,12 +69,32 @@ final class ReadRequests {
         .build();
   }
 
-  static ReadChanges changes(Fields in) {
-    return ReadChanges.newBuilder()
-        .setAfterIndex(in.number("afterIndex"))
-        .setMaxBytes(in.boundOrZero("maxBytes"))
-        .setWaitMs(in.boundOrZero("waitMs"))
-        .build();
+  /** A cursor also names the request's cluster and history. */
+  static void changes(Fields in, Request.Builder request) {
+    ReadChanges.Builder changes =
+        request
+            .getReadChangesBuilder()
+            .setMaxBytes(in.boundOrZero("maxBytes"))
+            .setWaitMs(in.boundOrZero("waitMs"));
+    if (!in.has("cursor")) {
+      changes.setAfterIndex(in.number("afterIndex"));
+      return;
+    }
+    if (in.has("afterIndex") || in.has("clusterId") || in.has("historyId")) {
+      throw Refusal.invalidArgument(
+          "cursor takes the place of afterIndex, clusterId and historyId");
+    }
+    LogCursor cursor = cursor(in);
+    changes.setAfterIndex(cursor.getIndex()).setAfterHash(cursor.getHash());
+    request.setClusterId(cursor.getClusterId()).setHistoryId(cursor.getHistoryId());
+  }
+
+  private static LogCursor cursor(Fields in) {
+    try {
+      return CursorTokens.parse(in.text("cursor"));
+    } catch (IllegalArgumentException e) {
+      throw Fields.wrong("cursor", "the text that open-pin or changes gave");
+    }
   }
 
   private static long pinOrZero(Fields in) {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
@@ -12,6 +13,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -81,6 +83,15 @@ final class ReplyWriter {
     out.writeStringField("pin", HexFormat.of().toHexDigits(pin.getPinId()));
     array("splits", pin.getSplitsList(), split -> out.writeBinary(split.toByteArray()));
     out.writeNumberField("estimatedObjects", pin.getEstimatedObjects());
+    cursor(pin.getCursor());
+  }
+
+  private void cursor(LogCursor cursor) throws IOException {
+    out.writeStringField("clusterId", cursor.getClusterId());
+    if (cursor.getHistoryId() != 0) {
+      out.writeStringField("historyId", HexFormat.of().toHexDigits(cursor.getHistoryId()));
+    }
+    out.writeStringField("cursor", CursorTokens.format(cursor));
   }
 
   private void scan(ScanPage page) throws IOException {
@@ -98,6 +109,7 @@ final class ReplyWriter {
   private void changes(ChangePage page) throws IOException {
     array("entries", page.getEntriesList(), this::entry);
     out.writeNumberField("lastIndex", page.getLastIndex());
+    cursor(page.getCursor());
   }
 
   private void entry(ChangeEntry entry) throws IOException {

@@ -37,6 +37,7 @@ function judgeVoter(status, voter) {
 }
 
 function judgeListener(status, listener) {
+  if (listener.missing) return {...listener, rank: 0, tone: "bad", label: "missing"};
   const behind = entriesBehind(status, listener.appliedIndex);
   if (!listener.ready) return {...listener, behind, rank: 0, tone: "bad", label: "not serving"};
   if (behind > BEHIND_ENTRIES) return {...listener, behind, rank: 1, tone: "warn", label: "behind"};
@@ -64,11 +65,14 @@ function findings(status, listeners) {
     const {tone, label} = judgeVoter(status, voter);
     if (tone === "bad" || tone === "warn") found.push(["warn", `${voter.id} is ${label}.`]);
   }
-  for (const label of ["not serving", "behind"]) {
+  if (!listeners.some(listener => listener.ready)) {
+    found.push([listeners.length > 0 ? "bad" : "warn", "No listener is serving, so the voters answer every read."]);
+  }
+  for (const label of ["missing", "not serving", "behind"]) {
     const total = listeners.filter(listener => listener.label === label).length;
     if (total > 0) found.push(["warn", `${count(total)} ${total === 1 ? "listener is" : "listeners are"} ${label}.`]);
   }
-  if (found.length > 0) return found;
+  if (found.length > 0) return found.sort(([a], [b]) => (b === "bad") - (a === "bad"));
   return [["good", knowsVoters(status) ? "All nodes are healthy." : `${status.id} is healthy. It has no report on the voters.`]];
 }
 
@@ -132,7 +136,7 @@ function drawListeners(listeners) {
       .filter(listener => `${listener.id} ${listener.address}`.includes(wanted))
       .sort((a, b) => (b.id === wanted) - (a.id === wanted) || a.rank - b.rank);
   byId("listeners").replaceChildren(...found.slice(0, TABLE_ROWS).map(listener =>
-      row([listener.id, listener.address, listener.parent], listener, count(listener.behind))));
+      row([listener.id, listener.address, listener.parent], listener, listener.missing ? "–" : count(listener.behind))));
   byId("listeners-note").textContent =
       found.length > TABLE_ROWS ? `${TABLE_ROWS} of ${count(found.length)}, troubled ones first.`
       : found.length === 0 ? "None." : "";
@@ -156,7 +160,8 @@ function drawTree(listeners) {
 function draw() {
   const status = latest;
   const order = new Intl.Collator("en", {numeric: true});
-  const listeners = status.listeners
+  const missing = status.missingListeners.map(listener => ({...listener, missing: true}));
+  const listeners = [...status.listeners, ...missing]
       .map(listener => judgeListener(status, listener))
       .sort((a, b) => order.compare(a.id, b.id));
   document.title = `${status.id} · quarry-meta`;

@@ -10,6 +10,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.server.loop.PolledLoop;
@@ -66,10 +67,17 @@ public final class ControlRequests implements RequestHandler {
   private Reply answer(Request request) {
     long index = reporter.appliedIndex();
     return switch (request.getOperationCase()) {
-      case GET_STATUS -> Replies.ok(index, reporter.status(request.getGetStatus().getTree()));
+      case GET_STATUS -> Replies.ok(index, status(request.getGetStatus().getTree()));
       case DISCOVER -> Replies.ok(index, discovery.directory());
       default -> voter == null ? notLeader() : reply(administer(voter, request.getAdmin()), index);
     };
+  }
+
+  private NodeStatus status(boolean withTree) {
+    NodeStatus status = reporter.status(withTree);
+    return withTree
+        ? status.toBuilder().addAllMissingListeners(discovery.missingListeners()).build()
+        : status;
   }
 
   private Verdict administer(VoterReplica voter, Admin admin) {

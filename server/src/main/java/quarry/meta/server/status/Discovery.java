@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
@@ -26,11 +27,16 @@ public final class Discovery {
   /** At most one listener in this many is spared reads for the sake of those below it. */
   private static final int SPARE_ONE_IN = 8;
 
+  /** A dead listener stays in the directory for longer than this. */
+  private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final Reply NO_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not ready to take writes");
 
   private final Replica replica;
   private final Peer self;
+  private final MissingListeners listeners = new MissingListeners();
+  private long nextLookNanos = System.nanoTime();
   private @Nullable Peer leader;
   private volatile Reply notLeader = NO_LEADER;
 
@@ -39,8 +45,13 @@ public final class Discovery {
     this.self = self;
   }
 
-  /** Notes a change of leader. Called on the core thread after each poll. */
+  /** Notes a change of leader, and of the listeners. Called on the core thread after each poll. */
   public void poll() {
+    long now = System.nanoTime();
+    if (now - nextLookNanos >= 0) {
+      nextLookNanos = now + LOOK_NANOS;
+      listeners.look(replica.directory(), now);
+    }
     Peer latest = replica.leader();
     if (!Objects.equals(latest, leader)) {
       leader = latest;
@@ -56,6 +67,12 @@ public final class Discovery {
   /** Safe on any thread. */
   Reply notLeader() {
     return notLeader;
+  }
+
+  /** Called on the core thread. */
+  List<NodeAddress> missingListeners() {
+    listeners.look(replica.directory(), System.nanoTime());
+    return listeners.missing();
   }
 
   /** Called on the core thread. */

@@ -1,5 +1,6 @@
 package quarry.meta.server.status;
 
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,11 @@ import quarry.meta.protocol.wire.VoterStatus;
 
 /** Describes this node, and says why it is not ready. Called on the core thread. */
 public final class StatusReporter {
+  private static final String OTHER_HISTORY =
+      "It holds another history than the voters, which were created again, restored or started"
+          + " from old disks. Its folder is untouched, and may be the last copy: save it with"
+          + " 'backup --data-dir'. To join the voters' history, start it on an empty folder.";
+
   private final String clusterId;
   private final Replica replica;
   private final BooleanSupplier warmingUp;
@@ -50,6 +56,9 @@ public final class StatusReporter {
             .setStalenessMs(TimeUnit.NANOSECONDS.toMillis(replica.gate().stalenessNanos()))
             .setParent(self.getParentId())
             .addAllChildren(status.children());
+    if (replica.gate().historyId() != 0) {
+      node.setHistoryId(HexFormat.of().toHexDigits(replica.gate().historyId()));
+    }
     if (status.leader() != null) {
       node.setLeader(Discovery.addressOf(status.leader()));
     }
@@ -64,6 +73,9 @@ public final class StatusReporter {
       problem = voterProblem(raft, self, problem);
     } else {
       status.voters().forEach(v -> node.addVotersBuilder().setId(v.id()).setAddress(v.address()));
+    }
+    if (replica.holdsOtherHistory()) {
+      problem = OTHER_HISTORY;
     }
     if (withTree) {
       replica.directory().stream()

@@ -15,6 +15,9 @@ import quarry.meta.simulation.world.WorkQueue;
 
 /** A log whose changes reach the disk in order, and surely only when they are synced. */
 public final class SimLog implements Log {
+  /** Few, so that short stalls reach it. */
+  private static final int MAX_BACKLOG_ENTRIES = 16;
+
   private final Drive drive;
   private final int cachedEntries;
   private final Consumer<Entry> onAppend;
@@ -26,6 +29,8 @@ public final class SimLog implements Log {
   private Position last;
   private long changesWritten;
   private long rewrites;
+  private long stalledUntil;
+  private int appendedInStall;
 
   /** Only the newest {@code cachedEntries} can be read without the disk. */
   public SimLog(
@@ -51,6 +56,8 @@ public final class SimLog implements Log {
 
   public void stall(long nanos) {
     writer.stall(nanos);
+    stalledUntil = drive.world().now() + nanos;
+    appendedInStall = 0;
   }
 
   /** For checkers: any entry held, at once. */
@@ -84,7 +91,13 @@ public final class SimLog implements Log {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return drive.world().now() < stalledUntil && appendedInStall > MAX_BACKLOG_ENTRIES;
+  }
+
+  @Override
   public void append(Entry entry) {
+    appendedInStall++;
     log.append(entry);
     last = Chain.positionOf(entry);
     onAppend.accept(entry);

@@ -125,22 +125,24 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
-  public void append(Entry entry) {
-    writer.reserve(entry);
-    synchronized (this) {
-      if (entry.getIndex() != index.last().getIndex() + 1) {
-        throw new IllegalArgumentException(
-            "entry " + entry.getIndex() + " does not follow " + index.last().getIndex());
-      }
-      int bytes = SegmentFormat.recordBytes(entry);
-      Segment newest = index.newest();
-      if (newest.count() > 0 && newest.end() + bytes > options.segmentBytes()) {
-        writer.begin(begin(index, index.last(), false));
-      }
-      index.add(entry, bytes);
-      tail.add(entry);
-      writer.append(entry);
+  public boolean isBackedUp() {
+    return writer.isBackedUp();
+  }
+
+  @Override
+  public synchronized void append(Entry entry) {
+    if (entry.getIndex() != index.last().getIndex() + 1) {
+      throw new IllegalArgumentException(
+          "entry " + entry.getIndex() + " does not follow " + index.last().getIndex());
     }
+    int bytes = SegmentFormat.recordBytes(entry);
+    Segment newest = index.newest();
+    if (newest.count() > 0 && newest.end() + bytes > options.segmentBytes()) {
+      writer.begin(begin(index, index.last(), false));
+    }
+    index.add(entry, bytes);
+    tail.add(entry);
+    writer.append(entry);
   }
 
   @Override

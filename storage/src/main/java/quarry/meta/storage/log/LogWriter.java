@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.wire.Entry;
@@ -23,7 +23,7 @@ final class LogWriter implements AutoCloseable {
   /** Entries that nobody waits for are gathered up to this size, to save wake-ups and writes. */
   private static final int BUFFER_BYTES = 256 << 10;
 
-  /** A disk this far behind holds up the caller, rather than exhaust the heap. */
+  /** In heap bytes. Past it the replica stops what feeds the log, since appends never wait. */
   private static final int MAX_BACKLOG_BYTES = 24 << 20;
 
   private final Disk disk;
@@ -31,7 +31,7 @@ final class LogWriter implements AutoCloseable {
   private final Executor core;
   private final LongConsumer onDurable;
   private final Worker worker;
-  private final Semaphore backlog = new Semaphore(MAX_BACKLOG_BYTES);
+  private final AtomicLong backlogBytes = new AtomicLong();
   private volatile long writtenCounter;
   private volatile boolean failed;
 
@@ -72,7 +72,6 @@ final class LogWriter implements AutoCloseable {
             "log-writer",
             failure -> {
               failed = true;
-              backlog.release(MAX_BACKLOG_BYTES);
               onFailure.accept(failure);
             });
   }
@@ -82,15 +81,14 @@ final class LogWriter implements AutoCloseable {
     return writtenCounter;
   }
 
-  /** Waits until the backlog has room for an entry. Call it first, holding no lock. */
-  void reserve(Entry entry) {
-    if (!failed) {
-      backlog.acquireUninterruptibly(weight(entry));
-    }
+  boolean isBackedUp() {
+    return backlogBytes.get() > MAX_BACKLOG_BYTES;
   }
 
   synchronized void append(Entry entry) {
-    queuedBytes += weight(entry);
+    int bytes = LogTail.memoryOf(entry);
+    queuedBytes += bytes;
+    backlogBytes.addAndGet(bytes);
     enqueue(() -> appender.add(entry), queuedBytes >= BUFFER_BYTES);
   }
 
@@ -122,10 +120,6 @@ final class LogWriter implements AutoCloseable {
         true);
   }
 
-  private static int weight(Entry entry) {
-    return Math.min(LogTail.memoryOf(entry), MAX_BACKLOG_BYTES - BUFFER_BYTES);
-  }
-
   private synchronized void enqueue(Worker.Job job, boolean urgent) {
     if (failed) {
       return;
@@ -152,7 +146,7 @@ final class LogWriter implements AutoCloseable {
     }
     appender.flush();
     writtenCounter = counter();
-    backlog.release(bytes);
+    backlogBytes.addAndGet(-bytes);
     if (!awaitingSync.isEmpty()) {
       appender.sync();
       onDurable.accept(writtenCounter);

@@ -1,0 +1,48 @@
+package quarry.meta.server.status;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.wire.NodeAddress;
+
+/**
+ * Remembers listeners that have dropped out of the relay tree. Nobody registers a listener, so one
+ * that died cannot be told from one that was retired: each is reported for a while.
+ */
+final class MissingListeners {
+  static final long REMEMBERED_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Several times the largest cluster that was tested. The longest gone is forgotten first. */
+  private static final int MAX_REMEMBERED = 4096;
+
+  private record Seen(NodeInfo listener, long nanos) {}
+
+  /** By address, which a replacement takes over, and in order of when each was last seen. */
+  private final LinkedHashMap<String, Seen> seen = new LinkedHashMap<>();
+
+  private long lookedNanos;
+
+  /** Takes the nodes that are in the tree now. While no listener is, none is forgotten. */
+  void look(List<NodeInfo> directory, long now) {
+    lookedNanos = now;
+    List<NodeInfo> present =
+        directory.stream().filter(node -> node.getRole() == NodeInfo.Role.LISTENER).toList();
+    present.forEach(listener -> seen.putLast(listener.getAddress(), new Seen(listener, now)));
+    while (!present.isEmpty()
+        && (seen.size() > MAX_REMEMBERED
+            || now - seen.firstEntry().getValue().nanos() > REMEMBERED_NANOS)) {
+      seen.pollFirstEntry();
+    }
+  }
+
+  /** As of the last look. */
+  List<NodeAddress> missing() {
+    return seen.values().stream()
+        .filter(each -> each.nanos() != lookedNanos)
+        .map(Seen::listener)
+        .map(node -> NodeAddress.newBuilder().setId(node.getId()).setAddress(node.getAddress()))
+        .map(NodeAddress.Builder::build)
+        .toList();
+  }
+}
