@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -45,7 +49,9 @@ class TransferTest {
             PutOp.of(" odd\n\0\"\\ 😀 quarry-meta-export ", Long.MAX_VALUE, "\"quoted\" ")
                 .storageClass("GLACIER"),
             PutOp.of("empty", 0, "").body(ByteString.EMPTY).metadata("b", "é").metadata("a", ""),
-            PutOp.of("placed", 9, "\"e\"").location(ByteString.fromHex("00ff"))));
+            PutOp.of("placed", 9, "\"e\"")
+                .contentType("text/csv")
+                .location(ByteString.fromHex("00ff"))));
     List<ObjectRecord> before = records();
     Optional<BucketInfo> emptyBefore = client.statBucket(empty);
     Path file = dir.resolve("all.jsonl.gz");
@@ -81,7 +87,8 @@ class TransferTest {
                 .replace("T", in2020.toString()));
 
     assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
-        .isEqualTo("{\"written\":2,\"unchanged\":1,\"superseded\":1,\"bad\":0}\n");
+        .isEqualTo(
+            "{\"written\":2,\"unchanged\":1,\"superseded\":1,\"bad\":0,\"removed\":0,\"unsettled\":0}\n");
     assertThat(records())
         .extracting(ObjectRecord::getEtag)
         .containsExactly("row", "live", "row", "row");
@@ -105,13 +112,65 @@ class TransferTest {
             dir.resolve("keys.csv"),
             "key,size,etag,storageClass\nbare,2,,\nother,2,f,\nthawed,2,e,STANDARD\n");
 
-    assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
-        .isEqualTo("{\"written\":2,\"unchanged\":1,\"superseded\":0,\"bad\":0}\n");
+    Cli.Run run = cli.run("import", file, "--bucket", bucket);
 
-    List<ObjectRecord> after = records();
-    assertThat(after.getFirst()).isEqualTo(before.getFirst());
-    assertThat(after.get(1).getLocation()).isEmpty();
-    assertThat(after.getLast()).isEqualTo(before.getLast().toBuilder().clearStorageClass().build());
+    assertThat(run.code()).isEqualTo(4);
+    assertThat(run.out()).contains("1 objects; 1 rows were already stored", "1 unsettled");
+    assertThat(run.err()).contains("keys.csv:3: not imported", "no time");
+    assertThat(records())
+        .containsExactly(
+            before.get(0), before.get(1), before.get(2).toBuilder().clearStorageClass().build());
+  }
+
+  @Test
+  void onlyANewerDeleteMarkerRemovesAnObject() throws IOException {
+    for (String key : List.of("gone", "kept")) {
+      client.put(bucket, PutOp.of(key, 1, "e").modified(Instant.ofEpochMilli(5000)));
+    }
+    Path file =
+        Files.writeString(
+            dir.resolve("keys.csv"),
+            """
+            key,size,modifiedMs,isDeleteMarker
+            gone,,6000,true
+            kept,,4000,true
+            missing,,6000,true
+            """);
+
+    assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
+        .startsWith("{\"written\":0,\"unchanged\":1,\"superseded\":1,\"bad\":0,\"removed\":1,");
+    assertThat(records()).extracting(r -> r.getKey().toStringUtf8()).containsExactly("kept");
+
+    cli.ok("import", file, "--bucket", bucket, "--overwrite");
+    assertThat(records()).isEmpty();
+  }
+
+  @Test
+  void movesThatRaceAnImportAreAllKept() throws IOException {
+    ByteString newDisk = ByteString.copyFromUtf8("new");
+    List<String> keys = IntStream.range(0, 1000).mapToObj(i -> "k" + i).toList();
+    client.batch(bucket, keys.stream().map(key -> PutOp.of(key, 5, "e")).toList());
+    Path file =
+        Files.writeString(
+            dir.resolve("keys.csv"),
+            keys.stream()
+                .collect(
+                    joining(",5,e,GLACIER\n", "key,size,etag,storageClass\n", ",5,e,GLACIER")));
+
+    var imported = CompletableFuture.runAsync(() -> cli.ok("import", file, "--bucket", bucket));
+    List<String> moved = new ArrayList<>();
+    for (Iterator<String> rest = keys.iterator(); rest.hasNext() && !imported.isDone(); ) {
+      moved.add(rest.next());
+      client.put(
+          bucket, PutOp.of(moved.getLast(), 5, "e").storageClass("GLACIER").location(newDisk));
+    }
+    imported.join();
+
+    assertThat(client.statMany(bucket, keys).value())
+        .extracting(object -> object.orElseThrow().record())
+        .allMatch(record -> record.getStorageClass().equals("GLACIER"))
+        .filteredOn(record -> record.getLocation().equals(newDisk))
+        .hasSameSizeAs(moved);
   }
 
   @Test
@@ -128,7 +187,8 @@ class TransferTest {
     Cli.Run resumed = cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--json");
     assertThat(resumed.code()).isEqualTo(2);
     assertThat(resumed.out())
-        .isEqualTo("{\"written\":2,\"unchanged\":0,\"superseded\":99999,\"bad\":1}\n");
+        .isEqualTo(
+            "{\"written\":2,\"unchanged\":0,\"superseded\":99999,\"bad\":1,\"removed\":0,\"unsettled\":0}\n");
     assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(2L);
     assertThat(dir).isDirectoryNotContaining("glob:**.json");
   }

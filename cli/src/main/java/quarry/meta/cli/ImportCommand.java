@@ -22,8 +22,9 @@ import quarry.meta.transfer.Importer;
 @Command(
     description = {
       "Load objects from S3 Inventory, CSV with a header, or JSON Lines.",
-      "If it stops, the same command resumes. Bad rows are reported and left out, and the exit code"
-          + " is then 2."
+      "If it stops, the same command resumes. Rows that are bad, or that differ from a stored"
+          + " object and are not provably newer or older, are reported and left out. The exit code"
+          + " is then 2 if any is bad, and otherwise 4."
     })
 final class ImportCommand extends ClientCommand {
   @Parameters(
@@ -46,7 +47,7 @@ final class ImportCommand extends ClientCommand {
 
   @Option(
       names = "--overwrite",
-      description = "Replace even objects that are newer than their rows.")
+      description = "Let rows replace or remove whatever is stored, even if it is newer.")
   private boolean overwrite;
 
   @Option(
@@ -80,17 +81,24 @@ final class ImportCommand extends ClientCommand {
       report = dryRun ? importer.check() : importer.load(reached(client), stateDir);
     }
     output.print(() -> describe(report), () -> json(report));
-    return report.bad() == 0 ? ExitCode.OK : ExitCode.BAD_INPUT;
+    if (report.bad() > 0) {
+      return ExitCode.BAD_INPUT;
+    }
+    return report.unsettled() > 0 ? ExitCode.CONFLICT : ExitCode.OK;
   }
 
   private String describe(ImportReport report) {
     return String.format(
         Locale.ROOT,
-        "%s %,d objects; %,d rows were already stored, %,d superseded, %,d bad",
+        "%s %,d objects%s; %,d rows were already stored, %,d superseded, %,d unsettled, %,d bad",
         dryRun ? "Would import" : "Imported",
         report.written(),
+        report.removed() == 0
+            ? ""
+            : String.format(Locale.ROOT, " and %,d delete markers", report.removed()),
         report.unchanged(),
         report.superseded(),
+        report.unsettled(),
         report.bad());
   }
 
@@ -99,6 +107,8 @@ final class ImportCommand extends ClientCommand {
         .put("written", report.written())
         .put("unchanged", report.unchanged())
         .put("superseded", report.superseded())
-        .put("bad", report.bad());
+        .put("bad", report.bad())
+        .put("removed", report.removed())
+        .put("unsettled", report.unsettled());
   }
 }

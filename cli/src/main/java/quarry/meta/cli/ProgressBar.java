@@ -25,7 +25,7 @@ final class ProgressBar implements Observer, AutoCloseable {
   }
 
   @Override
-  public void onProgress(double fraction, long rows) {
+  public synchronized void onProgress(double fraction, long rows) {
     long now = System.nanoTime();
     if (now - drawnAt < gap.toNanos()) {
       return;
@@ -46,13 +46,13 @@ final class ProgressBar implements Observer, AutoCloseable {
   }
 
   @Override
-  public void onNotice(String message) {
+  public synchronized void onNotice(String message) {
     erase();
     err.println(message);
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     erase();
   }
 

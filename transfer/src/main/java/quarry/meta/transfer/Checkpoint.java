@@ -16,7 +16,9 @@ import quarry.meta.files.WholeFile;
  * @param rows how many rows of that file are done
  */
 record Checkpoint(int version, int input, long rows, ImportReport report) {
-  private static final int VERSION = 1;
+  /** An import of version 1 passed over delete markers, so it is not resumed. */
+  private static final int VERSION = 2;
+
   static final Checkpoint START = new Checkpoint(VERSION, 0, 0, ImportReport.EMPTY);
 
   /**

@@ -4,28 +4,46 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Put;
+import java.util.function.Consumer;
 
 /**
  * A bounded run of rows, by bucket and with each key once. Filled by one thread, then handed on.
  */
 final class Chunk {
-  final Map<String, Map<ByteString, Put>> objects = new LinkedHashMap<>();
+  /**
+   * A row that is to be stored.
+   *
+   * @param exported whether a cluster wrote the row, so that its class is no typing mistake
+   * @param found whether the import has seen an object under the row's key
+   */
+  record Entry(Place place, KeyState state, boolean exported, boolean found) {
+    Entry(Place place, KeyState state, boolean exported) {
+      this(place, state, exported, false);
+    }
+
+    Entry asFound() {
+      return new Entry(place, state, exported, true);
+    }
+  }
+
+  final Map<String, Map<ByteString, Entry>> objects = new LinkedHashMap<>();
 
   /** The creation times of the buckets that have a row of their own. */
   final Map<String, Long> createdMs = new HashMap<>();
 
+  private final boolean overwrite;
+  private final Consumer<String> onUnsettled;
   private long superseded;
+  private long unsettled;
   private long bad;
 
-  /** Whether a row may replace a record: unless both have a time, and the row's is earlier. */
-  static boolean isAtLeastAsNew(Put row, ObjectRecord record) {
-    return !row.getKeepModified() || row.getRecord().getModifiedMs() >= record.getModifiedMs();
+  Chunk(boolean overwrite, Consumer<String> onUnsettled) {
+    this.overwrite = overwrite;
+    this.onUnsettled = onUnsettled;
   }
 
-  void add(String bucket, Put put) {
-    keysOf(bucket).merge(put.getRecord().getKey(), put, this::newerOf);
+  void add(String bucket, Entry entry) {
+    keysOf(bucket).merge(entry.state.record().getKey(), entry, this::settle);
   }
 
   void addBucket(String bucket, long millis) {
@@ -41,21 +59,44 @@ final class Chunk {
     bad++;
   }
 
-  long objectCount() {
-    return objects.values().stream().mapToLong(Map::size).sum();
+  /** The rows that will be sent, counted as if each had its effect. */
+  ImportReport kept() {
+    long all = objects.values().stream().mapToLong(Map::size).sum();
+    long markers =
+        objects.values().stream()
+            .flatMap(keys -> keys.values().stream())
+            .filter(entry -> entry.state.deleted())
+            .count();
+    return new ImportReport(all - markers, markers, 0, 0, 0, 0);
   }
 
   /** The rows that will not be sent. */
   ImportReport dropped() {
-    return new ImportReport(0, 0, superseded, bad);
+    return new ImportReport(0, 0, 0, superseded, unsettled, bad);
   }
 
-  private Map<ByteString, Put> keysOf(String bucket) {
+  private Map<ByteString, Entry> keysOf(String bucket) {
     return objects.computeIfAbsent(bucket, _ -> new LinkedHashMap<>());
   }
 
-  private Put newerOf(Put earlier, Put later) {
+  /** By the same rules as if the earlier row had been stored first. */
+  private Entry settle(Entry earlier, Entry later) {
+    if (overwrite) {
+      superseded++;
+      return Verdict.Age.of(later.state, earlier.state) == Verdict.Age.OLDER ? earlier : later;
+    }
+    Verdict verdict = Verdict.of(later.state, earlier.state);
+    if (verdict instanceof Verdict.Unsettled(String reason)) {
+      unsettled++;
+      onUnsettled.accept(
+          later.place.say(
+              "not imported: it repeats the key of %s:%d; %s"
+                  .formatted(earlier.place.file(), earlier.place.line(), reason)));
+      return earlier;
+    }
     superseded++;
-    return isAtLeastAsNew(later, earlier.getRecord()) ? later : earlier;
+    return verdict instanceof Verdict.Store(KeyState state)
+        ? new Entry(later.place, state, later.exported)
+        : earlier;
   }
 }

@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,7 @@ final class ChunkBuilder {
   private static final int MAX_CHARS = 32 << 20;
   private static final int ROWS_PER_GROUP = 1000;
 
-  private record Placed(Path file, long line, Row row) {}
+  private record Placed(Place place, Row row) {}
 
   private final RowDecoder decoder;
   private final Consumer<String> onBadRow;
@@ -35,25 +34,24 @@ final class ChunkBuilder {
     return rows >= MAX_ROWS || chars >= MAX_CHARS;
   }
 
-  void add(Path file, long line, Row row) {
+  void add(Place place, Row row) {
     rows++;
     chars += row.chars();
-    group.add(new Placed(file, line, row));
+    group.add(new Placed(place, row));
     if (group.size() == ROWS_PER_GROUP) {
       startGroup();
     }
   }
 
-  void addBad(Path file, long line, BadRow bad) {
+  void addBad(Place place, BadRow bad) {
     rows++;
     startGroup();
-    decoding.add(CompletableFuture.completedFuture(List.of(report(file, line, bad))));
+    decoding.add(CompletableFuture.completedFuture(List.of(report(place, bad))));
   }
 
-  /** Reports the bad rows, on the calling thread. */
-  Chunk build() {
+  /** Fills the chunk, and reports the bad rows, on the calling thread. */
+  Chunk fill(Chunk chunk) {
     startGroup();
-    Chunk chunk = new Chunk();
     decoding.forEach(steps -> steps.join().forEach(step -> step.accept(chunk)));
     return chunk;
   }
@@ -66,16 +64,16 @@ final class ChunkBuilder {
 
   private Consumer<Chunk> decode(Placed placed) {
     try {
-      return decoder.decode(placed.row);
+      return decoder.decode(placed.place, placed.row);
     } catch (BadRow bad) {
-      return report(placed.file, placed.line, bad);
+      return report(placed.place, bad);
     }
   }
 
-  private Consumer<Chunk> report(Path file, long line, BadRow bad) {
+  private Consumer<Chunk> report(Place place, BadRow bad) {
     return chunk -> {
       chunk.countBad();
-      onBadRow.accept(file + ":" + line + ": " + bad.getMessage());
+      onBadRow.accept(place.say(bad.getMessage()));
     };
   }
 }

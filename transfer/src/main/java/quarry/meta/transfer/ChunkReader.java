@@ -3,7 +3,6 @@ package quarry.meta.transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ final class ChunkReader implements Closeable {
     this.rowsToSkip = start.rows();
     ImportReport done = start.report();
     this.badRows = done.bad();
-    this.rowsSeen = done.written() + done.unchanged() + done.superseded() + done.bad();
+    this.rowsSeen = done.rows();
     this.totalBytes = bytesOf(inputs);
     this.finishedBytes = bytesOf(inputs.subList(0, input));
   }
@@ -61,14 +60,14 @@ final class ChunkReader implements Closeable {
           finishInput();
         }
       } catch (IOException e) {
-        chunk.build(); // Reports the bad rows above this one.
+        chunk.fill(emptyChunk()); // Reports the bad rows above this one.
         String cause = Objects.requireNonNullElse(e.getMessage(), "cut short");
-        throw new IOException(file() + ":" + reader.line() + ": " + cause, e);
+        throw new IOException(placeIn(reader).say(cause), e);
       }
     }
     long bytes = finishedBytes + (text == null ? 0 : text.bytesRead());
     observer.onProgress((double) bytes / Math.max(1, totalBytes), rowsSeen);
-    return chunk.build();
+    return chunk.fill(emptyChunk());
   }
 
   /** Returns false at the end of the file. */
@@ -79,11 +78,11 @@ final class ChunkReader implements Closeable {
       if (row == null) {
         return false;
       } else if (isNew) {
-        chunk.add(file(), reader.line(), row);
+        chunk.add(placeIn(reader), row);
       }
     } catch (BadRow bad) {
       if (isNew) {
-        chunk.addBad(file(), reader.line(), bad);
+        chunk.addBad(placeIn(reader), bad);
       }
     }
     rowsInInput++;
@@ -99,8 +98,12 @@ final class ChunkReader implements Closeable {
     }
   }
 
-  private Path file() {
-    return inputs.get(input).file();
+  private Chunk emptyChunk() {
+    return new Chunk(options.overwrite(), observer::onNotice);
+  }
+
+  private Place placeIn(RowReader reader) {
+    return new Place(inputs.get(input).file(), reader.line());
   }
 
   private RowReader open(Input next) throws IOException {

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -16,6 +17,14 @@ import quarry.meta.protocol.Texts;
 
 /** The rows of a CSV file behind its header. */
 final class CsvRows implements RowReader {
+  /** What spreadsheets and people call that line, perhaps with a count: "Total (3 objects):". */
+  private static final Pattern TOTALS =
+      Pattern.compile(
+          "(grand"
+              + " |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme|gesamt(summe|ergebnis)?|ergebnis)("
+              + " size| bytes| g[eé]n[eé]ral)?:?( \\(.*\\):?)?",
+          Pattern.CASE_INSENSITIVE);
+
   private final CsvHeader header;
   private final Row.Dialect dialect;
   private final List<@Nullable Column> columns = new ArrayList<>();
@@ -96,7 +105,18 @@ final class CsvRows implements RowReader {
         row.set(column, fields[i]);
       }
     }
+    if (dialect == Row.Dialect.PLAIN && isLineOfTotals(row)) {
+      throw new BadRow(
+          Texts.quote(row.text(Column.KEY))
+              + " looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
+              + " give it an etag");
+    }
     return row;
+  }
+
+  /** Its size would be billed as an object's. A label in another column leaves no key. */
+  private static boolean isLineOfTotals(Row row) {
+    return row.text(Column.ETAG).isEmpty() && TOTALS.matcher(row.text(Column.KEY)).matches();
   }
 
   private static boolean isBlankFrom(String[] fields, int first) {

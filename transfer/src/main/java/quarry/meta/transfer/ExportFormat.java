@@ -74,6 +74,9 @@ final class ExportFormat {
     if (!record.getStorageClass().isEmpty()) {
       out.writeStringField("storageClass", record.getStorageClass());
     }
+    if (!record.getContentType().isEmpty()) {
+      out.writeStringField("contentType", record.getContentType());
+    }
     if (!record.getLocation().isEmpty()) {
       out.writeBinaryField("location", record.getLocation().toByteArray());
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucket for rows that name none
  * @param encoding of files without a byte-order mark
  * @param timeZone for times that name none; without it, such a time is a bad row
- * @param overwrite whether a row replaces even an object that was modified later
+ * @param overwrite whether a row replaces or removes whatever is stored under its key
  * @param maxBadRows the import stops once it has met more than this many
  */
 public record ImportOptions(

@@ -36,7 +36,7 @@ public final class Importer {
     try (ChunkReader reader = new ChunkReader(inputs, Checkpoint.START, options, observer)) {
       while (reader.hasMore()) {
         Chunk chunk = reader.next();
-        report = report.plus(chunk.dropped()).plus(new ImportReport(chunk.objectCount(), 0, 0, 0));
+        report = report.plus(chunk.dropped()).plus(chunk.kept());
       }
     }
     return report;
@@ -71,7 +71,10 @@ public final class Importer {
   }
 
   private Checkpoint store(ChunkWriter writer, Chunk chunk, Checkpoint reached, Path stateFile) {
-    Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), writer.write(chunk));
+    Tally tally = writer.write(chunk);
+    // Before the checkpoint, since a resumed import does not meet these rows again.
+    tally.notices().forEach(observer::onNotice);
+    Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
     try {
       if (done.input() < inputs.size()) {
         done.write(stateFile);

@@ -1,5 +1,7 @@
 package quarry.meta.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -7,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.file.PathUtils;
 import quarry.meta.protocol.Texts;
 
 /** Reads an S3 Inventory's manifest, and finds its data files in the downloaded folders. */
@@ -14,6 +18,7 @@ final class Inventory {
   private Inventory() {}
 
   static List<Input> read(Path manifestFile) throws IOException {
+    verify(manifestFile);
     JsonNode manifest;
     try {
       manifest = JsonRows.JSON.readTree(manifestFile.toFile());
@@ -42,6 +47,20 @@ final class Inventory {
               data, ImportOptions.Format.INVENTORY, schema, entry.path("MD5checksum").asText("")));
     }
     return inputs;
+  }
+
+  /** S3 writes the manifest's MD5 beside it. A manifest that lost a file would lose its keys. */
+  private static void verify(Path manifestFile) throws IOException {
+    Path checksumFile =
+        manifestFile.resolveSibling(PathUtils.getBaseName(manifestFile) + ".checksum");
+    if (Files.exists(checksumFile)
+        && !DigestUtils.md5Hex(Files.readAllBytes(manifestFile))
+            .equalsIgnoreCase(Files.readString(checksumFile, ISO_8859_1).strip())) {
+      throw invalid(
+          manifestFile,
+          "does not match %s. Download both again, or if you edited the manifest, delete its checksum"
+              .formatted(checksumFile.getFileName()));
+    }
   }
 
   /**

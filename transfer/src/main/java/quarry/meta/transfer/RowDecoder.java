@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.URLCodec;
@@ -25,7 +27,10 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
-/** Turns a row's text into a bucket or a valid put. It never guesses at an ambiguous value. */
+/**
+ * Turns a row's text into a bucket or a valid state of a key. It never guesses at an ambiguous
+ * value.
+ */
 final class RowDecoder {
   private final ImportOptions options;
 
@@ -34,19 +39,27 @@ final class RowDecoder {
   }
 
   /** Returns what the row adds to a chunk. Thread-safe. */
-  Consumer<Chunk> decode(Row row) throws BadRow {
+  Consumer<Chunk> decode(Place place, Row row) throws BadRow {
     String bucket = bucket(row);
     if (row.exact(Column.CREATED_MS) != null && row.exact(Column.KEY) == null) {
       long createdMs = number(row, Column.CREATED_MS, "createdMs");
       check(Validation.check(newBucket(bucket, createdMs)));
       return chunk -> chunk.addBucket(bucket, createdMs);
-    } else if (flag(row, Column.IS_DELETE_MARKER, false) || !flag(row, Column.IS_LATEST, true)) {
+    } else if (!flag(row, Column.IS_LATEST, true)) {
       return Chunk::countSuperseded;
-    } else {
-      Put put = put(row);
-      check(Validation.check(bucket, put));
-      return chunk -> chunk.add(bucket, put);
     }
+    boolean deleted = flag(row, Column.IS_DELETE_MARKER, false);
+    ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
+    if (!deleted) {
+      readObject(row, record);
+    }
+    OptionalLong modifiedMs = modifiedMs(row);
+    modifiedMs.ifPresent(record::setModifiedMs);
+    KeyState state = new KeyState(record.build(), modifiedMs.isPresent(), deleted);
+    Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
+    check(Validation.check(bucket, put));
+    Chunk.Entry entry = new Chunk.Entry(place, state, row.dialect == Row.Dialect.EXPORT);
+    return chunk -> chunk.add(bucket, entry);
   }
 
   private static Request newBucket(String bucket, long createdMs) {
@@ -72,13 +85,12 @@ final class RowDecoder {
     return options.bucket();
   }
 
-  private Put put(Row row) throws BadRow {
-    ObjectRecord.Builder record =
-        ObjectRecord.newBuilder()
-            .setKey(key(row))
-            .setSize(number(row, Column.SIZE, "size"))
-            .setEtag(etag(row))
-            .setLocation(base64(row, Column.LOCATION, "location"));
+  private static void readObject(Row row, ObjectRecord.Builder record) throws BadRow {
+    record
+        .setSize(number(row, Column.SIZE, "size"))
+        .setEtag(etag(row))
+        .setContentType(row.text(Column.CONTENT_TYPE))
+        .setLocation(base64(row, Column.LOCATION, "location"));
     String storageClass = row.text(Column.STORAGE_CLASS);
     // An export leaves the standard class out. Elsewhere, a row without a class does not know it.
     boolean implied = storageClass.isEmpty() && row.dialect == Row.Dialect.EXPORT;
@@ -87,15 +99,17 @@ final class RowDecoder {
       record.setBody(base64(row, Column.BODY, "body"));
     }
     addUserMetadata(row.text(Column.USER_METADATA), record);
-    boolean dated = true;
+  }
+
+  private OptionalLong modifiedMs(Row row) throws BadRow {
     if (!row.text(Column.MODIFIED_MS).isEmpty()) {
-      record.setModifiedMs(number(row, Column.MODIFIED_MS, "modifiedMs"));
+      return OptionalLong.of(number(row, Column.MODIFIED_MS, "modifiedMs"));
+    } else if (!row.text(Column.MODIFIED_UTC).isEmpty()) {
+      return OptionalLong.of(Times.parseMillis(row.text(Column.MODIFIED_UTC), ZoneOffset.UTC));
     } else if (!row.text(Column.MODIFIED).isEmpty()) {
-      record.setModifiedMs(Times.parseMillis(row.text(Column.MODIFIED), options.timeZone()));
-    } else {
-      dated = false;
+      return OptionalLong.of(Times.parseMillis(row.text(Column.MODIFIED), options.timeZone()));
     }
-    return Put.newBuilder().setRecord(record).setKeepModified(dated).build();
+    return OptionalLong.empty();
   }
 
   private static ByteString key(Row row) throws BadRow {

@@ -46,6 +46,7 @@ class ReadingTest {
             "My keys\n\n" + semicolons.replace("\n", ";\n\n;;;;;\n"),
             CSV.replace("bucket,key", " Bucket ,KEY")
                 .replace("storageClass,modified", "Storage class,last_modified"),
+            CSV.replace("modified", "Last Modified (UTC)").replace("T10:00:00Z", " 10:00:00"),
             CSV.replace("abc", "\"\"\"abc\"\"\"")
                 .replace("T10:00:00Z", " 11:00:00+01:00")
                 .strip())) {
@@ -84,6 +85,39 @@ class ReadingTest {
     assertThat(notices)
         .zipSatisfy(
             expected, (notice, pattern) -> assertThat(notice).containsPattern("k.csv:" + pattern));
+  }
+
+  @Test
+  void aLineOfTotalsIsReportedAndNotStored() throws IOException {
+    String text =
+        """
+        bucket,key,size,etag
+        logs,total,1,abc
+        logs,totals.csv,2,
+        logs,Total,3,
+        logs,Grand total (2 objects):,3,
+        Total,,3,
+        """;
+    assertThat(read("k.csv", text.getBytes(UTF_8)))
+        .containsExactly("logs|total|1|abc||0", "logs|totals.csv|2|||0");
+    assertThat(notices).hasSize(3).first().asString().contains("k.csv:4:", "line of totals");
+  }
+
+  @Test
+  void aRepeatedKeyIsSettledByItsTimesOrReported() throws IOException {
+    String text =
+        """
+        bucket,key,size,modifiedMs,isDeleteMarker
+        logs,a,1,5000,
+        logs,a,2,1000,
+        logs,b,,5000,true
+        logs,b,3,1000,
+        logs,c,4,,
+        logs,c,5,,
+        """;
+    assertThat(read("k.csv", text.getBytes(UTF_8)))
+        .containsExactly("logs|a|1|||5000", "deleted logs|b|0|||5000", "logs|c|4|||0");
+    assertThat(notices).singleElement().asString().contains("k.csv:7: not imported", "k.csv:6");
   }
 
   @Test
@@ -162,8 +196,16 @@ class ReadingTest {
             .formatted(DigestUtils.md5Hex(data))
             .getBytes(UTF_8);
     String name = "2025-03-03T01-00Z/manifest.json";
-    assertThat(read(name, manifest)).containsExactly("logs|d=1/a b+c|42|||1740823200000");
+    assertThat(read(name, manifest))
+        .containsExactly(
+            "logs|d=1/a b+c|42|||1740823200000", "deleted logs|gone|0|||1740823200000");
     assertThat(notices).isEmpty();
+
+    Path checksum = dir.resolve(name.replace(".json", ".checksum"));
+    Files.writeString(checksum, DigestUtils.md5Hex("another manifest"));
+    assertThatThrownBy(() -> read(name, manifest)).hasMessageContaining("manifest.checksum");
+    Files.writeString(checksum, DigestUtils.md5Hex(manifest) + "\n");
+    assertThat(read(name, manifest)).hasSize(2);
 
     Files.write(file, gzip(""));
     assertThatThrownBy(() -> read(name, manifest)).hasMessageContaining("MD5");
@@ -189,14 +231,15 @@ class ReadingTest {
           .next()
           .objects
           .forEach(
-              (bucket, puts) ->
-                  puts.values().forEach(put -> rows.add(line(bucket, put.getRecord()))));
+              (bucket, entries) ->
+                  entries.values().forEach(entry -> rows.add(line(bucket, entry.state()))));
     }
     return rows;
   }
 
-  private static String line(String bucket, ObjectRecord record) {
-    return "%s|%s|%d|%s|%s|%d"
+  private static String line(String bucket, KeyState state) {
+    ObjectRecord record = state.record();
+    return (state.deleted() ? "deleted %s|%s|%d|%s|%s|%d" : "%s|%s|%d|%s|%s|%d")
         .formatted(
             bucket,
             record.getKey().toStringUtf8(),

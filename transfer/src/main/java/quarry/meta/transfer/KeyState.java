@@ -1,0 +1,24 @@
+package quarry.meta.transfer;
+
+import com.google.protobuf.ByteString;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/**
+ * What a row, or the cluster, says of a key: that it holds an object, or that it was deleted.
+ *
+ * @param record for a delete marker, only the key and the time
+ * @param dated whether the record has a time
+ */
+record KeyState(ObjectRecord record, boolean dated, boolean deleted) {
+  /** Spells a stat's record as a row would: an empty class in a row is one that is not known. */
+  static KeyState stored(ByteString key, ObjectRecord record) {
+    ObjectRecord.Builder spelt =
+        record.toBuilder().setKey(key).setStorageClass(StorageClasses.of(record)).clearVersion();
+    return new KeyState(spelt.build(), true, false);
+  }
+
+  String key() {
+    return record.getKey().toStringUtf8();
+  }
+}

@@ -1,0 +1,67 @@
+package quarry.meta.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.TextFormat;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.wire.ObjectRecord;
+
+/** Rows against one stored object. Records are in protobuf's text form. */
+class VerdictTest {
+  private static final String KEPT = "size:5 etag:'e' location:'disk' content_type:'t' ";
+  private static final String STORED = KEPT + "storage_class:'GLACIER' modified_ms:5500";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          size:5 etag:'e'                                              | Unchanged
+          size:5                                                       | Unchanged
+          size:5 etag:'e' modified_ms:5000                             | Unchanged
+          size:5 etag:'e' modified_ms:1000 location:'disk'             | Unchanged
+          size:5 etag:'e' modified_ms:4000 storage_class:'STANDARD'    | Superseded
+          size:5 etag:'x' modified_ms:5499                             | Superseded
+          deleted modified_ms:4000                                     | Superseded
+          size:5 etag:'x'                                              | Unsettled
+          size:6 etag:'e'                                              | Unsettled
+          size:5 etag:'x' modified_ms:5500                             | Unsettled
+          size:5 etag:'x' modified_ms:5000                             | Unsettled
+          size:5 storage_class:'STANDARD'                              | Unsettled
+          size:5 etag:'e' modified_ms:5500 location:'old'              | Unsettled
+          size:5 etag:'e' modified_ms:9000 location:'old'              | Unsettled
+          size:5 etag:'e' location:'old' storage_class:'STANDARD'      | Unsettled
+          size:5 etag:'e' modified_ms:5500 content_type:'u'            | Unsettled
+          size:5 etag:'e' user_metadata {name:'a'}                     | Unsettled
+          deleted                                                      | Unsettled
+          deleted modified_ms:5000                                     | Unsettled
+          """)
+  void aRowThatIsNotProvablyNewerChangesNothing(String row, String verdict) throws IOException {
+    assertThat(Verdict.of(state(row), state(STORED)).getClass().getSimpleName()).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          size:5 etag:'e' storage_class:'COLD'          | KEPT storage_class:'COLD' modified_ms:5500
+          size:5 modified_ms:5000 storage_class:'COLD'  | KEPT storage_class:'COLD' modified_ms:5500
+          size:5 etag:'e' modified_ms:6000 body:'abcde' | KEPT storage_class:'GLACIER' modified_ms:6000 body:'abcde'
+          size:5 etag:'x' modified_ms:5501              | size:5 etag:'x' modified_ms:5501
+          size:5 modified_ms:6000                       | size:5 modified_ms:6000
+          deleted modified_ms:6000                      | deleted modified_ms:6000
+          """)
+  void aNewerRowWinsAndARowForTheSameObjectKeepsWhatItLacks(String row, String result)
+      throws IOException {
+    assertThat(Verdict.of(state(row), state(STORED)))
+        .isEqualTo(new Verdict.Store(state(result.replace("KEPT", KEPT))));
+  }
+
+  private static KeyState state(String text) throws IOException {
+    ObjectRecord record = TextFormat.parse(text.replace("deleted", ""), ObjectRecord.class);
+    return new KeyState(record, text.contains("modified_ms"), text.startsWith("deleted"));
+  }
+}
