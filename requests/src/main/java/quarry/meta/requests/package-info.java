@@ -5,6 +5,9 @@
  * <p>A read enters at {@link quarry.meta.requests.ReadPath}, which holds it until it is as fresh as
  * {@link quarry.meta.requests.Freshness} demands. It then goes to the {@link
  * quarry.meta.requests.ChangeFeed} or to the host's {@link quarry.meta.requests.ReadRoute}.
+ *
+ * <p>A JSON or S3 write enters at the {@link quarry.meta.requests.Forwarder}, which sends it to the
+ * leader. There every write enters at {@link quarry.meta.requests.WritePath}.
  */
 @NullMarked
 package quarry.meta.requests;

@@ -3,7 +3,6 @@ package quarry.meta.server;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,15 +13,15 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
-import quarry.meta.protocol.RequestHandler;
 import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.Forwarder;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
 import quarry.meta.server.request.Dispatcher;
-import quarry.meta.server.request.Forwarder;
+import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.status.ClusterLevel;
@@ -33,9 +32,6 @@ import quarry.meta.server.status.StatusReporter;
 
 /** Wires the request handlers to a replica, and the native, JSON and S3 ports to the handlers. */
 final class FrontEnds {
-  /** How long a forwarded write may take, a failover included. */
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
-
   private final NodeConfig config;
   private final ReplicaHost host;
   private final Lifetime lifetime;
@@ -88,7 +84,12 @@ final class FrontEnds {
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
     Ports ports = new Ports(config.listen(), loops);
-    RequestHandler forwarder = new Forwarder(dispatcher, lifetime.keep(clientOfLeader(access)));
+    QuarryClient cluster = lifetime.keep(clientOfLeader(access));
+    Forwarder forwarder =
+        new Forwarder(
+            new LeadersView(dispatcher, cluster),
+            (request, done) -> cluster.send(request).thenAccept(done));
+    lifetime.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
         new NativePort(config.clusterId(), config.id(), dispatcher, host.peers, access);
@@ -129,6 +130,6 @@ final class FrontEnds {
         Stream.concat(Stream.of(config.self()), config.voters().stream())
             .map(Peer::address)
             .toList();
-    return access.identify(QuarryClient.builder(seeds)).timeout(FORWARD_TIMEOUT).build();
+    return access.identify(QuarryClient.builder(seeds)).timeout(Forwarder.TIMEOUT).build();
   }
 }

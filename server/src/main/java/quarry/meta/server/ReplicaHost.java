@@ -14,11 +14,13 @@ import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.requests.Leadership;
+import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.Rehearsal;
-import quarry.meta.server.request.WritePath;
+import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
 import quarry.meta.server.state.WarmUp;
@@ -58,7 +60,7 @@ final class ReplicaHost {
       lifetime.keep(new WarmUp(state, this::fail));
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
-    writes = lifetime.keep(new WritePath(state, core, this::fail));
+    writes = lifetime.keep(new WriteThreads(state, core, new SystemClock(), this::fail)).path();
     if (sizing.isVoter()) {
       lifetime.keep(new Rehearsal(state, writes));
     }
@@ -156,7 +158,7 @@ final class ReplicaHost {
     @Override
     public void leading(long epoch) {
       Objects.requireNonNull(voter).watchWrites(writes::isBusy);
-      writes.lead(epoch, voter::propose, voter::formatLevel);
+      writes.lead(epoch, Leadership.of(voter));
     }
 
     @Override

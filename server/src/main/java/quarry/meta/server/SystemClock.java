@@ -3,7 +3,7 @@ package quarry.meta.server;
 import quarry.meta.consensus.Clock;
 
 /** The machine's clocks. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
   @Override
   public long nanos() {
     return System.nanoTime();

@@ -2,10 +2,12 @@ package quarry.meta.simulation;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.fault.Nemesis;
+import quarry.meta.simulation.load.HttpWrites;
 import quarry.meta.simulation.load.Mirrors;
 import quarry.meta.simulation.load.Requests;
 import quarry.meta.simulation.load.SimClient;
@@ -59,6 +61,10 @@ public final class Simulation {
       client.setBreakChance(dice.chance(0.5) ? 0.1 : 0);
     }
 
+    if (dice.chance(0.2)) {
+      long timeoutNanos = dice.scale(1_300 * World.MILLIS, Forwarder.TIMEOUT.toNanos());
+      workload.include(new HttpWrites(cluster, timeoutNanos, dice.chance(0.7) ? 0.1 : 0));
+    }
     workload.start();
     world.runFor(dice.around(400 * World.MILLIS));
     nemesis.start();

@@ -182,7 +182,9 @@ public final class Attempt {
   }
 
   private static RowKey[] keysOf(Write write) {
-    if (write.getBucket().isEmpty() || write.hasOpenSession() || write.hasCloseSession()) {
+    if (write.getKindCase() == Write.KindCase.KIND_NOT_SET
+        || write.hasOpenSession()
+        || write.hasCloseSession()) {
       return new RowKey[0];
     }
     List<ByteString> names = objectNames(write);

@@ -17,6 +17,7 @@ import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.Histories;
 import quarry.meta.requests.ReadPath;
 import quarry.meta.requests.RequestCounters;
+import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.NettyLoop;
 import quarry.meta.server.state.LiveState;
 import quarry.meta.server.status.ClusterLevel;

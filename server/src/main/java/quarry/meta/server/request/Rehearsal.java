@@ -27,6 +27,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
 import quarry.meta.protocol.wire.WriteResult;
+import quarry.meta.requests.WritePath;
 import quarry.meta.server.state.LiveState;
 
 /**

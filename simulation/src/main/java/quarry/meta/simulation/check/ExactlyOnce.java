@@ -26,12 +26,29 @@ public final class ExactlyOnce {
   private final Map<String, Long> indexByEtag = new HashMap<>();
   private final Set<String> refusedEtags = new HashSet<>();
 
+  /** Puts are numbered in the order that they began. */
+  private final Map<String, Integer> numberByEtag = new HashMap<>();
+
+  /** For a put that got 504: the number of the first put to begin afterwards. */
+  private final Map<String, Integer> firstLaterByEtag = new HashMap<>();
+
+  private int highestCommitted = -1;
+
   ExactlyOnce(History history) {
     this.history = history;
   }
 
   public void onSubmitted(Write write) {
-    puts(write).forEach(put -> putsByEtag.put(put.getRecord().getEtag(), put));
+    for (Put put : puts(write)) {
+      putsByEtag.put(put.getRecord().getEtag(), put);
+      numberByEtag.putIfAbsent(put.getRecord().getEtag(), numberByEtag.size());
+    }
+  }
+
+  /** A JSON or S3 caller got 504, so the write must not take effect after one that begins later. */
+  public void onGatewayTimeout(Write write) {
+    puts(write)
+        .forEach(put -> firstLaterByEtag.put(put.getRecord().getEtag(), numberByEtag.size()));
   }
 
   /** Takes what the caller was finally told. */
@@ -70,6 +87,11 @@ public final class ExactlyOnce {
             decide(put, change.getBefore().getEtag()) == ErrorCode.OK,
             NAME,
             () -> "put " + etag + " took effect against its condition");
+        Violation.unless(
+            highestCommitted < firstLaterByEtag.getOrDefault(etag, Integer.MAX_VALUE),
+            NAME,
+            () -> "put " + etag + " got 504, and took effect after a put that began later");
+        highestCommitted = Math.max(highestCommitted, numberByEtag.getOrDefault(etag, -1));
       }
     }
   }

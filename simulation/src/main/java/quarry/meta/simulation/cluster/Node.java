@@ -45,7 +45,7 @@ public final class Node {
   private final SimSnapshots snapshots;
   private final List<Peer> configuredVoters;
   private final Replica replica;
-  private final WritePath writes;
+  private final WritePort writes;
   private final ReadPort reads;
   private final List<Runnable> onDeath = new ArrayList<>();
 
@@ -83,7 +83,7 @@ public final class Node {
         newReplica(
             new Host(machine.clock(), random, transport, log, state, snapshots, new Events()),
             trustDisk);
-    writes = new WritePath(cluster, this);
+    writes = new WritePort(cluster, this);
     reads = new ReadPort(cluster, this);
     process.start(this::poll);
     varyLoad(random.nextDouble());
@@ -233,8 +233,7 @@ public final class Node {
   }
 
   private long poll() {
-    writes.poll();
-    long deadline = replica.poll();
+    long deadline = Math.min(writes.poll(), replica.poll());
     reads.poll();
     return deadline;
   }

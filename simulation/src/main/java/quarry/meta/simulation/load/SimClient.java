@@ -17,7 +17,7 @@ import quarry.meta.simulation.world.MachineClock;
 import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.World;
 
-/** The production client's routing and retries, on a host of its own. */
+/** The production client's routing and retries, on a host of its own or inside a node. */
 public final class SimClient {
   /** Client traffic keeps its order apart from the three lanes between nodes. */
   private static final int LANE = 3;
@@ -28,12 +28,23 @@ public final class SimClient {
   private final SimProcess process;
   private final Dispatcher dispatcher;
   private double breakChance;
+  private double holdChance;
 
   public SimClient(Cluster cluster) {
+    this(cluster, cluster.network().addHost(), new MachineClock(cluster.world()));
+  }
+
+  /** The one through which a node forwards writes. */
+  public SimClient(Cluster cluster, Node node) {
+    this(cluster, node.machine().host(), node.machine().clock());
+    node.whenDead(process::kill);
+  }
+
+  private SimClient(Cluster cluster, int host, MachineClock clock) {
     this.cluster = cluster;
+    this.host = host;
+    this.clock = clock;
     World world = cluster.world();
-    host = cluster.network().addHost();
-    clock = new MachineClock(world);
     process = new SimProcess(world, clock);
     List<String> seeds = cluster.machines().stream().map(Machine::id).toList();
     dispatcher =
@@ -49,6 +60,11 @@ public final class SimClient {
   /** Sets the chance that a connection breaks just as a request has arrived. */
   public void setBreakChance(double chance) {
     breakChance = chance;
+  }
+
+  /** Sets the chance that the network holds a write for seconds, even past its connection's end. */
+  public void setHoldChance(double chance) {
+    holdChance = chance;
   }
 
   public void send(Request request, long timeoutNanos, Consumer<Reply> done) {
@@ -77,7 +93,13 @@ public final class SimClient {
 
     @Override
     public void send(long id, Request request) {
-      toNode(() -> receive(id, request));
+      World world = cluster.world();
+      Runnable delivery = () -> toNode(() -> receive(id, request));
+      if (request.hasWriteId() && holdChance > 0 && world.dice().chance(holdChance)) {
+        world.after(world.dice().scale(World.SECONDS / 2, 7 * World.SECONDS), delivery);
+      } else {
+        delivery.run();
+      }
     }
 
     @Override

@@ -23,6 +23,7 @@ public final class Workload {
   private final Dice dice;
   private final Requests requests;
   private final @Nullable SimClient client;
+  private @Nullable HttpWrites http;
   private long sessionIndex;
   private boolean stopped;
 
@@ -37,6 +38,16 @@ public final class Workload {
   public void start() {
     repeat(dice.scale(8 * World.MILLIS, 200 * World.MILLIS), this::write);
     repeat(dice.scale(8 * World.MILLIS, 200 * World.MILLIS), this::read);
+  }
+
+  /** Sends some of the writes this way from now on. */
+  public void include(HttpWrites writes) {
+    http = writes;
+  }
+
+  /** Writes through a node's forwarder, and has the outcome checked. */
+  public void writeThrough(HttpWrites through, Node node, Request request, Consumer<Reply> done) {
+    through.write(node, request, checked(request, done));
   }
 
   public void stop() {
@@ -74,7 +85,12 @@ public final class Workload {
   private void write() {
     Request request = hasBucket() ? requests.anyWrite() : Requests.createBucket();
     List<Node> leaders = cluster.leaders();
-    if (client != null && dice.chance(0.6)) {
+    // Two nodes are enough, and each costs a client's polling.
+    Node front =
+        dice.pick(List.of(cluster.machines().getFirst(), cluster.machines().getLast())).node();
+    if (http != null && front != null && dice.chance(0.4)) {
+      writeThrough(http, front, request, this::afterWrite);
+    } else if (client != null && dice.chance(0.6)) {
       writeThrough(client, request, this::afterWrite);
     } else if (!leaders.isEmpty()) {
       writeAt(dice.pick(leaders), request, this::afterWrite);

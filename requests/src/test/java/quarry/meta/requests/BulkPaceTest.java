@@ -1,4 +1,4 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;

@@ -1,4 +1,4 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

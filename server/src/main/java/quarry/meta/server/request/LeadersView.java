@@ -13,11 +13,8 @@ import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
-/**
- * For callers that cannot find the leader themselves. Their writes go through the client library,
- * and so are retried across a failover and take effect once.
- */
-public final class Forwarder implements RequestHandler {
+/** Adds to a status with the tree what only the leader knows, and passes other requests on. */
+public final class LeadersView implements RequestHandler {
   /** Status must work without a leader, so it does not wait long for one. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(300);
 
@@ -27,23 +24,20 @@ public final class Forwarder implements RequestHandler {
   private final RequestHandler local;
   private final QuarryClient cluster;
 
-  public Forwarder(RequestHandler local, QuarryClient cluster) {
+  public LeadersView(RequestHandler local, QuarryClient cluster) {
     this.local = local;
     this.cluster = cluster;
   }
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (request.hasWrite() || request.hasAdmin()) {
-      cluster.send(request).thenAccept(done);
-    } else if (request.getGetStatus().getTree()) {
+    if (request.getGetStatus().getTree()) {
       local.handle(request, own -> addVoters(own, done));
     } else {
       local.handle(request, done);
     }
   }
 
-  /** Only the leader knows how each voter is doing. */
   private void addVoters(Reply own, Consumer<Reply> done) {
     NodeStatus status = statusIn(own);
     if (!status.hasLeader() || status.getLeader().getId().equals(status.getId())) {
@@ -55,7 +49,7 @@ public final class Forwarder implements RequestHandler {
         .withTimeout(STATUS_TIMEOUT)
         .async()
         .send(STATUS)
-        .thenApply(Forwarder::statusIn)
+        .thenApply(LeadersView::statusIn)
         .thenApply(
             leader ->
                 leader.getRole().equals("leader")

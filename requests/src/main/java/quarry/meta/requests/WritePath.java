@@ -1,17 +1,16 @@
-package quarry.meta.server.request;
+package quarry.meta.requests;
+
+import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
 import com.google.protobuf.ByteString;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Clock;
+import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.Attempt;
@@ -19,17 +18,15 @@ import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.server.loop.PolledLoop;
-import quarry.meta.server.state.LiveState;
 
 /**
- * Runs the write pipeline on its own thread while this node leads, so that deciding writes never
- * delays a heartbeat or a read check. Safe on any thread. A node that never leads starts no thread.
+ * Takes writes in while this node leads, paces them, and feeds them to the {@link WritePipeline}.
+ * That runs apart from the replica, so that deciding never delays a heartbeat or a read check. Safe
+ * on any thread, unless stated.
  */
-public final class WritePath implements AutoCloseable {
+public final class WritePath {
   /**
    * Every entry costs every node a sync, packets and wake-ups, however few writes it holds. So
    * after deciding some writes, the leader gathers the next for this long per write. Above about
@@ -42,70 +39,65 @@ public final class WritePath implements AutoCloseable {
   /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
   private static final int WRITES_PER_POLL = 1024;
 
-  /**
-   * A new leader finds its rows on the disk, as does any leader of a large namespace. At 0.3 ms a
-   * read, this many threads do 100,000 a second.
-   */
-  private static final int READERS = 32;
-
-  private static final Reply NOT_LEADER =
-      Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
   private static final Reply OVERLOADED = Replies.unavailable("too many writes are waiting");
 
-  /** Appends to the log. Called on the core thread, and calls back on it. */
-  public interface Proposer {
-    void propose(long epoch, ByteString payload, LongConsumer onCommitted);
+  /** Where the work runs. Once a task has thrown, no later encoding may run. */
+  public interface Threads {
+    /** Runs tasks in order, and calls {@link WritePath#poll} after them. */
+    void decide(Runnable task);
+
+    /** Runs tasks that may wait for the disk, many at a time. */
+    void read(Runnable task);
+
+    /** Runs tasks in order. */
+    void encode(Runnable task);
+
+    /** Runs tasks in order, on the replica's thread. */
+    void core(Runnable task);
   }
 
-  private final LiveState state;
-  private final PolledLoop core;
-  private final Consumer<Throwable> onFailure;
-  private final PolledLoop decider;
-  private final ExecutorService readers =
-      Executors.newFixedThreadPool(READERS, new DefaultThreadFactory("read-for-write", true));
-  private final ExecutorService encoder =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
+  private final Supplier<Namespace> namespace;
+  private final Threads threads;
+  private final Clock clock;
+  private final WriteLimits limits;
   private final WriteInbox inbox;
   private final AtomicLong unfinishedReads = new AtomicLong();
   private volatile boolean leading;
 
-  // These belong to the decider's thread.
+  // These belong to the deciding thread.
   private @Nullable WritePipeline pipeline;
+  private final BulkPace bulk;
+  private long pauseEndNanos;
 
-  private final BulkPace bulk = new BulkPace(System.nanoTime());
-  private long pauseEndNanos = System.nanoTime();
-
-  public WritePath(LiveState state, PolledLoop core, Consumer<Throwable> onFailure) {
-    this.state = state;
-    this.core = core;
-    this.onFailure = onFailure;
-    this.decider =
-        new PolledLoop(new DefaultEventLoop(new DefaultThreadFactory("decide", true)), onFailure);
-    // Every input is followed by a poll.
-    this.inbox = new WriteInbox(() -> decider.execute(() -> {}));
+  public WritePath(
+      Supplier<Namespace> namespace, Threads threads, Clock clock, WriteLimits limits) {
+    this.namespace = namespace;
+    this.threads = threads;
+    this.clock = clock;
+    this.limits = limits;
+    this.inbox = new WriteInbox(() -> threads.decide(() -> {}));
+    this.bulk = new BulkPace(clock.nanos());
+    this.pauseEndNanos = clock.nanos();
   }
 
   /** Called on the core thread. */
-  public void lead(long epoch, Proposer proposer, IntSupplier formatLevel) {
-    decider.start(
+  public void lead(long epoch, Leadership leadership) {
+    threads.decide(
         () -> {
           endEpoch();
-          pipeline =
-              new WritePipeline(
-                  state.namespace(), new Host(proposer, formatLevel), WriteLimits.DEFAULT);
+          pipeline = new WritePipeline(namespace.get(), new Host(leadership), limits);
           pipeline.lead(epoch);
-        },
-        this::poll);
+        });
     leading = true;
   }
 
   /** Called on the core thread. */
   public void stepDown() {
     leading = false;
-    decider.execute(this::endEpoch);
+    threads.decide(this::endEpoch);
   }
 
-  boolean isLeading() {
+  public boolean isLeading() {
     return leading;
   }
 
@@ -114,8 +106,8 @@ public final class WritePath implements AutoCloseable {
     return !inbox.isEmpty() || unfinishedReads.get() > 0;
   }
 
-  /** A NOT_LEADER reply has no body yet. */
-  void write(Request request, Consumer<Reply> done) {
+  /** Starts a validated write. A NOT_LEADER reply has no body yet. */
+  public void write(Request request, Consumer<Reply> done) {
     if (leading) {
       offer(new Attempt(request, done));
     } else {
@@ -138,8 +130,11 @@ public final class WritePath implements AutoCloseable {
     }
   }
 
-  private long poll() {
-    long now = System.nanoTime();
+  /**
+   * On the deciding thread. Returns the {@link Clock#nanos} at which to poll again at the latest.
+   */
+  public long poll() {
+    long now = clock.nanos();
     if (now - pauseEndNanos < 0) {
       return pauseEndNanos;
     }
@@ -154,7 +149,7 @@ public final class WritePath implements AutoCloseable {
     for (Attempt batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
       int keys = batch.weight();
       inbox.release(batch);
-      batch.whenAnswered(() -> decider.execute(() -> bulk.onAnswered(keys)));
+      batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
       submit(batch);
     }
     pollPipeline();
@@ -198,30 +193,17 @@ public final class WritePath implements AutoCloseable {
         });
   }
 
-  @Override
-  public void close() {
-    leading = false;
-    decider.halt();
-    decider.eventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    readers.shutdownNow();
-    encoder.shutdownNow();
-  }
-
   private final class Host implements PipelineHost {
-    private final Proposer proposer;
+    private final Leadership leadership;
 
-    private final IntSupplier formatLevel;
-
-    Host(Proposer proposer, IntSupplier formatLevel) {
-      this.formatLevel = formatLevel;
-      this.proposer = proposer;
+    Host(Leadership leadership) {
+      this.leadership = leadership;
     }
 
     @Override
     public void runRead(Runnable task) {
       unfinishedReads.incrementAndGet();
-      runOn(
-          readers,
+      threads.read(
           () -> {
             try {
               task.run();
@@ -231,53 +213,34 @@ public final class WritePath implements AutoCloseable {
           });
     }
 
-    private void runOn(ExecutorService threads, Runnable task) {
-      try {
-        threads.execute(() -> runOrFail(task));
-      } catch (RejectedExecutionException closed) {
-        decider.halt();
-      }
-    }
-
-    private void runOrFail(Runnable task) {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        // A payload that is dropped must not be followed by another.
-        encoder.shutdownNow();
-        onFailure.accept(e);
-      }
-    }
-
     @Override
     public void runOnPipeline(Runnable task) {
-      decider.execute(task);
+      threads.decide(task);
     }
 
     @Override
     public void propose(long epoch, Payload payload, LongConsumer onCommitted) {
-      LongConsumer handBack = index -> decider.execute(() -> onCommitted.accept(index));
-      runOn(
-          encoder,
+      LongConsumer handBack = index -> threads.decide(() -> onCommitted.accept(index));
+      threads.encode(
           () -> {
             ByteString encoded = payload.encode();
-            core.execute(() -> proposer.propose(epoch, encoded, handBack));
+            threads.core(() -> leadership.propose(epoch, encoded, handBack));
           });
     }
 
     @Override
     public int formatLevel() {
-      return formatLevel.getAsInt();
+      return leadership.formatLevel();
     }
 
     @Override
     public long wallMillis() {
-      return System.currentTimeMillis();
+      return clock.wallMillis();
     }
 
     @Override
     public long nanoTime() {
-      return System.nanoTime();
+      return clock.nanos();
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,16 +26,19 @@ import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.requests.Leadership;
+import quarry.meta.requests.WritePath;
+import quarry.meta.server.SystemClock;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.state.LiveState;
 
 /** The leader's threads together, with a log that commits at once or never. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class WritePathTest {
+class WriteThreadsTest {
   private static final int KEYS = 1000;
 
   /** More than may be in flight, so that some are held back. */
-  private static final int BATCHES = BulkPace.ALONE.keysInFlight() / KEYS + 8;
+  private static final int BATCHES = 40;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final LiveState state =
@@ -43,18 +47,20 @@ class WritePathTest {
           new NamespaceOptions("cluster", 1 << 20, 0, () -> 0, () -> 1),
           failures::add);
   private final PolledLoop core = new PolledLoop(new DefaultEventLoop(), failures::add);
-  private final WritePath writes = new WritePath(state, core, failures::add);
+  private final WriteThreads threads =
+      new WriteThreads(state, core, new SystemClock(), failures::add);
+  private final WritePath writes = threads.path();
 
   @AfterEach
   void close() {
-    writes.close();
+    threads.close();
     core.eventLoop().shutdownGracefully(0, 0, TimeUnit.SECONDS);
     assertThat(failures).isEmpty();
   }
 
   @Test
   void batchesThatWereHeldBackAllTakeEffect() {
-    writes.lead(1, this::commit, () -> FormatLevel.NEWEST);
+    writes.lead(1, new Voter(this::commit));
     send(Write.newBuilder().setCreateBucket(CreateBucket.getDefaultInstance())).join();
 
     assertThat(sendBatches()).allMatch(reply -> reply.join().getError() == ErrorCode.OK);
@@ -65,7 +71,7 @@ class WritePathTest {
   @Test
   void steppingDownAnswersEveryBatchAndLeavesRoomForTheNextEpoch() {
     CompletableFuture<Boolean> proposed = new CompletableFuture<>();
-    writes.lead(1, (_, _, _) -> proposed.complete(true), () -> FormatLevel.NEWEST);
+    writes.lead(1, new Voter((_, _) -> proposed.complete(true)));
     List<CompletableFuture<Reply>> replies = sendBatches();
     proposed.join();
 
@@ -74,12 +80,24 @@ class WritePathTest {
     assertThat(replies.getFirst().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(replies.getLast().join().getError()).isEqualTo(ErrorCode.NOT_LEADER);
     replies.forEach(CompletableFuture::join);
-    writes.lead(2, this::commit, () -> FormatLevel.NEWEST);
+    writes.lead(2, new Voter(this::commit));
     assertThat(sendBatches())
         .allMatch(reply -> reply.join().getError() == ErrorCode.NO_SUCH_BUCKET);
   }
 
-  private void commit(long epoch, ByteString payload, LongConsumer onCommitted) {
+  private record Voter(BiConsumer<ByteString, LongConsumer> log) implements Leadership {
+    @Override
+    public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+      log.accept(payload, onCommitted);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevel.NEWEST;
+    }
+  }
+
+  private void commit(ByteString payload, LongConsumer onCommitted) {
     long index = state.appliedIndex() + 1;
     state.namespace().apply(List.of(new LoggedPayload(index, payload)), index, new byte[0]);
     onCommitted.accept(index);

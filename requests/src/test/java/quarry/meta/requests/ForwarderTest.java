@@ -1,0 +1,37 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+class ForwarderTest {
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.getDefaultInstance()).build();
+
+  private final List<Consumer<Reply>> forwarded = new ArrayList<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private final Forwarder forwarder = new Forwarder((_, _) -> {}, (_, done) -> forwarded.add(done));
+
+  @Test
+  void aStopWaitsForForwardedWritesAndRefusesNewOnes() {
+    forwarder.handle(WRITE, replies::add);
+    var stopped = forwarder.stop();
+    forwarder.handle(WRITE, replies::add);
+
+    assertThat(stopped).isNotDone();
+    assertThat(forwarded).hasSize(1);
+    forwarded.getFirst().accept(Replies.ok(1));
+    assertThat(stopped).isDone();
+    assertThat(replies)
+        .extracting(Reply::getError)
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.OK);
+  }
+}

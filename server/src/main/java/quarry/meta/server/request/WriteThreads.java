@@ -1,0 +1,94 @@
+package quarry.meta.server.request;
+
+import io.netty.channel.DefaultEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import quarry.meta.consensus.Clock;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.requests.WritePath;
+import quarry.meta.server.loop.PolledLoop;
+import quarry.meta.server.state.LiveState;
+
+/** Runs a {@link WritePath}. A node that never leads starts no thread. */
+public final class WriteThreads implements WritePath.Threads, AutoCloseable {
+  /**
+   * A new leader finds its rows on the disk, as does any leader of a large namespace. At 0.3 ms a
+   * read, this many threads do 100,000 a second.
+   */
+  private static final int READERS = 32;
+
+  private final Executor core;
+  private final Consumer<Throwable> onFailure;
+  private final PolledLoop decider;
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(READERS, new DefaultThreadFactory("read-for-write", true));
+  private final ExecutorService encoder =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
+  private final WritePath path;
+  private final LongSupplier poll;
+
+  public WriteThreads(LiveState state, Executor core, Clock clock, Consumer<Throwable> onFailure) {
+    this.core = core;
+    this.onFailure = onFailure;
+    this.decider =
+        new PolledLoop(new DefaultEventLoop(new DefaultThreadFactory("decide", true)), onFailure);
+    this.path = new WritePath(state::namespace, this, clock, WriteLimits.DEFAULT);
+    this.poll = path::poll;
+  }
+
+  public WritePath path() {
+    return path;
+  }
+
+  @Override
+  public void decide(Runnable task) {
+    decider.start(task, poll);
+  }
+
+  @Override
+  public void read(Runnable task) {
+    runOn(readers, task);
+  }
+
+  @Override
+  public void encode(Runnable task) {
+    runOn(encoder, task);
+  }
+
+  @Override
+  public void core(Runnable task) {
+    core.execute(task);
+  }
+
+  @Override
+  public void close() {
+    decider.halt();
+    decider.eventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    readers.shutdownNow();
+    encoder.shutdownNow();
+  }
+
+  private void runOn(ExecutorService threads, Runnable task) {
+    try {
+      threads.execute(() -> runOrFail(task));
+    } catch (RejectedExecutionException closed) {
+      decider.halt();
+    }
+  }
+
+  private void runOrFail(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      // A payload that is dropped must not be followed by another.
+      encoder.shutdownNow();
+      onFailure.accept(e);
+    }
+  }
+}

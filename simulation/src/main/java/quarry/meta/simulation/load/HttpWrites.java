@@ -1,0 +1,47 @@
+package quarry.meta.simulation.load;
+
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.Forwarder;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Node;
+
+/** Writes as JSON and S3 callers do: through the {@link Forwarder} of any node. */
+public final class HttpWrites {
+  private final Cluster cluster;
+  private final long timeoutNanos;
+  private final double holdChance;
+  private final Map<Node, Forwarder> forwarders = new IdentityHashMap<>();
+
+  /**
+   * @param holdChance see {@link SimClient#setHoldChance}
+   */
+  public HttpWrites(Cluster cluster, long timeoutNanos, double holdChance) {
+    this.cluster = cluster;
+    this.timeoutNanos = timeoutNanos;
+    this.holdChance = holdChance;
+  }
+
+  void write(Node node, Request request, Consumer<Reply> done) {
+    forwarders
+        .computeIfAbsent(node, this::newForwarder)
+        .handle(
+            request,
+            reply -> {
+              if (reply.getError() == ErrorCode.OUTCOME_UNKNOWN) {
+                cluster.checkers().writes().onGatewayTimeout(request.getWrite());
+              }
+              done.accept(reply);
+            });
+  }
+
+  private Forwarder newForwarder(Node node) {
+    SimClient client = new SimClient(cluster, node);
+    client.setHoldChance(holdChance);
+    return new Forwarder(node::handle, (request, done) -> client.send(request, timeoutNanos, done));
+  }
+}
