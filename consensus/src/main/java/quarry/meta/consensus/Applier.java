@@ -24,6 +24,7 @@ final class Applier {
   private final ReplicaSettings settings;
   private final Log log;
   private final StateMachine stateMachine;
+  private final Snapshots snapshots;
   private Basis submitted;
   private volatile Basis applied;
   private int outstanding;
@@ -36,6 +37,7 @@ final class Applier {
     this.settings = settings;
     this.log = host.log();
     this.stateMachine = host.stateMachine();
+    this.snapshots = host.snapshots();
     this.submitted = stateMachine.basis();
     this.applied = submitted;
     this.nextCompactionNanos = host.clock().nanos();
@@ -61,7 +63,8 @@ final class Applier {
   }
 
   boolean needsSnapshot() {
-    return submitted.getPosition().getIndex() < log.base().getIndex();
+    return submitted.getPosition().getIndex() < log.base().getIndex()
+        || snapshots.unfinishedConversion() != null;
   }
 
   boolean isIdle() {

@@ -173,7 +173,8 @@ final class ReplicaParts {
           .setAppliedIndex(progress.appliedIndex())
           .setServing(checks.gate().isServing())
           .setCatchingUp(progress.needsSnapshot())
-          .setOffersSnapshot(source.isOffering())
+          .setOffersSnapshot(progress.isVoter() && source.isOffering())
+          .setOffersRuns(!progress.isVoter() && source.isOffering())
           .addAllSnapshotReceivers(source.unfinishedReceivers());
     }
 
@@ -227,6 +228,12 @@ final class ReplicaParts {
     @Override
     public void received(int bytes) {
       snapshotBytesReceived += bytes;
+    }
+
+    @Override
+    public void abandoned() {
+      receiver = null;
+      applier.restart();
     }
 
     @Override

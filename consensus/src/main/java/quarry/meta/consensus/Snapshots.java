@@ -3,7 +3,9 @@ package quarry.meta.consensus;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
 
 /**
@@ -24,6 +26,12 @@ public interface Snapshots {
    * @param done takes no bytes if staged ones have been deleted meanwhile
    */
   void read(ChunkRequest range, Consumer<ByteString> done);
+
+  /**
+   * A receiver has found a kept checkpoint damaged. If the files are so here too, the node fails,
+   * as for any damage, so that it stops handing them out.
+   */
+  default void recheck(long snapshotId) {}
 
   /** Deletes a checkpoint, once the reads already asked for are done. */
   void release(long snapshotId);
@@ -49,4 +57,23 @@ public interface Snapshots {
    * @param done takes false if a file was damaged; it is then deleted, and the state is unchanged
    */
   void install(Consumer<Boolean> done);
+
+  /**
+   * Whether installing this checkpoint means converting it to another engine, which takes long. Its
+   * files are kept all the same, and should be released early, since they double the room taken.
+   */
+  default boolean converts(SnapshotManifest manifest) {
+    return false;
+  }
+
+  /**
+   * Where the checkpoint stands whose conversion was found unfinished at the start, or else null.
+   * {@link #install} finishes it, and this is null again from when that calls back.
+   */
+  default @Nullable Position unfinishedConversion() {
+    return null;
+  }
+
+  /** Has a running conversion deleted, and its {@link #install} call back with false. */
+  default void abandonConversion() {}
 }

@@ -1,5 +1,6 @@
 package quarry.meta.simulation;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
@@ -7,7 +8,11 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.world.Probe;
@@ -133,6 +138,45 @@ class CatchUpTest {
     assertThat(Tree.statusOf(behind).counters().snapshotsInstalled()).isZero();
   }
 
+  /** Below format level 2 a source reads its whole store first: 130 GB at 185 and 85 MB/s. */
+  @ParameterizedTest
+  @CsvSource({"l1, 700", "v3, 700", "l1, 1500"})
+  void aSourceMayTakeAnyTimeToPrepare(String id, long seconds) {
+    Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, CHUNK_BYTES, 100_000));
+    keepWriting(story, 2 * SECONDS);
+    story.cluster.voters().forEach(voter -> node(voter).snapshots().slowDown(seconds * SECONDS));
+    Machine machine = story.cluster.machine(id);
+    comeBackEmpty(story, List.of(machine), 100 * SECONDS);
+
+    story.world.runFor(3 * seconds * SECONDS);
+    assertThat(Tree.statusOf(machine).counters().snapshotsInstalled()).isEqualTo(1);
+    story.read(machine);
+  }
+
+  /** Two billion keys take 22 minutes at the default rate, and the log lasts four. */
+  @Test
+  void aCopyThatTakesHalfAnHourIsMadeOnce() {
+    Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, 1, 1));
+    keepWriting(story, 2 * SECONDS);
+    for (String key : List.of("x", "y")) {
+      Request.Builder put = story.workload.putOrCreateBucket().toBuilder();
+      put.getWriteBuilder()
+          .getPutBuilder()
+          .getRecordBuilder()
+          .setKey(copyFromUtf8(key.repeat(900)));
+      story.workload.writeAt(node(story.leader()), put.build(), _ -> {});
+    }
+    Machine listener = story.cluster.machine("l1");
+    comeBackEmpty(story, List.of(listener), 100 * SECONDS);
+    story.await(() -> Tree.statusOf(listener).transfer() != null);
+    long bytes = Objects.requireNonNull(Tree.statusOf(listener).transfer()).totalBytes();
+    assertThat(bytes).as("seconds that the copy takes").isGreaterThan(1800);
+
+    story.world.runFor(bytes * SECONDS);
+    story.read(listener);
+    assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived()).isEqualTo(bytes);
+  }
+
   private static void assertOneCheckpointIsEnough(Story story, Machine machine) {
     comeBackEmpty(story, List.of(machine));
     long start = story.world.now();
@@ -156,17 +200,26 @@ class CatchUpTest {
   }
 
   private static void keepWriting(Story story) {
+    keepWriting(story, 50 * MILLIS);
+  }
+
+  private static void keepWriting(Story story, long gapNanos) {
     story
         .cluster
         .leaders()
         .forEach(
             leader -> story.workload.writeAt(leader, story.workload.putOrCreateBucket(), _ -> {}));
-    story.world.after(50 * MILLIS, () -> keepWriting(story));
+    story.world.after(gapNanos, () -> keepWriting(story, gapNanos));
   }
 
   private static void comeBackEmpty(Story story, List<Machine> machines) {
+    comeBackEmpty(story, machines, 0);
+  }
+
+  private static void comeBackEmpty(Story story, List<Machine> machines, long awayNanos) {
     machines.forEach(Machine::kill);
     machines.forEach(machine -> machine.disk().wipe());
+    story.world.runFor(awayNanos);
     awaitCompaction(story);
     machines.forEach(Machine::start);
   }

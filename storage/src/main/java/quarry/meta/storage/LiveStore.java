@@ -7,6 +7,7 @@ import quarry.meta.consensus.wire.Basis;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.Tables;
 import quarry.meta.storage.snapshot.LiveState;
 import quarry.meta.storage.snapshot.StateFolder;
 
@@ -63,8 +64,8 @@ final class LiveStore implements LiveState, AutoCloseable {
   }
 
   @Override
-  public void verify(Path checkpoint) throws IOException {
-    RocksStore.verify(checkpoint);
+  public void verifyTable(Path table) throws IOException {
+    Tables.verify(table);
   }
 
   @Override

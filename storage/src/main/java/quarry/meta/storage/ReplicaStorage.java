@@ -98,7 +98,14 @@ public final class ReplicaStorage implements AutoCloseable {
       this.state = openState(disk, options, host);
       this.log = openLog(disk, options, host);
       this.snapshots =
-          keep(new FileSnapshots(disk, state.folder(), state, host.core(), host.onFailure()));
+          keep(
+              new FileSnapshots(
+                  disk,
+                  state.folder(),
+                  state,
+                  folder::requiredLevel,
+                  host.core(),
+                  host.onFailure()));
     } catch (IOException | RuntimeException e) {
       try {
         close();

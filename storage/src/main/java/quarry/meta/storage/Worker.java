@@ -1,6 +1,7 @@
 package quarry.meta.storage;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -34,6 +35,11 @@ public final class Worker implements AutoCloseable {
     } catch (RejectedExecutionException closed) {
       return false;
     }
+  }
+
+  /** Waits for the jobs queued so far. Not for the worker's own thread. */
+  public void await() {
+    CompletableFuture.runAsync(() -> {}, thread).join();
   }
 
   private void run(Job job) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import quarry.meta.storage.rocks.Tables;
 
 /** Small helpers for storage tests. */
 public final class Calls {
@@ -38,6 +39,15 @@ public final class Calls {
     if (Files.isDirectory(from)) {
       for (Path child : Disk.list(from)) {
         copyTree(child, to.resolve(child.getFileName()));
+      }
+    }
+  }
+
+  /** Reads each of RocksDB's tables in a folder against its checksums. */
+  public static void verifyTables(Path folder) throws IOException {
+    for (Path file : Disk.list(folder)) {
+      if (Tables.isTable(file.getFileName().toString())) {
+        Tables.verify(file);
       }
     }
   }

@@ -23,6 +23,9 @@ final class Checkpoints {
   /** Long enough for a receiver to restart and resume. */
   private static final long LINGER_NANOS = SECONDS.toNanos(60);
 
+  /** For files that only wait for the receivers that are just behind this node. */
+  private static final long RETIRED_LINGER_NANOS = SECONDS.toNanos(5);
+
   /** More than the receivers served at once, so that the one to go is never in use. */
   private static final int MAX_KEPT = SnapshotSource.MAX_PLACES + 1;
 
@@ -39,6 +42,9 @@ final class Checkpoints {
 
     /** Until the checkpoint is installed here. */
     @Nullable Download download;
+
+    /** Being converted here, and so only for those that have begun to copy it. */
+    boolean retired;
 
     long usedNanos;
 
@@ -66,7 +72,7 @@ final class Checkpoints {
   }
 
   boolean covers(long index, long now) {
-    return offers.stream().anyMatch(offer -> offer.covers(index, now));
+    return offers.stream().anyMatch(offer -> !offer.retired && offer.covers(index, now));
   }
 
   /** Returns the checkpoint that a receiver was given before, or else the newest, that will do. */
@@ -74,7 +80,8 @@ final class Checkpoints {
     Offer chosen = null;
     for (Offer offer : offers) {
       boolean settled = chosen != null && chosen.unfinished.contains(receiverId);
-      if (!settled && offer.covers(atLeastIndex, now)) {
+      boolean open = !offer.retired || offer.unfinished.contains(receiverId);
+      if (!settled && open && offer.covers(atLeastIndex, now)) {
         chosen = offer;
       }
     }
@@ -130,11 +137,20 @@ final class Checkpoints {
   }
 
   /** This node's own download is complete, and is kept from now on. */
-  void installed(SnapshotManifest manifest) {
+  void keep(SnapshotManifest manifest, boolean retired) {
     Offer offer =
         offers.stream().filter(o -> o.download != null).findAny().orElseGet(() -> add(manifest));
     offer.download = null;
+    offer.retired = retired;
     offer.usedNanos = host.clock().nanos();
+  }
+
+  /** A receiver has found its copy damaged, which may have happened here. */
+  void recheck(long snapshotId) {
+    if (offers.stream().anyMatch(o -> o.manifest.getId() == snapshotId && o.download == null)) {
+      host.snapshots().recheck(snapshotId);
+    }
+    discard(snapshotId);
   }
 
   void discard(long snapshotId) {
@@ -143,7 +159,10 @@ final class Checkpoints {
 
   void expire(long now) {
     if (!offers.isEmpty()) {
-      removeIf(offer -> offer.download == null && now - offer.usedNanos > LINGER_NANOS);
+      removeIf(
+          offer ->
+              offer.download == null
+                  && now - offer.usedNanos > (offer.retired ? RETIRED_LINGER_NANOS : LINGER_NANOS));
     }
   }
 

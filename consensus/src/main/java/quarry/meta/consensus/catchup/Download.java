@@ -6,11 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Host;
@@ -32,8 +29,6 @@ final class Download {
    * Longer than a source takes to restart a chunk that was lost, or to serve its other receivers.
    */
   private static final long STALL_NANOS = SECONDS.toNanos(5);
-
-  private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private static final class Slot {
     final ChunkRequest range;
@@ -69,17 +64,6 @@ final class Download {
     this.request = request;
     snapshots.stage(
         manifest, held -> bytesHeld = held.stream().mapToLong(Long::longValue).toArray());
-  }
-
-  /** Whether the manifest can be staged without a file landing outside the staging folder. */
-  static boolean isWellFormed(SnapshotManifest manifest) {
-    Set<String> names = new HashSet<>();
-    return manifest.getFilesList().stream()
-        .allMatch(
-            f ->
-                f.getSize() >= 0
-                    && PLAIN_NAME.matcher(f.getName()).matches()
-                    && names.add(f.getName()));
   }
 
   SnapshotManifest manifest() {

@@ -16,6 +16,7 @@ import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotDelay;
 import quarry.meta.consensus.wire.SnapshotFinished;
 import quarry.meta.consensus.wire.SnapshotManifest;
@@ -43,9 +44,10 @@ public final class SnapshotReceiver {
   private static final long MAX_PATIENCE_NANOS = SECONDS.toNanos(20);
 
   /**
-   * A source that answers but sends nothing for this long is given up. It first reads every file.
+   * A source that answers but sends nothing for this long is given up, and the next gets twice as
+   * long. So no size is too large: below format level 2, a source first reads every file.
    */
-  private static final long STALL_NANOS = SECONDS.toNanos(600);
+  private static final long FIRST_STALL_LIMIT_NANOS = SECONDS.toNanos(600);
 
   /** With no transfer for this long, the spool is cut back to the log's retention. */
   private static final long SPOOL_HOLD_NANOS = SECONDS.toNanos(30);
@@ -66,6 +68,9 @@ public final class SnapshotReceiver {
 
     /** The state machine now stands at the checkpoint. This receiver's work is over. */
     void installed();
+
+    /** The conversion that was found at the start came to nothing. This receiver's work is over. */
+    void abandoned();
   }
 
   private final ReplicaSettings settings;
@@ -76,7 +81,12 @@ public final class SnapshotReceiver {
   private final SourcePicker picker;
   private SourcePicker.@Nullable Choice source;
   private @Nullable Download download;
-  private boolean installing;
+  private final boolean takesRuns;
+
+  /** Where the checkpoint stands that is being installed. */
+  private @Nullable Position installing;
+
+  private long stallLimitNanos = FIRST_STALL_LIMIT_NANOS;
   private long chosenNanos;
   private long heardNanos;
 
@@ -99,6 +109,11 @@ public final class SnapshotReceiver {
     this.picker = new SourcePicker(settings.self().id(), progress, voters, host.random(), now);
     this.nextActionNanos = now;
     this.spoolHeldNanos = now;
+    this.takesRuns = !progress.isVoter();
+    this.installing = host.snapshots().unfinishedConversion();
+    if (installing != null) {
+      host.snapshots().install(this::onConverted);
+    }
   }
 
   public ReplicaStatus.@Nullable Transfer transfer() {
@@ -110,7 +125,7 @@ public final class SnapshotReceiver {
 
   /** Takes a source's message. */
   public void onMessage(Peer from, CatchUpMessage message) {
-    if (installing || source == null || !source.source().id().equals(from.id())) {
+    if (installing != null || source == null || !source.source().id().equals(from.id())) {
       return;
     }
     switch (message.getKindCase()) {
@@ -122,7 +137,7 @@ public final class SnapshotReceiver {
   }
 
   private void onManifest(Peer from, SnapshotManifest manifest) {
-    if (!Download.isWellFormed(manifest) || !joinsLog(manifest)) {
+    if (!ManifestRules.isWellFormed(manifest) || !joinsLog(manifest)) {
       return;
     }
     heardNanos = host.clock().nanos();
@@ -167,7 +182,10 @@ public final class SnapshotReceiver {
 
   /** Returns when to poll again. */
   public long poll(long now) {
-    if (installing) {
+    if (installing != null) {
+      if (!joinsLog(installing)) {
+        host.snapshots().abandonConversion();
+      }
       return Long.MAX_VALUE;
     }
     if (download != null && !joinsLog(download.manifest())) {
@@ -190,7 +208,11 @@ public final class SnapshotReceiver {
   }
 
   private boolean joinsLog(SnapshotManifest manifest) {
-    return manifest.getBasis().getPosition().getIndex() >= host.log().base().getIndex();
+    return joinsLog(manifest.getBasis().getPosition());
+  }
+
+  private boolean joinsLog(Position checkpoint) {
+    return checkpoint.getIndex() >= host.log().base().getIndex();
   }
 
   private void askAgain(long now) {
@@ -200,7 +222,10 @@ public final class SnapshotReceiver {
             : Math.clamp(
                 download.advancedNanos() - chosenNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
     long stalled = now - (download == null ? chosenNanos : download.advancedNanos());
-    if (source != null && (now - heardNanos > patience || stalled > STALL_NANOS)) {
+    if (source != null && stalled > stallLimitNanos) {
+      stallLimitNanos *= 2;
+      leaveSource(now, 0);
+    } else if (source != null && now - heardNanos > patience) {
       leaveSource(now, 0);
     }
     if (source == null) {
@@ -214,6 +239,7 @@ public final class SnapshotReceiver {
       SnapshotRequest.Builder request =
           SnapshotRequest.newBuilder()
               .setAtLeast(host.log().base())
+              .setTakesRuns(takesRuns)
               .setLastResort(source.lastResort() || download != null);
       lane.send(source.source(), CatchUpMessage.newBuilder().setRequest(request));
     }
@@ -227,20 +253,38 @@ public final class SnapshotReceiver {
   }
 
   private void install(SnapshotManifest manifest) {
-    installing = true;
+    installing = manifest.getBasis().getPosition();
     sendFinished(0);
     host.snapshots().install(intact -> onInstalled(manifest, intact));
+    if (host.snapshots().converts(manifest)) {
+      offered.keep(manifest, true);
+    }
+  }
+
+  private void onConverted(boolean done) {
+    if (done) {
+      owner.installed();
+    } else {
+      owner.abandoned();
+    }
   }
 
   private void onInstalled(SnapshotManifest manifest, boolean intact) {
-    installing = false;
+    installing = null;
+    boolean converted = host.snapshots().converts(manifest);
     if (intact) {
-      offered.installed(manifest);
+      if (!converted) {
+        offered.keep(manifest, false);
+      }
       owner.installed();
-    } else {
-      LOG.warn("{} found its copy of a checkpoint damaged, and tries again", settings.self().id());
-      leaveSource(host.clock().nanos(), manifest.getId());
+      return;
     }
+    if (converted) {
+      offered.discard(manifest.getId());
+    }
+    LOG.warn(
+        "{} could not install its copy of a checkpoint, and tries again", settings.self().id());
+    leaveSource(host.clock().nanos(), joinsLog(manifest) ? manifest.getId() : 0);
   }
 
   private void leaveSource(long now, long damagedSnapshotId) {

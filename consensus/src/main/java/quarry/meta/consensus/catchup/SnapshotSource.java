@@ -106,6 +106,7 @@ public final class SnapshotSource {
     if (place == null) {
       boolean room = places.size() < (fromVoter ? MAX_PLACES : LISTENER_PLACES);
       if (!room
+          || !(progress.isVoter() || request.getTakesRuns())
           || !isWilling(request.getLastResort())
           || !canServe(request.getAtLeast().getIndex())) {
         delay(from, false);
@@ -138,7 +139,7 @@ public final class SnapshotSource {
     places.remove(from.id());
     checkpoints.finished(from.id());
     if (finished.getDamagedSnapshotId() != 0) {
-      checkpoints.discard(finished.getDamagedSnapshotId());
+      checkpoints.recheck(finished.getDamagedSnapshotId());
     }
   }
 

@@ -77,7 +77,7 @@ final class SourcePicker {
             .filter(
                 node ->
                     !node.getId().equals(selfId)
-                        && (!node.getCatchingUp() || node.getOffersSnapshot() || canResume(node)))
+                        && (!node.getCatchingUp() || isOffering(node) || canResume(node)))
             .filter(node -> !progress.isVoter() || node.getRole() != NodeInfo.Role.LISTENER)
             .toList();
     if (filled.stream().anyMatch(node -> isMerelyBusy(node, atLeastIndex))) {
@@ -87,9 +87,7 @@ final class SourcePicker {
     List<NodeInfo> usable =
         filled.stream()
             .filter(node -> !failedNanos.containsKey(node.getId()))
-            .filter(
-                node ->
-                    lastResort || progress.isVoter() || canResume(node) || node.getOffersSnapshot())
+            .filter(node -> lastResort || progress.isVoter() || canResume(node) || isOffering(node))
             .toList();
     int bestRank = usable.stream().mapToInt(this::rank).min().orElse(0);
     List<NodeInfo> best = usable.stream().filter(node -> rank(node) == bestRank).toList();
@@ -116,8 +114,13 @@ final class SourcePicker {
   /** Has the data and no free place, so a place there, or at one that it fills, will come. */
   private static boolean isMerelyBusy(NodeInfo node, long atLeastIndex) {
     return node.getRole() != NodeInfo.Role.LEADER
-        && !node.getOffersSnapshot()
+        && !isOffering(node)
         && node.getAppliedIndex() >= atLeastIndex;
+  }
+
+  /** Only listeners offer runs, and only listeners ask them. */
+  private static boolean isOffering(NodeInfo node) {
+    return node.getOffersSnapshot() || node.getOffersRuns();
   }
 
   private boolean canResume(NodeInfo node) {

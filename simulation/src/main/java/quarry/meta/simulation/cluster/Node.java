@@ -111,6 +111,10 @@ public final class Node {
     return reads;
   }
 
+  public SimSnapshots snapshots() {
+    return snapshots;
+  }
+
   public Namespace namespace() {
     return state.namespace();
   }

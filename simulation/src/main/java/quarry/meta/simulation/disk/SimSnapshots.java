@@ -29,6 +29,7 @@ public final class SimSnapshots implements Snapshots {
   private final WorkQueue receiver;
   private final RandomGenerator ids;
   private final Map<Long, List<ByteString>> checkpoints = new HashMap<>();
+  private long createNanos;
   private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
   /** A chunk is corrupted on its way to the disk whenever {@code corrupts} says so. */
@@ -40,6 +41,11 @@ public final class SimSnapshots implements Snapshots {
     this.source = drive.queue(1);
     this.receiver = drive.queue(1);
     this.ids = drive.world().dice().fork();
+  }
+
+  /** Makes each new checkpoint take this long, as reading a large store does. */
+  public void slowDown(long nanos) {
+    createNanos = nanos;
   }
 
   public void crash() {
@@ -56,6 +62,7 @@ public final class SimSnapshots implements Snapshots {
 
   @Override
   public void create(Consumer<SnapshotManifest> done) {
+    source.stall(createNanos);
     source.submit(
         () -> {
           MemoryStore checkpoint = state.checkpoint();

@@ -103,11 +103,6 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
-  /** Reads every block of a checkpoint or a closed store against its checksum. */
-  public static void verify(Path folder) throws IOException {
-    StoreFolder.verify(folder);
-  }
-
   /** Returns the share of their room that indexes and filters take; 0 once closed. Any thread. */
   public double indexShare() {
     synchronized (indexes) {

@@ -57,14 +57,6 @@ final class StoreFolder {
     }
   }
 
-  static void verify(Path folder) throws IOException {
-    try (Opened store = inspect(folder)) {
-      store.db.verifyChecksum();
-    } catch (RocksDBException e) {
-      throw unreadable("verify " + folder, e);
-    }
-  }
-
   private static Opened start(Path folder, Opener opener, Options options) throws IOException {
     try {
       return new Opened(opener.open(options, folder.toString()), options);

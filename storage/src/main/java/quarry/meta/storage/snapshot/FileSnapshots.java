@@ -1,9 +1,7 @@
 package quarry.meta.storage.snapshot;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -12,35 +10,32 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.Worker;
 
 /**
  * Checkpoints as folders of hard links. Three threads keep slow steps apart: one changes the state
- * folder, one checksums new checkpoints, and one serves chunks.
+ * folder, one reads whole files to check them, and one serves chunks.
  */
 public final class FileSnapshots implements Snapshots, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileSnapshots.class);
 
-  /**
-   * A checkpoint that can be read.
-   *
-   * @param received whether it is or was staged, and so may lose files while it is read
-   */
-  private record Kept(Path folder, List<Path> files, boolean received) {}
-
   private final SecureRandom random = new SecureRandom();
-  private final Map<Long, Kept> kept = new ConcurrentHashMap<>();
+  private final Map<Long, KeptCheckpoint> kept = new ConcurrentHashMap<>();
   private final Disk disk;
   private final StateFolder folder;
   private final LiveState state;
+  private final Manifests manifests;
+  private final IntSupplier requiredLevel;
   private final Executor core;
   private final Worker changer;
   private final Worker checker;
@@ -53,11 +48,14 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
       Disk disk,
       StateFolder folder,
       LiveState state,
+      IntSupplier requiredLevel,
       Executor core,
       Consumer<Throwable> onFailure) {
     this.disk = disk;
     this.folder = folder;
     this.state = state;
+    this.manifests = new Manifests(state);
+    this.requiredLevel = requiredLevel;
     this.core = core;
     this.changer = new Worker("snapshot-change", onFailure);
     this.checker = new Worker("snapshot-check", onFailure);
@@ -70,58 +68,53 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
         () -> {
           long id = random.nextLong() | 1;
           state.checkpoint(folder.checkpoint(id));
-          checker.submit(() -> complete(done, describe(id)));
+          checker.submit(() -> condemnIfDamaged(() -> complete(done, describe(id))));
         });
   }
 
   private SnapshotManifest describe(long id) throws IOException {
     Path checkpoint = folder.checkpoint(id);
-    // A file that has rotted here would get a good checksum below, and spread to every receiver.
-    try {
-      state.verify(checkpoint);
-    } catch (DamagedDataException e) {
-      folder.condemn(String.valueOf(e.getMessage()));
-      throw e;
-    }
     SnapshotManifest manifest =
         SnapshotManifest.newBuilder()
             .setId(id)
             .setBasis(state.basisOf(checkpoint))
-            .addAllFiles(Manifests.describe(checkpoint))
+            .addAllFiles(
+                manifests.describe(checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
             .build();
-    kept.put(
-        id,
-        new Kept(
-            checkpoint,
-            manifest.getFilesList().stream()
-                .map(file -> checkpoint.resolve(file.getName()))
-                .toList(),
-            false));
+    kept.put(id, KeptCheckpoint.madeHere(manifest, checkpoint));
     return manifest;
+  }
+
+  /** For a job on a checkpoint that was made here, whose files are the live store's. */
+  private void condemnIfDamaged(Worker.Job job) throws IOException {
+    try {
+      job.run();
+    } catch (DamagedDataException e) {
+      folder.condemn(String.valueOf(e.getMessage()));
+      throw e;
+    }
   }
 
   @Override
   public void read(ChunkRequest range, Consumer<ByteString> done) {
-    Kept checkpoint = Objects.requireNonNull(kept.get(range.getSnapshotId()), "not kept");
-    sender.submit(() -> complete(done, read(checkpoint, range)));
+    KeptCheckpoint checkpoint = kept(range.getSnapshotId());
+    sender.submit(() -> complete(done, checkpoint.read(range)));
   }
 
-  private static ByteString read(Kept checkpoint, ChunkRequest range) throws IOException {
-    Path file = checkpoint.files().get(range.getFile());
-    try {
-      return UnsafeByteOperations.unsafeWrap(Disk.read(file, range.getOffset(), range.getLength()));
-    } catch (NoSuchFileException | DamagedDataException e) {
-      if (checkpoint.received()) {
-        return ByteString.EMPTY;
-      }
-      throw e;
+  @Override
+  public void recheck(long snapshotId) {
+    KeptCheckpoint checkpoint = kept(snapshotId);
+    if (!checkpoint.received()) {
+      checker.submit(() -> condemnIfDamaged(() -> checkpoint.verify(manifests)));
     }
   }
 
   @Override
   public void release(long snapshotId) {
-    Kept released = Objects.requireNonNull(kept.remove(snapshotId), "not kept");
-    sender.submit(() -> Disk.deleteTree(released.folder()));
+    KeptCheckpoint released = kept(snapshotId);
+    kept.remove(snapshotId);
+    // Behind any recheck and any read.
+    checker.submit(() -> sender.submit(() -> Disk.deleteTree(released.folder())));
   }
 
   @Override
@@ -129,11 +122,18 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     changer.submit(
         () -> {
           if (staging != null) {
+            staging.supersede();
             kept.remove(staging.manifest().getId());
           }
-          staging = new Staging(disk, folder.staging(), manifest);
-          kept.put(manifest.getId(), new Kept(folder.staging(), staging.files(), true));
-          complete(done, staging.resume());
+          Staging next = new Staging(disk, folder.staging(), manifest, manifests);
+          staging = next;
+          kept.put(
+              manifest.getId(), new KeptCheckpoint(manifest, folder.staging(), next.files(), true));
+          List<Long> held = next.resume();
+          for (int file = 0; file < held.size(); file++) {
+            verifyIfComplete(next, file, held.get(file));
+          }
+          complete(done, held);
         });
   }
 
@@ -142,8 +142,15 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     changer.submit(
         () -> {
           staged().write(file, offset, data);
+          verifyIfComplete(staged(), file, offset + data.size());
           core.execute(done);
         });
+  }
+
+  private void verifyIfComplete(Staging received, int file, long bytesHeld) {
+    if (received.isComplete(file, bytesHeld)) {
+      checker.submit(() -> received.verify(file));
+    }
   }
 
   @Override
@@ -151,7 +158,8 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     changer.submit(
         () -> {
           Staging received = staged();
-          if (!received.verify() || !assemble(received)) {
+          checker.await();
+          if (!received.verifyAll() || !assemble(received)) {
             complete(done, false);
             return;
           }
@@ -178,6 +186,10 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     Disk.deleteTree(folder.next());
     received.delete();
     return false;
+  }
+
+  private KeptCheckpoint kept(long snapshotId) {
+    return Objects.requireNonNull(kept.get(snapshotId), "not kept");
   }
 
   private Staging staged() {

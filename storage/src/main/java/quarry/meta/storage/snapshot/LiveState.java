@@ -9,8 +9,8 @@ public interface LiveState {
   /** Makes a checkpoint in a new folder. Never runs at the same time as {@link #switchTo}. */
   void checkpoint(Path target) throws IOException;
 
-  /** Checks a checkpoint against the store's own checksums, and changes nothing. */
-  void verify(Path checkpoint) throws IOException;
+  /** Checks one of RocksDB's tables against its own checksums, and changes nothing. */
+  void verifyTable(Path table) throws IOException;
 
   /** Reads where a checkpoint stands, and changes nothing. */
   Basis basisOf(Path checkpoint) throws IOException;

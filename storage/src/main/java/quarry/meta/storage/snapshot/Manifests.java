@@ -6,62 +6,72 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
+import quarry.meta.storage.rocks.Tables;
 
 /** Describes and checks the files of a checkpoint. */
-public final class Manifests {
-  private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+final class Manifests {
   private static final int READ_BYTES = 256 << 10;
 
-  private Manifests() {}
+  /** The end of a table that holds its properties, and among them its unique id. */
+  private static final int TABLE_END_BYTES = 16 << 10;
 
-  /** Reads every file of a folder. */
-  public static List<SnapshotFile> describe(Path folder) throws IOException {
+  private final LiveState state;
+
+  Manifests(LiveState state) {
+    this.state = state;
+  }
+
+  /**
+   * Describes a checkpoint of RocksDB.
+   *
+   * @param selfChecking whether receivers can check a table by its own checksums, so that it need
+   *     not be read here
+   */
+  List<SnapshotFile> describe(Path folder, boolean selfChecking) throws IOException {
     List<SnapshotFile> files = new ArrayList<>();
     for (Path file : Disk.list(folder)) {
+      String name = file.getFileName().toString();
+      if (Tables.isTable(name) && !selfChecking) {
+        // A table that has rotted here would get a good checksum, and spread to every receiver.
+        state.verifyTable(file);
+      }
+      boolean endOnly = selfChecking && Tables.isTable(name);
       files.add(
           SnapshotFile.newBuilder()
-              .setName(file.getFileName().toString())
+              .setName(name)
               .setSize(Files.size(file))
-              .setChecksum(checksum(file))
+              .setSelfChecking(endOnly)
+              .setChecksum(checksum(file, endOnly))
               .build());
     }
     return files;
   }
 
-  /** Whether a file has the described size and checksum. */
-  public static boolean matches(Path file, SnapshotFile description) throws IOException {
-    return Files.isRegularFile(file)
-        && Files.size(file) == description.getSize()
-        && checksum(file) == description.getChecksum();
-  }
-
-  /** Refuses names that could lead out of a folder, or overwrite one another. */
-  public static void requirePlain(List<SnapshotFile> files) throws DamagedDataException {
-    Set<String> names = new HashSet<>();
-    for (SnapshotFile file : files) {
-      if (!PLAIN_NAME.matcher(file.getName()).matches()
-          || !names.add(file.getName())
-          || file.getSize() < 0) {
-        throw new DamagedDataException("a manifest has a bad file name or size");
-      }
+  /** Reads a whole file, and throws {@link DamagedDataException} unless it is as described. */
+  void verify(Path file, SnapshotFile description) throws IOException {
+    if (!Files.isRegularFile(file)
+        || Files.size(file) != description.getSize()
+        || checksum(file, description.getSelfChecking()) != description.getChecksum()) {
+      throw new DamagedDataException(file + " fails its checksum");
+    }
+    if (description.getSelfChecking()) {
+      state.verifyTable(file);
     }
   }
 
   /** Two CRCs with different polynomials: 64 bits, both computed by the processor. */
-  private static long checksum(Path file) throws IOException {
+  private static long checksum(Path file, boolean endOnly) throws IOException {
     CRC32C high = new CRC32C();
     CRC32 low = new CRC32();
-    ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+    ByteBuffer buffer = ByteBuffer.allocate(endOnly ? TABLE_END_BYTES : READ_BYTES);
     try (FileChannel channel = FileChannel.open(file)) {
+      channel.position(endOnly ? Math.max(0, channel.size() - TABLE_END_BYTES) : 0);
       while (channel.read(buffer.clear()) >= 0) {
         high.update(buffer.array(), 0, buffer.position());
         low.update(buffer.array(), 0, buffer.position());

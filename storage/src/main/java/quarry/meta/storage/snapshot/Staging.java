@@ -13,13 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 
 /**
  * A checkpoint being received. Files are named by size and checksum, so a download resumes from any
- * source that has the same bytes, with no record of progress to keep in step. Used by one thread.
+ * source that has the same bytes, with no record of progress to keep in step. One thread writes,
+ * and another verifies each file as soon as it is complete, while its bytes are still in memory.
  */
 final class Staging {
   /** Syncing as the bytes arrive keeps the log's syncs from queueing behind gigabytes. */
@@ -29,10 +32,13 @@ final class Staging {
   private final Path folder;
   private final SnapshotManifest manifest;
   private final List<Path> files = new ArrayList<>();
+  private final Manifests manifests;
+  private final Set<Integer> verified = ConcurrentHashMap.newKeySet();
+  private volatile boolean superseded;
   private long unsyncedBytes;
 
-  Staging(Disk disk, Path folder, SnapshotManifest manifest) throws IOException {
-    Manifests.requirePlain(manifest.getFilesList());
+  Staging(Disk disk, Path folder, SnapshotManifest manifest, Manifests manifests) {
+    this.manifests = manifests;
     this.disk = disk;
     this.folder = folder;
     this.manifest = manifest;
@@ -81,11 +87,38 @@ final class Staging {
     }
   }
 
+  boolean isComplete(int file, long bytesHeld) {
+    return bytesHeld == manifest.getFiles(file).getSize();
+  }
+
+  /** Another checkpoint is being staged, so these files may go at any moment. */
+  void supersede() {
+    superseded = true;
+  }
+
+  /** Returns whether a complete file is as described, and syncs it if so. */
+  boolean verify(int file) throws IOException {
+    if (superseded || verified.contains(file)) {
+      return !superseded;
+    }
+    try {
+      manifests.verify(files.get(file), manifest.getFiles(file));
+      disk.syncFile(files.get(file));
+    } catch (IOException e) {
+      if (e instanceof DamagedDataException || superseded) {
+        return false;
+      }
+      throw e;
+    }
+    verified.add(file);
+    return true;
+  }
+
   /** Deletes each file that does not match the manifest. Returns whether all did. */
-  boolean verify() throws IOException {
+  boolean verifyAll() throws IOException {
     boolean whole = true;
     for (int i = 0; i < files.size(); i++) {
-      if (!Manifests.matches(files.get(i), manifest.getFiles(i))) {
+      if (!verify(i)) {
         Files.deleteIfExists(files.get(i));
         whole = false;
       }
@@ -93,12 +126,11 @@ final class Staging {
     return whole;
   }
 
-  /** Durably links the files, under their real names, into a new folder. */
+  /** Durably links the verified files, under their real names, into a new folder. */
   void linkInto(Path target) throws IOException {
     Disk.deleteTree(target);
     disk.createFolder(target);
     for (int i = 0; i < files.size(); i++) {
-      disk.syncFile(files.get(i));
       Files.createLink(target.resolve(manifest.getFiles(i).getName()), files.get(i));
     }
     disk.syncFolder(target);

@@ -18,6 +18,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.Calls;
 
 /** Batches that are larger than RocksDB's write buffer, and so become table files directly. */
 class LargeBatchTest {
@@ -74,7 +75,7 @@ class LargeBatchTest {
       store.write(rows(1));
       store.checkpoint(checkpoint);
     }
-    RocksStore.verify(checkpoint);
+    Calls.verifyTables(checkpoint);
     try (RocksStore copy = open(checkpoint);
         StoreView view = copy.view()) {
       assertThat(marks(view)).hasSize(ROWS).containsOnly(1);

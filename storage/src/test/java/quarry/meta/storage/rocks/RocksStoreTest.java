@@ -22,6 +22,7 @@ import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.Calls;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.UnusableFolderException;
 
@@ -126,14 +127,14 @@ class RocksStoreTest {
   @Test
   void inspectionFindsDamageInATableThatItDoesNotKeepOpen() throws IOException {
     writeTables(30);
-    RocksStore.verify(folder);
+    Calls.verifyTables(folder);
     List<Path> tables = files(folder).stream().filter(f -> f.toString().endsWith(".sst")).toList();
     assertThat(tables).hasSize(30);
 
     for (Path table : List.of(tables.getFirst(), tables.getLast())) {
       byte[] whole = Files.readAllBytes(table);
       Files.write(table, Arrays.copyOf(whole, whole.length / 2));
-      assertThatThrownBy(() -> RocksStore.verify(folder)).isInstanceOf(DamagedDataException.class);
+      assertThatThrownBy(() -> Calls.verifyTables(folder)).isInstanceOf(DamagedDataException.class);
       assertThatThrownBy(() -> RocksStore.open(folder, StoreOptions.SMALL))
           .isInstanceOf(DamagedDataException.class);
       Files.delete(table);

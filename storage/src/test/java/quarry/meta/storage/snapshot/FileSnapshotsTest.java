@@ -18,6 +18,7 @@ import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.DamagedDataException;
@@ -37,7 +38,9 @@ class FileSnapshotsTest {
 
     Side(Disk disk, Path root) throws IOException {
       folder = new StateFolder(disk, root);
-      snapshots = new FileSnapshots(disk, folder, this, Runnable::run, failure::complete);
+      snapshots =
+          new FileSnapshots(
+              disk, folder, this, () -> FormatLevel.FIRST, Runnable::run, failure::complete);
     }
 
     @Override
@@ -46,8 +49,8 @@ class FileSnapshotsTest {
     }
 
     @Override
-    public void verify(Path checkpoint) throws IOException {
-      if (Files.exists(checkpoint.resolve("rotten"))) {
+    public void verifyTable(Path table) throws IOException {
+      if (Files.exists(table.resolveSibling("rotten"))) {
         throw new DamagedDataException("block checksum mismatch");
       }
     }
@@ -62,7 +65,7 @@ class FileSnapshotsTest {
     public void switchTo(Path next) {}
 
     List<SnapshotFile> contents() throws IOException {
-      return Manifests.describe(folder.live());
+      return new Manifests(this).describe(folder.live(), false);
     }
 
     void receive(Side source, SnapshotManifest manifest, int maxChunks) {

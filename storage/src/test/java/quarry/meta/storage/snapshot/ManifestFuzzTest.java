@@ -6,20 +6,21 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
 import java.util.List;
+import quarry.meta.consensus.catchup.ManifestRules;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
-import quarry.meta.storage.DamagedDataException;
 
 class ManifestFuzzTest {
   @FuzzTest
   void anAcceptedManifestNamesDistinctFilesInsideItsFolder(byte[] bytes) {
-    List<SnapshotFile> files;
+    SnapshotManifest manifest;
     try {
-      files = SnapshotManifest.parseFrom(bytes).getFilesList();
-      Manifests.requirePlain(files);
-    } catch (InvalidProtocolBufferException | DamagedDataException refused) {
+      manifest = SnapshotManifest.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException refused) {
       return;
     }
+    List<SnapshotFile> files =
+        ManifestRules.isWellFormed(manifest) ? manifest.getFilesList() : List.of();
     Path folder = Path.of("/data/state");
     assertThat(files.stream().map(file -> folder.resolve(file.getName()).normalize()))
         .doesNotHaveDuplicates()

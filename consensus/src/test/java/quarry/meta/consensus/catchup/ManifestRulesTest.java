@@ -7,17 +7,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.wire.SnapshotManifest;
 
-class DownloadTest {
+class ManifestRulesTest {
   @ParameterizedTest
   @ValueSource(strings = {"", ".", "..", "../CURRENT", "/etc/passwd", "a/b", "a\\b", "a\nb"})
   void aFileNameThatIsNotPlainIsRefused(String name) {
-    assertThat(Download.isWellFormed(manifestOf(name))).isFalse();
+    assertThat(ManifestRules.isWellFormed(manifestOf(name))).isFalse();
   }
 
   @Test
   void fileNamesMustBeDistinct() {
-    assertThat(Download.isWellFormed(manifestOf("000012.sst", "MANIFEST-000005"))).isTrue();
-    assertThat(Download.isWellFormed(manifestOf("CURRENT", "CURRENT"))).isFalse();
+    assertThat(ManifestRules.isWellFormed(manifestOf("000012.sst", "MANIFEST-000005"))).isTrue();
+    assertThat(ManifestRules.isWellFormed(manifestOf("CURRENT", "CURRENT"))).isFalse();
   }
 
   private static SnapshotManifest manifestOf(String... names) {

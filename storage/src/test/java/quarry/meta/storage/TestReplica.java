@@ -1,0 +1,126 @@
+package quarry.meta.storage;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.namespace.Loader;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.storage.log.Logs;
+import quarry.meta.storage.rocks.StoreOptions;
+
+/** A replica's real storage, which copies checkpoints from another without a network. */
+final class TestReplica implements AutoCloseable {
+  /** Where {@link #create} leaves a store. */
+  static final long INDEX = 7;
+
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  final ReplicaStorage storage;
+  final Snapshots snapshots;
+  long bytesReceived;
+
+  TestReplica(Path folder, boolean voter, Disk disk) throws IOException {
+    storage =
+        new ReplicaStorage(
+            options(folder, voter),
+            new ReplicaStorage.Host(Runnable::run, _ -> {}, failure::complete),
+            disk);
+    snapshots = storage.snapshots();
+  }
+
+  TestReplica(Path folder, boolean voter) throws IOException {
+    this(folder, voter, CrashDisk.withoutSyncs());
+  }
+
+  /** Makes a voter that holds so many objects. */
+  static TestReplica create(Path folder, int objects) throws IOException {
+    ReplicaStorage.format(
+        options(folder, true), store -> load(store, objects), CrashDisk.withoutSyncs());
+    return new TestReplica(folder, true);
+  }
+
+  private static void load(OrderedStore store, int objects) {
+    Random random = new Random(objects);
+    Loader loader = new Loader(store);
+    for (int i = 0; i < objects; i++) {
+      String name = Long.toString(random.nextLong(), 36);
+      ObjectRecord.Builder object =
+          ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8(name)).setEtag(name);
+      loader.add(ByteString.copyFromUtf8("bucket"), object.setSize(i).setVersion(1).build());
+    }
+    Basis basis = Basis.newBuilder().setPosition(Position.newBuilder().setIndex(INDEX)).build();
+    loader.finish(INDEX, basis.toByteArray());
+  }
+
+  private static StorageOptions options(Path folder, boolean voter) {
+    Path marks = folder.resolveSibling(folder.getFileName() + "-marks");
+    return new StorageOptions(folder, "c", "node", voter, Logs.TINY, StoreOptions.SMALL, marks);
+  }
+
+  SnapshotManifest checkpoint() {
+    return Calls.result(snapshots::create);
+  }
+
+  /** Stages what it lacks of a checkpoint. */
+  void download(TestReplica source, SnapshotManifest manifest) {
+    List<Long> held = Calls.result(done -> snapshots.stage(manifest, done));
+    for (int file = 0; file < held.size(); file++) {
+      long size = manifest.getFiles(file).getSize();
+      for (long at = held.get(file); at < size; at += CHUNK_BYTES) {
+        ChunkRequest range =
+            ChunkRequest.newBuilder()
+                .setSnapshotId(manifest.getId())
+                .setFile(file)
+                .setOffset(at)
+                .setLength((int) Math.min(CHUNK_BYTES, size - at))
+                .build();
+        ByteString data = Calls.result(done -> source.snapshots.read(range, done));
+        Calls.finish(done -> snapshots.write(range.getFile(), range.getOffset(), data, done));
+        bytesReceived += data.size();
+      }
+    }
+  }
+
+  boolean install() {
+    return Calls.<Boolean>result(snapshots::install);
+  }
+
+  boolean copyFrom(TestReplica source, SnapshotManifest manifest) {
+    download(source, manifest);
+    return install();
+  }
+
+  /** Every row of the live store, in hex. */
+  List<String> rows() {
+    List<String> rows = new ArrayList<>();
+    try (StoreView view = storage.store().view();
+        Cursor row = view.cursor(new byte[0], new byte[] {-1})) {
+      while (row.next()) {
+        rows.add(
+            HexFormat.of().formatHex(row.copyKey())
+                + "="
+                + HexFormat.of().formatHex(row.valueBuffer(), 0, row.valueLength()));
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() throws IOException {
+    storage.close();
+  }
+}

@@ -1,0 +1,73 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.consensus.wire.SnapshotFile;
+import quarry.meta.consensus.wire.SnapshotManifest;
+
+/** One voter copies another's RocksDB, whose tables are checked by their own checksums. */
+class VoterCopyTest {
+  @TempDir Path temp;
+  private TestReplica source;
+  private TestReplica receiver;
+
+  @BeforeEach
+  void start() throws IOException {
+    source = TestReplica.create(temp.resolve("source"), 20_000);
+    receiver = new TestReplica(temp.resolve("receiver"), true);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    source.close();
+    receiver.close();
+  }
+
+  @Test
+  void theCopyHoldsEveryRow() {
+    assertThat(receiver.copyFrom(source, source.checkpoint())).isTrue();
+    assertThat(receiver.rows()).hasSize(20_001).isEqualTo(source.rows());
+  }
+
+  @Test
+  void aTableKeepsItsChecksumFromOneCheckpointToTheNext() {
+    receiver.download(source, source.checkpoint());
+    SnapshotManifest later = source.checkpoint();
+    receiver.bytesReceived = 0;
+
+    assertThat(receiver.copyFrom(source, later)).isTrue();
+    assertThat(receiver.bytesReceived).isLessThan(largestIn(later).getSize() / 10);
+  }
+
+  @Test
+  void aSourceSendsTablesUnreadAndCondemnsItsStoreOnceAReceiverFindsRot() throws IOException {
+    SnapshotFile table = largestIn(source.checkpoint());
+    Path live = temp.resolve("source/state/rocksdb-1").resolve(table.getName());
+    Calls.flipBit(live, (int) table.getSize() / 3);
+
+    SnapshotManifest manifest = source.checkpoint();
+    assertThat(receiver.copyFrom(source, manifest)).isFalse();
+    assertThat(receiver.rows()).isEmpty();
+    assertThat(source.failure).isNotDone();
+
+    source.snapshots.recheck(manifest.getId());
+    source.snapshots.release(manifest.getId());
+    assertThat(Calls.await(source.failure)).isInstanceOf(DamagedDataException.class);
+    source.close();
+    source = new TestReplica(temp.resolve("source"), true);
+    assertThat(temp.resolve("source/damaged/state")).exists();
+  }
+
+  private static SnapshotFile largestIn(SnapshotManifest manifest) {
+    return manifest.getFilesList().stream()
+        .max(Comparator.comparingLong(SnapshotFile::getSize))
+        .orElseThrow();
+  }
+}
