@@ -70,6 +70,8 @@ class UpgradeTest {
       restart(id, NEW);
     }
     assertThat(upgrade().err()).contains("listener-3");
+    assertThat(Cli.PLAIN.ok("status", "--seeds", cluster.seeds()).out())
+        .contains("Upgrade listener-3, then run");
     cluster.stop("listener-3");
     assertConditionIsRefused();
     await().atMost(PATIENCE).until(() -> upgrade().code() == 0);

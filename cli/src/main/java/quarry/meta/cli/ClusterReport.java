@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 
@@ -62,7 +63,21 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
       }
     }
+    if (isAvailable() && FormatLevel.of(authority.getFormatLevel()) < FormatLevel.NEWEST) {
+      advice.add(upgradeStep());
+    }
     return advice;
+  }
+
+  private String upgradeStep() {
+    List<String> old =
+        nodes.stream()
+            .filter(n -> n.status() != null && n.status().getNewestLevel() < FormatLevel.NEWEST)
+            .map(Survey.Node::id)
+            .toList();
+    return "The cluster is at an old format level, which lacks some fixes. "
+        + (old.isEmpty() ? "Run" : "Upgrade " + String.join(", ", old) + ", then run")
+        + " 'quarry-meta upgrade'.";
   }
 
   private String whyStuck() {
