@@ -76,6 +76,7 @@ final class ListenerCommand implements Callable<Integer> {
             address,
             dataDir.toString(),
             seeds.stream().map(seed -> new Peer("", seed)).toList(),
+            0,
             credentials.toString(),
             List.of(),
             tuning.tuning()));

@@ -46,6 +46,7 @@ final class VoterOptions {
         self.address(),
         dataDir,
         voters,
+        0,
         ".",
         List.of(),
         tuning.tuning());

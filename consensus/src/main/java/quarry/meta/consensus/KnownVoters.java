@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import quarry.meta.consensus.raft.Members;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,8 @@ public final class KnownVoters {
             .setLeaderId(leaderId)
             .setLogTerm(logTerm)
             .setMembershipIndex(membership.getIndex());
-    for (Member member : membership.getMembersList()) {
-      if (!member.getJoining()) {
-        heard.addVoters(member.toBuilder().clearStartId());
-      }
+    for (Member member : Members.voters(membership)) {
+      heard.addVoters(member.toBuilder().clearStartId());
     }
     learn(heard.build());
   }

@@ -94,6 +94,26 @@ public final class VoterReplica extends AbstractReplica {
     return raft == null ? CATCHING_UP : raft.transferLeadership(id);
   }
 
+  /**
+   * What this voter's configuration should record: the membership, once that is known to be
+   * committed and current. Only a voter that has just confirmed its state is sure not to be
+   * replaying an old change.
+   */
+  public @Nullable Membership membershipToRecord() {
+    RaftStatus status = raftStatus();
+    return status != null && status.verified() && status.membershipCommitted() && gate().isServing()
+        ? status.membership()
+        : null;
+  }
+
+  /** Says whether the configuration now durably records a membership, or cannot be written. */
+  public void onRecorded(Membership membership, boolean written) {
+    Raft present = raft != null ? raft : suspended;
+    if (present != null) {
+      present.onConfigured(membership.getVotersAdded(), written);
+    }
+  }
+
   /** Null while the voter takes no part in Raft. */
   public @Nullable RaftStatus raftStatus() {
     return raft == null ? null : raft.status();

@@ -8,7 +8,7 @@ public interface VoterStore {
   enum Disk {
     /** Its start mark proves that it is current, or it belongs to a cluster just created. */
     CURRENT,
-    /** Nothing is wrong with it, but no mark survives, so it may be an old copy. */
+    /** Nothing is wrong with it, but no mark speaks of it, so it may be an old copy. */
     UNPROVEN,
     /** Known to have lost something: it is, or has been, empty, damaged or behind its mark. */
     LOST

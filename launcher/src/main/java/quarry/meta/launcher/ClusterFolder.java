@@ -105,6 +105,7 @@ final class ClusterFolder implements AutoCloseable {
               peers.get(node).address(),
               data(id).getFileName().toString(),
               peers.subList(0, shape.voters()),
+              0,
               null,
               spec.hosts,
               NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));

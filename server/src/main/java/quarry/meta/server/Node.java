@@ -141,7 +141,7 @@ public final class Node {
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
       new FrontEnds(config, host, auditor, lifetime).start(access);
       if (host.voter != null && configFile != null) {
-        lifetime.keep(new VoterList(configFile, config.voters(), host.core, host.voter));
+        lifetime.keep(new VoterList(configFile, config, host.core, host.voter));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());
       CompletableFuture.anyOf(stopAsked, host.failure()).join();

@@ -25,6 +25,7 @@ import quarry.meta.security.Authority;
  * @param advertise where others reach the native port
  * @param dataDir relative to the file, unless absolute
  * @param voters for a voter, every voter; for a listener, one or more nodes to join through
+ * @param votersAdded how many voters have been added to the cluster; a running voter keeps it
  * @param credentials the folder with this node's credentials; needed beyond loopback
  * @param hosts names under which S3 clients call the node, besides those in its certificate
  */
@@ -37,6 +38,7 @@ public record NodeConfig(
     String advertise,
     String dataDir,
     List<Peer> voters,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int votersAdded,
     @Nullable String credentials,
     // Left out when empty, since release 0.1.0 refuses a file with a field that it does not know.
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hosts,
@@ -114,6 +116,7 @@ public record NodeConfig(
     require(listen != null, "\"listen\" is missing");
     require(dataDir != null, "\"dataDir\" is missing");
     require(voters != null && !voters.isEmpty(), "\"voters\" must name at least one node");
+    require(votersAdded >= 0, "\"votersAdded\" cannot be negative");
     advertise = Objects.requireNonNullElse(advertise, listen);
     Addresses.parse(advertise);
     for (Peer voter : voters) {
@@ -146,9 +149,15 @@ public record NodeConfig(
   }
 
   /** Rewrites a file with other voters, in one step that a power cut cannot tear. */
-  static void replaceVoters(Path file, List<Peer> voters) throws IOException {
+  static void replaceVoters(Path file, List<Peer> voters, int votersAdded) throws IOException {
     ObjectNode settings = JSON.readValue(Files.readAllBytes(file), ObjectNode.class);
     settings.set("voters", JSON.valueToTree(voters));
+    // Release 0.1.0 would refuse the key, and the count is zero for as long as it may return.
+    if (votersAdded == 0) {
+      settings.remove("votersAdded");
+    } else {
+      settings.put("votersAdded", votersAdded);
+    }
     WholeFile.ORDINARY.writeText(file, settings.toPrettyString() + "\n");
   }
 
@@ -162,6 +171,7 @@ public record NodeConfig(
         advertise,
         dataDir,
         voters,
+        votersAdded,
         credentials,
         hosts,
         other);
@@ -189,6 +199,7 @@ public record NodeConfig(
         advertise,
         file.resolveSibling(dataDir).toString(),
         voters,
+        votersAdded,
         credentials == null ? null : file.resolveSibling(credentials).toString(),
         hosts,
         tuning);

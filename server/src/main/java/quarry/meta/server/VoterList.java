@@ -1,5 +1,7 @@
 package quarry.meta.server;
 
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.raft.Members;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,55 +18,66 @@ import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
- * Keeps the voters in the configuration file equal to the committed membership. After a power cut
- * an election waits for every voter named there, because an old disk holds an old membership.
+ * Keeps the voters in the configuration file, and the count of those added, equal to the committed
+ * membership. The count lets a voter whose disk is an old copy refuse an old, smaller membership.
  */
 final class VoterList implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VoterList.class);
   private static final long PERIOD_MS = 250;
 
   private final Path configFile;
+  private final PolledLoop core;
   private final VoterReplica voter;
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("voter-list", true));
 
-  /** Belongs to the core thread. */
-  private Set<Peer> written;
+  private record Contents(Set<Peer> voters, int votersAdded) {}
 
-  VoterList(Path configFile, List<Peer> configured, PolledLoop core, VoterReplica voter) {
+  /** What was last written, or tried. Belongs to the core thread. */
+  private Contents tried;
+
+  VoterList(Path configFile, NodeConfig config, PolledLoop core, VoterReplica voter) {
     this.configFile = configFile;
+    this.core = core;
     this.voter = voter;
-    this.written = Set.copyOf(configured);
+    this.tried = new Contents(Set.copyOf(config.voters()), config.votersAdded());
     writer.scheduleWithFixedDelay(
         () -> core.execute(this::compare), PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
   private void compare() {
-    RaftStatus raft = voter.raftStatus();
-    // Only a voter that has just confirmed its state is sure not to be replaying an old change.
-    if (raft == null
-        || !raft.verified()
-        || !raft.membershipCommitted()
-        || !voter.gate().isServing()) {
+    Membership membership = voter.membershipToRecord();
+    if (membership == null || writer.isShutdown()) {
       return;
     }
     List<Peer> voters =
-        raft.membership().getMembersList().stream()
-            .filter(member -> !member.getJoining())
+        Members.voters(membership).stream()
             .map(member -> new Peer(member.getId(), member.getAddress()))
             .toList();
-    if (!written.equals(Set.copyOf(voters)) && !writer.isShutdown()) {
-      written = Set.copyOf(voters);
-      writer.execute(() -> write(voters));
+    Contents wanted = new Contents(Set.copyOf(voters), membership.getVotersAdded());
+    if (!wanted.equals(tried)) {
+      tried = wanted;
+      writer.execute(
+          () -> {
+            boolean written = write(voters, wanted.votersAdded());
+            core.execute(() -> voter.onRecorded(membership, written));
+          });
     }
   }
 
-  private void write(List<Peer> voters) {
+  private boolean write(List<Peer> voters, int votersAdded) {
     try {
-      NodeConfig.replaceVoters(configFile, voters);
+      NodeConfig.replaceVoters(configFile, voters, votersAdded);
       LOG.info("The voters are now {}", voters);
+      return true;
     } catch (IOException e) {
-      LOG.error("Set \"voters\" in {} to {} by hand: {}", configFile, voters, e.toString());
+      LOG.error(
+          "In {}, set \"voters\" to {} and \"votersAdded\" to {} by hand: {}",
+          configFile,
+          voters,
+          votersAdded,
+          e.toString());
+      return false;
     }
   }
 

@@ -1,5 +1,7 @@
 package quarry.meta.simulation;
 
+import quarry.meta.simulation.fault.Assumptions;
+import quarry.meta.protocol.FormatLevel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.requests.Forwarder;
@@ -31,6 +33,8 @@ public final class Simulation {
     try {
       run(world);
       return world;
+    } catch (Assumptions.Left outside) {
+      return world;
     } catch (Violation | RuntimeException e) {
       throw new AssertionError(
           "seed %d failed at %d ms: %s".formatted(seed, world.now() / World.MILLIS, e), e);
@@ -40,7 +44,10 @@ public final class Simulation {
   private static void run(World world) {
     Setup setup = Setup.random(world.dice());
     world.trace(setup.toString());
-    Cluster cluster = new Cluster(world, setup);
+    Cluster cluster = new Cluster(world, setup, world.dice().chance(0.1) ? FormatLevel.FIRST : FormatLevel.NEWEST);
+    if (world.dice().chance(0.3)) {
+      cluster.makeConfigurationsReadOnly();
+    }
     try {
       run(world, cluster);
     } finally {
@@ -68,7 +75,7 @@ public final class Simulation {
     workload.start();
     world.runFor(dice.around(400 * World.MILLIS));
     nemesis.start();
-    world.runFor(dice.scale(World.SECONDS, 8 * World.SECONDS));
+    world.runFor(nemesis.runNanos());
     nemesis.heal();
     workload.stop();
 

@@ -46,14 +46,14 @@ final class LoneVoter {
   LoneVoter() {
     MachineClock clock = new MachineClock(world);
     process = new SimProcess(world, clock);
-    Drive drive = new Drive(world, "v1", process, new Disk(world, "v1"), MILLIS / 10);
+    Drive drive = new Drive(world, "v1", process, new Disk(world, "v1"), MILLIS / 10, () -> FormatLevel.NEWEST);
     store = new SimVoterStore(drive);
     log = new SimLog(drive, 1_000, _ -> {}, _ -> {});
     List<Peer> voters = List.of(peer("v1"), peer("v2"), peer("v3"));
     raft =
         new Raft(
             new RaftOptions(
-                peer("v1"), voters, false, 50 * MILLIS, MAX_APPEND_BYTES, MAX_IN_FLIGHT_BYTES),
+                peer("v1"), voters, 0, false, 50 * MILLIS, MAX_APPEND_BYTES, MAX_IN_FLIGHT_BYTES),
             clock,
             world.dice().fork(),
             (to, _, message) -> sent.add(new Sent(to.id(), message.getRaft())),

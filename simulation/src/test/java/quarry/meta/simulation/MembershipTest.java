@@ -1,5 +1,9 @@
 package quarry.meta.simulation;
 
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.disk.DiskImage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.status;
 import static quarry.meta.simulation.world.World.MILLIS;
@@ -46,16 +50,30 @@ class MembershipTest {
   }
 
   @OnManySeeds
-  void aJoiningMemberDoesNotCampaign(long seed) {
+  void aJoiningMemberThatAloneHoldsTheNewestLogWinsTheRollCallAndHandsOver(long seed) {
     Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
     Machine joining = story.cluster.machine("v4");
+    // A voter whose disk hangs holds up the promotion.
+    Story.node(story.followers().getFirst()).stallDisk(10 * SECONDS);
     joining.start();
-    story.ask(story.leader(), voter -> voter.addVoter(joining.peer()));
-    story.await(() -> joining.disk().lastIndex() >= story.committed());
-    story.cluster.voters().forEach(Machine::cutPower);
-    story.world.runFor(2 * SECONDS);
+    story.ask(leader, voter -> voter.addVoter(joining.peer()));
+    story.await(() -> Story.node(joining).isVerified());
+    DiskImage shorter = leader.disk().copy();
+    story.isolate(List.of(leader, joining));
+    story.workload.writeAt(Story.node(leader), story.workload.putOrCreateBucket(), _ -> {});
+    story.await(() -> joining.disk().lastIndex() > story.committed());
+    long newest = joining.disk().lastIndex();
+    story.cluster.inService().forEach(Machine::cutPower);
+    leader.disk().restore(shorter);
+    story.heal();
+    story.cluster.inService().forEach(Machine::start);
 
-    assertThat(status(joining).role()).isEqualTo("follower");
+    story.world.runFor(100 * MILLIS);
+    story.await(() -> status(joining).role().equals("leader"));
+    assertThat(story.write()).isLessThan(SECONDS);
+    assertThat(story.leader()).isNotEqualTo(joining);
+    assertThat(story.committed()).isGreaterThan(newest);
   }
 
   @OnManySeeds
@@ -88,7 +106,7 @@ class MembershipTest {
     story.isolate(List.of(leader));
 
     assertThat(others.stream().map(other -> remove(story, leader, other.id())))
-        .containsExactly(Outcome.ACCEPTED, Outcome.BUSY);
+        .containsExactly(Outcome.PENDING, Outcome.BUSY);
     assertThat(story.acceptsWrite(leader)).isFalse();
     story.write();
     story.heal();
@@ -97,22 +115,68 @@ class MembershipTest {
   }
 
   @OnManySeeds
-  void aNewVoterThatAloneHoldsItsOwnRemovalStillCampaigns(long seed) {
-    Story story = new Story(seed, 1, 0);
-    Machine founder = story.leader();
-    Machine added = story.cluster.machine("v2");
-    story.addVoter(added);
-    story.ask(founder, voter -> voter.transferLeadership(added.id()));
-    story.await(() -> story.cluster.leaders().equals(List.of(Story.node(added))));
-    story.cut(added, founder);
-    remove(story, added, added.id());
-    story.await(() -> added.disk().lastIndex() > founder.disk().lastIndex());
-    added.kill();
+  void aLeavingMemberThatAloneHoldsItsOwnRemovalStillCampaigns(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    Machine leaving = story.followers().getFirst();
+    DiskImage before = leader.disk().copy();
+    story.isolate(List.of(leader, leaving));
+    remove(story, leader, leaving.id());
+    story.await(() -> leaving.disk().lastIndex() > story.committed());
+    story.cluster.voters().forEach(Machine::cutPower);
+    leader.disk().restore(before);
     story.heal();
-    added.start();
+    story.cluster.voters().forEach(Machine::start);
 
     assertThat(story.write()).isLessThan(2 * SECONDS);
-    assertThat(story.cluster.voters()).containsExactly(founder);
+    story.await(() -> !story.cluster.isMember(leaving));
+  }
+
+  @OnManySeeds
+  void aRemovalIsAcceptedOnlyOnceItHasCommitted(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    Machine leaving = story.followers().getFirst();
+
+    for (Outcome outcome = remove(story, leader, leaving.id());
+        outcome != Outcome.ACCEPTED;
+        outcome = remove(story, leader, leaving.id())) {
+      assertThat(outcome).isEqualTo(Outcome.PENDING);
+      story.world.runFor(MILLIS / 10);
+    }
+    assertThat(status(leader).membershipCommitted()).isTrue();
+    assertThat(status(leader).membership().getMembersCount()).isEqualTo(2);
+  }
+
+  @OnManySeeds
+  void aDeadVoterDoesNotHoldUpItsReplacement(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine dead = story.followers().getFirst();
+    dead.cutPower();
+    story.addVoter(story.cluster.machine("v4"));
+    story.removeVoter(dead);
+
+    assertThat(story.cluster.voters()).hasSize(3);
+    assertThat(story.write()).isLessThan(SECONDS);
+  }
+
+  @OnManySeeds
+  void atTheFirstLevelAVoterIsRemovedWithoutNewFieldsButNoneIsAdded(long seed) {
+    Story story = new Story(seed, Setup.plain(3, 0), FormatLevel.FIRST);
+    Machine added = story.cluster.machine("v4");
+    Machine leaving = story.followers().getFirst();
+    Machine leader = story.leader();
+
+    assertThat(story.ask(leader, voter -> voter.addVoter(added.peer())).outcome())
+        .isEqualTo(Outcome.UPGRADE_REQUIRED);
+    remove(story, leader, leaving.id());
+    assertThat(status(leader).membership().getMembersList())
+        .noneMatch(Member::getLeaving)
+        .anyMatch(Member::getJoining);
+    story.removeVoter(leaving);
+    assertThat(status(leader).membership().getLastRemoved()).isEqualTo(leaving.id());
+    story.cluster.upgrade();
+    story.addVoter(added);
   }
 
   @Test

@@ -38,7 +38,7 @@ class ReplicationRulesTest {
 
     assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.BUSY);
     voter.receive("v2", voter.ack("v2", "v2", 2));
-    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.ACCEPTED);
+    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.PENDING);
   }
 
   @Test
@@ -87,11 +87,22 @@ class ReplicationRulesTest {
   void aLateReplyDoesNotBringBackAFollowersEarlierStart() {
     LoneVoter voter = LoneVoter.leading();
     RaftMessage.Builder late = voter.ack("v2", "v2", 2);
-    voter.receive("v2", voter.ack("v2", "v2 wiped", 0));
+    RaftMessage.Builder wiped = voter.ack("v2", "v2 wiped", 0);
+    wiped.getSenderBuilder().setVerified(false);
+    voter.receive("v2", wiped);
     voter.receive("v2", late);
 
     assertThat(voter.raft.membership().getMembers(1).getStartId().toStringUtf8())
         .isEqualTo("v2 wiped");
+    assertThat(voter.raft.commitIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void aVerifiedStartThatTheLogHasSupersededIsNotNamedAgain() {
+    LoneVoter voter = LoneVoter.leading();
+    voter.receive("v2", voter.ack("v2", "v2 left behind", 2));
+
+    assertThat(voter.raft.membership().getMembers(1).getStartId().toStringUtf8()).isEqualTo("v2");
     assertThat(voter.raft.commitIndex()).isEqualTo(1);
   }
 

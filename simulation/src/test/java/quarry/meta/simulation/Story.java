@@ -1,5 +1,6 @@
 package quarry.meta.simulation;
 
+import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
@@ -33,8 +34,12 @@ final class Story {
 
   /** Returns once every voter is verified and the bucket exists. */
   Story(long seed, Setup setup) {
+    this(seed, setup, FormatLevel.NEWEST);
+  }
+
+  Story(long seed, Setup setup, int level) {
     world = new World(seed, null);
-    cluster = new Cluster(world, setup);
+    cluster = new Cluster(world, setup, level);
     workload = new Workload(cluster, new Requests(world.dice()), null);
     write();
     await(() -> cluster.voters().stream().allMatch(voter -> node(voter).isVerified()));

@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -19,6 +20,16 @@ public class Disk extends DurableFiles {
   public final void replace(Path file, ByteBuffer contents) throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     replace(file, temporary, out -> Channels.newChannel(out).write(contents));
+  }
+
+  /** Whether a folder is in memory, so that no copy of a disk or a machine's image includes it. */
+  public boolean isInMemory(Path folder) throws IOException {
+    return Set.of("tmpfs", "ramfs").contains(Files.getFileStore(folder).type());
+  }
+
+  /** Differs each time that the machine starts. */
+  public String bootId() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
   }
 
   /** Writes all that remains in a buffer. */

@@ -67,9 +67,9 @@ public final class ReplicaStorage implements AutoCloseable {
 
   static void format(StorageOptions options, Contents contents, Disk disk) throws IOException {
     try (DataFolder folder = new DataFolder(disk, options);
-        StartMark mark = openMark(options)) {
+        StartMark mark = openMark(disk, options)) {
       folder.requireEmpty();
-      if (mark.found() != null) {
+      if (mark.existed()) {
         throw new UnusableFolderException(
             options.nodeId()
                 + " has run before. Start it on the empty folder, and it will catch up");
@@ -94,7 +94,7 @@ public final class ReplicaStorage implements AutoCloseable {
     try {
       this.folder = keep(new DataFolder(disk, options));
       folder.claim();
-      this.voterStore = options.voter() ? openVoter(disk, keep(openMark(options)), host) : null;
+      this.voterStore = options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);
       this.log = openLog(disk, options, host);
       this.snapshots =
@@ -155,9 +155,9 @@ public final class ReplicaStorage implements AutoCloseable {
     state.folder().condemn(reason);
   }
 
-  private static StartMark openMark(StorageOptions options) throws IOException {
+  private static StartMark openMark(Disk disk, StorageOptions options) throws IOException {
     return new StartMark(
-        options.markFolder(), StorageOptions.markName(options.clusterId(), options.nodeId()));
+        disk, options.markFolder(), StorageOptions.markName(options.clusterId(), options.nodeId()), options.folder());
   }
 
   private FileVoterStore openVoter(Disk disk, StartMark mark, Host host) throws IOException {
@@ -168,7 +168,7 @@ public final class ReplicaStorage implements AutoCloseable {
         path -> FileVoterStore.createLost(disk, path));
   }
 
-  /** A lost store is no loss while the log reaches back to the start; opening the log will tell. */
+  /** A lost store costs no promise: the log, or a checkpoint, fills it again. */
   private LiveStore openState(Disk disk, StorageOptions options, Host host) throws IOException {
     return openPart(
         DataFolder.STATE,
@@ -178,7 +178,7 @@ public final class ReplicaStorage implements AutoCloseable {
 
   private FileLog openLog(Disk disk, StorageOptions options, Host host) throws IOException {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
-    FileLog.Host logHost = new FileLog.Host(disk, host.core(), counters, host.onFailure());
+    FileLog.Host logHost = new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
     return openPart(
         DataFolder.LOG,
         () -> new FileLog(folder.path(DataFolder.LOG), state.openedAt(), options.log(), logHost),

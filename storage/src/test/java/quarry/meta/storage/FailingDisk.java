@@ -28,6 +28,12 @@ public final class FailingDisk extends Disk {
     return untilFailure.get() < 0;
   }
 
+  /** A test's marks are in its temporary folder. */
+  @Override
+  public boolean isInMemory(Path folder) {
+    return true;
+  }
+
   @Override
   public void sync(Path file, FileChannel channel) throws IOException {
     syncFolder(file);

@@ -1,5 +1,8 @@
 package quarry.meta.storage;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.consensus.wire.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,14 +92,14 @@ class ReplicaStorageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"append", "truncate", "vote", "start"})
+  @ValueSource(strings = {"append", "truncate", "vote"})
   void aCopyOlderByOneWriteIsLostEvenAfterTheMarkIsGone(String write) throws IOException {
     Calls.copyTree(data(), temp.resolve("copy"));
     try (ReplicaStorage storage = open()) {
       switch (write) {
         case "append" -> Logs.fill(storage.log(), 1);
         case "truncate" -> storage.log().truncateAfter(10);
-        default -> save(storage, write.equals("vote") ? "first" : "second", 4);
+        default -> save(storage, "first", 4);
       }
       Calls.finish(storage.log()::sync);
     }
@@ -173,17 +176,119 @@ class ReplicaStorageTest {
   }
 
   @Test
-  void aCondemnedStoreBehindACompactedLogLeavesAnEmptyLostReplica() throws IOException {
+  void aCondemnedStoreCostsNeitherATrimmedLogNorTheVotersStanding() throws IOException {
+    long base;
     try (ReplicaStorage storage = open()) {
       storage.log().compact(50, 0);
+      base = storage.log().base().getIndex();
       storage.condemnStore("the audit failed");
     }
-    try (ReplicaStorage storage = open()) {
-      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
-      assertThat(storage.voterStore().initial().getTerm()).isEqualTo(3);
-      assertThat(storage.log().last().getIndex()).isZero();
+    for (int starts = 0; starts < 2; starts++) {
+      try (ReplicaStorage storage = open()) {
+        assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+        assertThat(storage.log().base().getIndex()).isPositive().isEqualTo(base);
+        assertThat(storage.log().last().getIndex()).isEqualTo(60);
+      }
     }
-    assertThat(data().resolve("damaged/state")).isDirectory();
+    assertThat(data().resolve("damaged").toFile().list()).containsExactly("state");
+  }
+
+  @Test
+  void aSpoolThatWasTrimmedAheadOfTheStoreIsKept() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.log().reset(Position.newBuilder().setIndex(1_000).build());
+      Logs.fill(storage.log(), 60);
+      storage.log().compact(1_050, 0);
+    }
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+      assertThat(storage.log().base().getIndex()).isGreaterThan(1_000);
+      assertThat(storage.log().last().getIndex()).isEqualTo(1_060);
+    }
+  }
+
+  @Test
+  void aLogWhoseFirstFilesSomebodyDeletedIsLost() throws IOException {
+    for (Path file : Disk.list(data().resolve("log")).subList(0, 2)) {
+      Files.delete(file);
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+  }
+
+  @Test
+  void atTheFirstLevelATrimAddsNoFile() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.requireLevel(FormatLevel.FIRST);
+      storage.log().compact(50, 0);
+    }
+    assertThat(data().resolve("log").toFile().list()).allMatch(name -> name.matches("\\d+\\..*"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mistyped", "copy", "unmounted"})
+  void aStartOnAnotherFolderDoesNotBrandTheRealOneLost(String other) throws IOException {
+    Calls.copyTree(data(), temp.resolve("copy"));
+    boolean samePath = other.equals("unmounted");
+    if (samePath) {
+      Disk.deleteTree(data());
+    }
+    try (ReplicaStorage storage = openAt(samePath ? data() : temp.resolve(other))) {
+      assertThat(storage.voterStore().disk()).isNotEqualTo(VoterStore.Disk.CURRENT);
+      for (int term = 1; term < 20; term++) {
+        save(storage, "second", term);
+      }
+      Logs.fill(storage.log(), 200);
+    }
+    if (samePath) {
+      Calls.copyTree(temp.resolve("copy"), data());
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.UNPROVEN);
+  }
+
+  @Test
+  void anOldCopyThatRanElsewhereCannotTakeOverTheOriginalsStanding() throws IOException {
+    VoterState verified =
+        VoterState.newBuilder().setStartId(ByteString.copyFromUtf8("id")).setVerified(true).build();
+    try (ReplicaStorage storage = open()) {
+      Calls.finish(done -> storage.voterStore().save(verified, done));
+      Calls.copyTree(data(), temp.resolve("copy"));
+      Logs.fill(storage.log(), 1);
+    }
+    try (ReplicaStorage storage = openAt(temp.resolve("copy"))) {
+      Logs.fill(storage.log(), 200);
+    }
+    Calls.copyTree(temp.resolve("copy"), data());
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().initial().getVerified()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, CURRENT", "false, false, UNPROVEN", "true, true, UNPROVEN"})
+  void aMarkCountsOnlyInMemoryAndInTheBootThatWroteIt(
+      boolean inMemory, boolean rebooted, VoterStore.Disk expected) throws IOException {
+    Disk machine =
+        new Disk() {
+          @Override
+          public boolean isInMemory(Path folder) {
+            return inMemory;
+          }
+
+          @Override
+          public String bootId() throws IOException {
+            return rebooted ? "another" : super.bootId();
+          }
+        };
+    try (ReplicaStorage storage = open(machine)) {
+      assertThat(storage.voterStore().disk()).isEqualTo(expected);
+    }
+  }
+
+  private ReplicaStorage openAt(Path folder) throws IOException {
+    var options =
+        new StorageOptions(
+            folder, "c", "v1", true, Logs.TINY, StoreOptions.SMALL, temp.resolve("marks"));
+    return new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs());
   }
 
   @Test

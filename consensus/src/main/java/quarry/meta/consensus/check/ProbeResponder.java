@@ -13,8 +13,8 @@ import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.ProbeReply;
 
 /**
- * A voter's side of a check. It answers the newest probe of each asker, and on taking the lead
- * answers them all again, so that checks parked by an election finish without waiting for a retry.
+ * A voter's side of a check. It answers the newest probe of each asker, and on taking the lead or
+ * being verified answers them all again, so that checks parked by an election finish without waiting for a retry.
  */
 final class ProbeResponder {
   /** Far more than the voters and their children. The asker heard from longest ago is forgotten. */
@@ -30,6 +30,7 @@ final class ProbeResponder {
   private final LinkedHashMap<String, Asked> newest = new LinkedHashMap<>();
   private final Map<String, Asked> unanswered = new LinkedHashMap<>();
   private long ledTerm;
+  private boolean verified;
   private boolean busy;
   private Membership membership = Membership.getDefaultInstance();
   private long membershipFingerprint;
@@ -55,8 +56,10 @@ final class ProbeResponder {
   void poll(long now) {
     Witness.Testimony testimony = witness.testify();
     if (testimony != null) {
-      if (testimony.leadership() != null && testimony.term() != ledTerm) {
-        ledTerm = testimony.term();
+      boolean tookLead = testimony.leadership() != null && testimony.term() != ledTerm;
+      if (tookLead || verified != testimony.standing().getVerified()) {
+        ledTerm = tookLead ? testimony.term() : ledTerm;
+        verified = testimony.standing().getVerified();
         newest.values().removeIf(asked -> now - asked.nanos() > PARKED_NANOS);
         unanswered.putAll(newest);
       }

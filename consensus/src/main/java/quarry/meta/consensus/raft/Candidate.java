@@ -9,40 +9,44 @@ final class Candidate implements Role {
   private static final int MAX_DOUBLINGS = 4;
 
   private final Voter voter;
-  private final Canvass canvass;
+  private final Campaign campaign;
+  private final RollCall rollCall;
   private final int failedElections;
   private final long timeoutNanos;
   private long giveUpAt;
 
-  Candidate(Voter voter, int failedElections) {
+  Candidate(Voter voter, RollCall rollCall, int failedElections) {
     this.voter = voter;
+    this.rollCall = rollCall;
     this.failedElections = failedElections;
     voter.record().vote(voter.record().term() + 1, voter.id(), voter.record().startId());
-    canvass = new Canvass(voter, false, Long.MAX_VALUE);
+    campaign = new Campaign(voter, false, Long.MAX_VALUE);
     long least = (voter.options().electionNanos() / 2) << failedElections;
     timeoutNanos = least + voter.random().nextLong(least);
     giveUpAt = voter.now() + timeoutNanos;
   }
 
-  Canvass canvass() {
-    return canvass;
+  Campaign campaign() {
+    return campaign;
   }
 
   @Override
   public Role poll() {
     if (!voter.record().isSaved()) {
       giveUpAt = voter.now() + timeoutNanos;
-    } else if (canvass.isWon()) {
-      return new Leader(voter);
+    } else if (campaign.meets(rollCall)) {
+      return new Leader(voter, rollCall);
+    } else if (campaign.hasMajority()) {
+      return new Leader(voter, RollCall.NONE);
     } else if (voter.now() >= giveUpAt) {
       return new PreCandidate(voter, Math.min(failedElections + 1, MAX_DOUBLINGS));
     }
-    canvass.ask();
+    campaign.ask();
     return this;
   }
 
   @Override
   public long deadline() {
-    return Math.min(giveUpAt, canvass.askAt());
+    return Math.min(giveUpAt, campaign.askAt());
   }
 }

@@ -92,7 +92,7 @@ final class Follower implements Role {
   @Override
   public Role poll() {
     if (takeOver) {
-      return new Candidate(voter, 0);
+      return new Candidate(voter, RollCall.NONE, 0);
     }
     if (!voter.record().isSaved()) {
       // A slow disk here is probably slow at the candidate too, so its time starts afterwards.
@@ -175,8 +175,14 @@ final class Follower implements Role {
     return Math.min(matchedIndex, voter.log().durableIndex());
   }
 
-  /** Followers campaign in the order in which they come after the leader in the membership. */
+  /**
+   * Voters campaign in the order in which they come after the leader in the membership. Any other
+   * member would have to hand over, so it lets them all try first.
+   */
   private long turn() {
+    if (!Members.isVoter(voter.log().membership(), voter.id())) {
+      return voter.options().electionNanos();
+    }
     if (leader == null) {
       return 0;
     }

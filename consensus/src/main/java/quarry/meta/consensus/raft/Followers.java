@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import java.util.function.Function;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,11 +15,13 @@ import quarry.meta.consensus.wire.Standing;
 /** A leader's links to the other members, and what their answers add up to. */
 final class Followers {
   private final Voter voter;
+  private final RollCall rollCall;
   private final Map<String, Replicator> links = new LinkedHashMap<>();
   private Membership linked = Membership.getDefaultInstance();
 
-  Followers(Voter voter) {
+  Followers(Voter voter, RollCall rollCall) {
     this.voter = voter;
+    this.rollCall = rollCall;
   }
 
   /** One link for each other member of the newest membership. */
@@ -46,6 +49,22 @@ final class Followers {
     return standingIf(id, true, link -> true);
   }
 
+  /** The standings of the leader, and of the members that pass the test. */
+  Function<String, @Nullable Standing> standingsIf(Predicate<Replicator> test) {
+    return id -> standingIf(id, true, test);
+  }
+
+  /** The standing of a member, the leader included, if it has the log on disk up to an index. */
+  @Nullable Standing standingIfStored(String id, long index) {
+    return standingIf(id, voter.log().durableIndex() >= index, link -> link.durableIndex() >= index);
+  }
+
+  /** Whether a member has been silent for so long that it is not worth waiting for. */
+  boolean isDown(String id) {
+    Replicator link = links.get(id);
+    return link != null && link.silenceNanos() >= voter.options().patienceNanos();
+  }
+
   boolean isVerified(Replicator link) {
     Member member = Members.find(voter.log().membership(), link.peer().id());
     Standing standing = link.standing();
@@ -66,9 +85,9 @@ final class Followers {
     return best;
   }
 
-  /** Whether the leader and the members that pass the test are a quorum of the membership. */
-  boolean isQuorum(Membership membership, Predicate<Replicator> test) {
-    return Quorum.isMet(membership, id -> standingIf(id, true, test));
+  /** Whether the leader and the members that pass the test are a quorum. */
+  boolean isQuorum(Predicate<Replicator> test) {
+    return isQuorumOf(standingsIf(test));
   }
 
   List<RaftStatus.FollowerStatus> status() {
@@ -81,15 +100,12 @@ final class Followers {
   }
 
   private long raise(long best, long index) {
-    if (index <= best) {
-      return best;
-    }
-    boolean onOwnDisk = voter.log().durableIndex() >= index;
-    boolean held =
-        Quorum.isMet(
-            voter.log().membership(),
-            id -> standingIf(id, onOwnDisk, link -> link.durableIndex() >= index));
-    return held ? index : best;
+    return index > best && isQuorumOf(id -> standingIfStored(id, index)) ? index : best;
+  }
+
+  private boolean isQuorumOf(Function<String, @Nullable Standing> agreeing) {
+    Membership membership = voter.log().membership();
+    return Quorum.isMet(membership, agreeing) || rollCall.isMet(membership, agreeing);
   }
 
   private @Nullable Standing standingIf(String id, boolean self, Predicate<Replicator> test) {

@@ -29,14 +29,13 @@ final class Leader implements Role {
   private long handoverEndsAt;
   private long takeOverDueAt;
 
-  Leader(Voter voter) {
+  Leader(Voter voter, RollCall rollCall) {
     this.voter = voter;
-    followers = new Followers(voter);
-    reconfiguration =
-        new Reconfiguration(voter, followers, () -> hasCommittedInTerm() && acceptsProposals());
+    followers = new Followers(voter, rollCall);
     // Linking first makes the first probe name the entry before the barrier, which others hold.
     followers.all();
     barrierIndex = voter.log().append(voter.record().term(), Entry.Kind.BARRIER, ByteString.EMPTY);
+    reconfiguration = new Reconfiguration(voter, followers, barrierIndex, this::acceptsProposals);
     electedAt = voter.now();
     LOG.info("Leading term {} from index {}", voter.record().term(), barrierIndex);
   }
@@ -62,6 +61,17 @@ final class Leader implements Role {
     if (link != null) {
       link.onAck(message.getSender(), message.getAck());
     }
+  }
+
+  /** A leader hands over before its own removal, so that one leader sees that through. */
+  Verdict remove(String id) {
+    if (!id.equals(voter.id())) {
+      return reconfiguration.remove(id);
+    }
+    if (isVoter() && Members.voters(voter.log().membership()).size() == 1) {
+      return Verdict.refused(id + " is the last voter");
+    }
+    return Verdict.busy(id + " leads, and must hand over first: " + handOver(null).message());
   }
 
   /** Starts a handover to the given voter, or to the best one (Raft thesis, 3.10). */
@@ -106,7 +116,11 @@ final class Leader implements Role {
       giveWayIfStalled();
     }
     followers.all().forEach(Replicator::send);
-    return isVoter() || !voter.log().isMembershipCommitted() ? continueHandover() : leave();
+    if (!isVoter()) {
+      leaveToAVoter();
+    }
+    continueHandover();
+    return this;
   }
 
   @Override
@@ -121,7 +135,7 @@ final class Leader implements Role {
   private boolean hasLostQuorum() {
     long patience = voter.options().patienceNanos();
     return voter.now() - electedAt >= patience
-        && !followers.isQuorum(voter.log().membership(), link -> link.answeredWithin(patience));
+        && !followers.isQuorum(link -> link.answeredWithin(patience));
   }
 
   /** A disk that is merely as slow as everyone else's is no reason for an election. */
@@ -133,9 +147,9 @@ final class Leader implements Role {
     }
   }
 
-  private Role continueHandover() {
+  private void continueHandover() {
     if (successor == null) {
-      return this;
+      return;
     }
     if (voter.now() >= handoverEndsAt) {
       LOG.warn("{} did not take over; still leading", successor.peer().id());
@@ -143,22 +157,18 @@ final class Leader implements Role {
     } else if (successor.durableIndex() == voter.log().lastIndex()
         && voter.now() >= takeOverDueAt) {
       takeOverDueAt = voter.now() + voter.options().heartbeatNanos();
-      askToTakeOver(successor);
+      voter.send(
+          successor.peer(), RaftMessage.newBuilder().setTakeOver(TakeOver.getDefaultInstance()));
     }
-    return this;
   }
 
-  private Role leave() {
-    LOG.info("Stepping down in term {}: removed from the cluster", voter.record().term());
-    Replicator best = bestSuccessor(null);
-    if (best != null) {
-      askToTakeOver(best);
+  /** A successor calls no roll, so it needs a verified majority. */
+  private void leaveToAVoter() {
+    if (successor == null
+        && reconfiguration.isSettled()
+        && Quorum.isMet(voter.log().membership(), followers.standingsIf(followers::isReachable))) {
+      LOG.info("This leader is no voter: {}", handOver(null).message());
     }
-    return new Follower(voter);
-  }
-
-  private void askToTakeOver(Replicator link) {
-    voter.send(link.peer(), RaftMessage.newBuilder().setTakeOver(TakeOver.getDefaultInstance()));
   }
 
   private @Nullable Replicator bestSuccessor(@Nullable String id) {

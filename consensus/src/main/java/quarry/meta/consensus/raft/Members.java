@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import quarry.meta.protocol.FormatLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
@@ -7,7 +8,7 @@ import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 
 /** Look-ups and edits on the immutable {@link Membership} message. */
-final class Members {
+public final class Members {
   private Members() {}
 
   static Membership of(List<Peer> voters) {
@@ -35,11 +36,20 @@ final class Members {
 
   static boolean isVoter(Membership membership, String id) {
     Member member = find(membership, id);
-    return member != null && !member.getJoining();
+    return member != null && isVoter(member);
   }
 
-  static List<Member> voters(Membership membership) {
-    return membership.getMembersList().stream().filter(member -> !member.getJoining()).toList();
+  /** The other members receive the log, but count toward no majority. */
+  public static boolean isVoter(Member member) {
+    return !member.getJoining() && !member.getLeaving();
+  }
+
+  static boolean isAtFirstLevel(Membership membership) {
+    return FormatLevel.of(membership.getFormatLevel()) == FormatLevel.FIRST;
+  }
+
+  public static List<Member> voters(Membership membership) {
+    return membership.getMembersList().stream().filter(Members::isVoter).toList();
   }
 
   /** Replaces the member with the same id, or adds it. */
@@ -49,17 +59,12 @@ final class Members {
         return membership.toBuilder().setMembers(i, member).build();
       }
     }
-    Membership.Builder next = membership.toBuilder().addMembers(member);
-    if (member.getId().equals(membership.getLastRemoved())) {
-      next.clearLastRemoved();
-    }
-    return next.build();
+    return membership.toBuilder().addMembers(member).build();
   }
 
   static Membership without(Membership membership, Member member) {
     return membership.toBuilder()
         .removeMembers(membership.getMembersList().indexOf(member))
-        .setLastRemoved(member.getJoining() ? membership.getLastRemoved() : member.getId())
         .build();
   }
 }

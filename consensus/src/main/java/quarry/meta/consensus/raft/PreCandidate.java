@@ -6,17 +6,17 @@ package quarry.meta.consensus.raft;
  */
 final class PreCandidate implements Role {
   private final Voter voter;
-  private final Canvass canvass;
+  private final Campaign campaign;
   private final int failedElections;
 
   PreCandidate(Voter voter, int failedElections) {
     this.voter = voter;
     this.failedElections = failedElections;
-    this.canvass = new Canvass(voter, true, voter.options().loyaltyNanos());
+    this.campaign = new Campaign(voter, true, voter.options().loyaltyNanos());
   }
 
-  Canvass canvass() {
-    return canvass;
+  Campaign campaign() {
+    return campaign;
   }
 
   @Override
@@ -24,15 +24,16 @@ final class PreCandidate implements Role {
     if (!voter.mayCampaign()) {
       return new Follower(voter);
     }
-    if (canvass.isWon()) {
-      return new Candidate(voter, failedElections);
+    RollCall rollCall = campaign.takeRoll();
+    if (campaign.hasMajority() || campaign.meets(rollCall)) {
+      return new Candidate(voter, rollCall, failedElections);
     }
-    canvass.ask();
+    campaign.ask();
     return this;
   }
 
   @Override
   public long deadline() {
-    return canvass.askAt();
+    return campaign.askAt();
   }
 }

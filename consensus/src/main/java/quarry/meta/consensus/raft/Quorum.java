@@ -7,49 +7,36 @@ import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
 
 /**
- * Who counts toward an election, a commit or a read check. A quorum is a majority of the voters,
- * all verified, or else every voter. The second form restarts a cluster after a site-wide power
- * cut, and is safe because some voter of every earlier majority still has its disk. Old disks hold
- * an old membership, so "every voter" includes those in the start-up configuration of each
- * unverified one.
+ * The usual quorum, and the only one for a read check: a majority of the voters, all verified.
+ *
+ * <p>A start counts only after the entry that names it has committed without its help, or by a
+ * {@link RollCall}. So two such majorities meet in one start, which remembers what it promised, or
+ * one of them holds a naming that defeats the other's log.
  */
 public final class Quorum {
   private Quorum() {}
 
   /**
-   * Whether the voters that agree form a quorum.
+   * Whether the members that agree include a verified majority of the voters.
    *
    * @param membership the newest in the candidate's or leader's log
-   * @param agreeing gives the standing of a voter that agrees, and null for any other id
+   * @param agreeing gives the standing of a member that agrees, and null for any other id
    */
   public static boolean isMet(
       Membership membership, Function<String, @Nullable Standing> agreeing) {
     int voters = 0;
-    int present = 0;
     int verified = 0;
-    int lost = 0;
-    boolean configuredAgree = true;
     for (Member member : membership.getMembersList()) {
-      if (member.getJoining()) {
-        continue;
-      }
-      voters++;
-      Standing standing = agreeing.apply(member.getId());
-      if (standing != null) {
-        present++;
-        verified += isVerified(member, standing) ? 1 : 0;
-        lost += standing.getLost() ? 1 : 0;
-        for (String id : standing.getConfiguredVotersList()) {
-          configuredAgree &= agreeing.apply(id) != null || id.equals(membership.getLastRemoved());
-        }
+      if (Members.isVoter(member)) {
+        voters++;
+        Standing standing = agreeing.apply(member.getId());
+        verified += standing != null && isVerified(member, standing) ? 1 : 0;
       }
     }
-    int majority = voters / 2 + 1;
-    return verified >= majority
-        || (voters > 0 && present == voters && configuredAgree && lost < majority);
+    return 2 * verified > voters;
   }
 
-  /** A voter is verified only under the start id that the membership names for it. */
+  /** A member is verified only under the start id that the membership names for it. */
   static boolean isVerified(Member member, Standing standing) {
     return standing.getVerified()
         && (member.getStartId().equals(standing.getStartId())

@@ -48,8 +48,8 @@ public final class Raft {
       VoterStore store,
       Basis basis) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    record = new VoterRecord(store, options, random);
     log = new RaftLog(entries, basis, Members.of(options.startupVoters()), awake);
+    record = new VoterRecord(store, options, log.membership(), random);
     voter = new Voter(options, awake, random, transport, record, log);
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
@@ -106,7 +106,7 @@ public final class Raft {
   }
 
   public boolean isCampaigning() {
-    return canvass() != null;
+    return campaign() != null;
   }
 
   /** It may be ahead of this voter's own disk, but not of its log. */
@@ -170,12 +170,17 @@ public final class Raft {
     }
   }
 
+  /** Takes the outcome of an attempt to record a number of promotions in the configuration. */
+  public void onConfigured(int votersAdded, boolean written) {
+    record.onConfigured(votersAdded, written);
+  }
+
   public Verdict addVoter(Peer peer) {
     return role instanceof Leader leader ? leader.reconfiguration().add(peer) : NOT_LEADER;
   }
 
   public Verdict removeVoter(String id) {
-    return role instanceof Leader leader ? leader.reconfiguration().remove(id) : NOT_LEADER;
+    return role instanceof Leader leader ? leader.remove(id) : NOT_LEADER;
   }
 
   /** Hands over to the given voter, or with null to the one that is furthest along. */
@@ -184,9 +189,9 @@ public final class Raft {
   }
 
   public RaftStatus status() {
-    Canvass canvass = canvass();
+    Campaign campaign = campaign();
     return new RaftStatus(
-        isLeader() ? "leader" : canvass == null ? "follower" : "candidate",
+        isLeader() ? "leader" : campaign == null ? "follower" : "candidate",
         term(),
         leader(),
         log.commitIndex(),
@@ -195,8 +200,8 @@ public final class Raft {
         log.membership(),
         log.isMembershipCommitted(),
         role instanceof Leader leader ? leader.followers().status() : List.of(),
-        role instanceof PreCandidate asking ? asking.canvass().waitingFor() : List.of(),
-        role instanceof PreCandidate asking ? asking.canvass().obstacle() : "");
+        role instanceof PreCandidate asking ? asking.campaign().waitingFor() : List.of(),
+        role instanceof PreCandidate asking ? asking.campaign().obstacle() : "");
   }
 
   /** Votes go to any voter that asks: this one's own membership may be out of date. */
@@ -256,9 +261,9 @@ public final class Raft {
       return;
     }
     observeTerm(message.getTerm());
-    Canvass canvass = canvass();
-    if (message.hasVote() && canvass != null) {
-      canvass.onVote(from, message);
+    Campaign campaign = campaign();
+    if (message.hasVote() && campaign != null) {
+      campaign.onVote(from, message);
     } else if (message.hasAck() && message.getTerm() == term() && role instanceof Leader leader) {
       leader.onAck(from, message);
     }
@@ -275,10 +280,10 @@ public final class Raft {
     return isLeader() || (role instanceof Follower follower && follower.isLoyal());
   }
 
-  private @Nullable Canvass canvass() {
+  private @Nullable Campaign campaign() {
     if (role instanceof PreCandidate preCandidate) {
-      return preCandidate.canvass();
+      return preCandidate.campaign();
     }
-    return role instanceof Candidate candidate ? candidate.canvass() : null;
+    return role instanceof Candidate candidate ? candidate.campaign() : null;
   }
 }

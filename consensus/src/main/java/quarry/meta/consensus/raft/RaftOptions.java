@@ -9,9 +9,9 @@ import quarry.meta.consensus.wire.Membership;
  * A voter's settings.
  *
  * @param self this voter
- * @param startupVoters the voters in the start-up configuration: the membership of an empty log,
- *     and part of "every voter" while this one is unverified, because an old disk holds an old
- *     membership
+ * @param startupVoters the voters in the start-up configuration: the membership of an empty log
+ * @param votersAdded how many promotions the configuration records. It remembers them for a disk
+ *     that is an old copy
  * @param trustDisk whether an operator vouches that the disk is not an old copy
  * @param heartbeatNanos the unit of all Raft timers
  * @param maxAppendBytes the most entry bytes in one message, unless one entry is larger
@@ -20,6 +20,7 @@ import quarry.meta.consensus.wire.Membership;
 public record RaftOptions(
     Peer self,
     List<Peer> startupVoters,
+    int votersAdded,
     boolean trustDisk,
     long heartbeatNanos,
     int maxAppendBytes,
@@ -41,10 +42,11 @@ public record RaftOptions(
     }
   }
 
-  public static RaftOptions defaults(Peer self, List<Peer> startupVoters, boolean trustDisk) {
+  public static RaftOptions defaults(Peer self, List<Peer> startupVoters, int votersAdded, boolean trustDisk) {
     return new RaftOptions(
         self,
         startupVoters,
+        votersAdded,
         trustDisk,
         DEFAULT_HEARTBEAT_NANOS,
         DEFAULT_MAX_APPEND_BYTES,

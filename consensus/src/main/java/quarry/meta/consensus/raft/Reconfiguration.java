@@ -1,6 +1,9 @@
 package quarry.meta.consensus.raft;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
@@ -12,9 +15,9 @@ import quarry.meta.consensus.wire.Standing;
 import quarry.meta.protocol.FormatLevel;
 
 /**
- * A leader's changes to the membership. The set of voters changes by one at a time, and only after
- * the leader has committed in its term (Raft thesis, 4.1). Naming a start id leaves the set as it
- * is, so it never has to wait.
+ * When a leader takes the steps of {@link MembershipRules}. The set of voters changes by one at a
+ * time, and only after the leader has committed in its term (Raft thesis, 4.1). Naming a start id
+ * leaves the set as it is, so it need not wait.
  */
 final class Reconfiguration {
   private static final Logger LOG = LoggerFactory.getLogger(Reconfiguration.class);
@@ -26,15 +29,18 @@ final class Reconfiguration {
 
   private final Voter voter;
   private final Followers followers;
-  private final BooleanSupplier leaderIsSettled;
+  private final long barrierIndex;
+  private final BooleanSupplier acceptsProposals;
 
-  Reconfiguration(Voter voter, Followers followers, BooleanSupplier leaderIsSettled) {
+  Reconfiguration(
+      Voter voter, Followers followers, long barrierIndex, BooleanSupplier acceptsProposals) {
     this.voter = voter;
     this.followers = followers;
-    this.leaderIsSettled = leaderIsSettled;
+    this.barrierIndex = barrierIndex;
+    this.acceptsProposals = acceptsProposals;
   }
 
-  /** Logs a new format level and new start ids, and promotes a member that is ready. */
+  /** Logs a new format level and new start ids, and ends a removal or an addition that is due. */
   void poll() {
     Membership named = membership();
     int level = voter.transport().requiredLevel();
@@ -43,17 +49,16 @@ final class Reconfiguration {
     }
     for (Member member : membership().getMembersList()) {
       Standing standing = followers.standingOf(member.getId());
-      if (standing != null && !standing.getStartId().equals(member.getStartId())) {
-        named = Members.with(named, member.toBuilder().setStartId(standing.getStartId()).build());
+      if (standing != null && (RollCall.isOnRoll(member) || mayLengthenRoll())) {
+        named = MembershipRules.name(named, member, standing);
       }
     }
-    if (!named.equals(membership())) {
-      append(named);
-    }
+    append(named);
     for (Member member : membership().getMembersList()) {
-      if (member.getJoining() && mayChange() && isReady(member)) {
-        LOG.info("Promoting {} to voter", member.getId());
-        append(Members.with(membership(), member.toBuilder().setJoining(false).build()));
+      if (member.getLeaving() && isSettled()) {
+        append(MembershipRules.remove(membership(), member, voter.id()));
+      } else if (member.getJoining() && mayChange() && isReady(member)) {
+        promote(member);
       }
     }
   }
@@ -63,13 +68,22 @@ final class Reconfiguration {
     if (peer.id().isEmpty() || peer.address().isEmpty()) {
       return Verdict.refused("a voter needs an id and an address");
     }
-    for (Member member : membership().getMembersList()) {
-      if (Members.peer(member).equals(peer)) {
-        return Verdict.accepted(peer.id() + " is already a member");
+    Member member = Members.find(membership(), peer.id());
+    for (Member other : membership().getMembersList()) {
+      if (other.getId().equals(peer.id()) != other.getAddress().equals(peer.address())) {
+        return Verdict.refused(other.getId() + " is already a member at " + other.getAddress());
       }
-      if (member.getId().equals(peer.id()) || member.getAddress().equals(peer.address())) {
-        return Verdict.refused(member.getId() + " is already a member at " + member.getAddress());
-      }
+    }
+    if (member != null && member.getLeaving()) {
+      return BUSY;
+    }
+    Verdict refusal = member == null || member.getJoining() ? refusalToGrow() : null;
+    if (refusal != null) {
+      return refusal;
+    }
+    String joins = peer.id() + " will vote once it has caught up";
+    if (member != null) {
+      return onceSettled(member.getJoining() ? joins : peer.id() + " is already a member");
     }
     if (membership().getMembersCount() >= MAX_MEMBERS) {
       return Verdict.refused("a cluster has at most " + MAX_MEMBERS + " voters");
@@ -78,27 +92,52 @@ final class Reconfiguration {
       return BUSY;
     }
     append(Members.with(membership(), Members.member(peer).setJoining(true).build()));
-    return Verdict.accepted(peer.id() + " will vote once it has caught up");
+    return Verdict.pending(joins);
   }
 
   Verdict remove(String id) {
     Member member = Members.find(membership(), id);
     if (member == null) {
-      return Verdict.accepted(id + " is not a member");
+      return onceSettled(id + " is not a member");
+    }
+    Verdict removing = Verdict.pending("removing " + id);
+    if (member.getLeaving()) {
+      return removing;
     }
     if (!mayChange()) {
       return BUSY;
     }
-    Membership rest = Members.without(membership(), member);
-    if (!followers.isQuorum(rest, followers::isReachable)) {
-      return Verdict.refused("without " + id + ", the voters that are up would be no quorum");
+    Membership rest = MembershipRules.remove(membership(), member, voter.id());
+    if (!Quorum.isMet(rest, followers.standingsIf(followers::isReachable))) {
+      List<Member> voters = Members.voters(rest);
+      long up = voters.stream().filter(each -> !followers.isDown(each.getId())).count();
+      return 2 * up > voters.size()
+          ? Verdict.busy("without " + id + ", too few voters are verified and answering")
+          : Verdict.refused("without " + id + ", the voters that are up would be no quorum");
     }
     append(rest);
-    return Verdict.accepted("removing " + id);
+    return removing;
   }
 
+  /** Whether the newest membership is committed, and no earlier leader's can replace it. */
+  boolean isSettled() {
+    return voter.log().commitIndex() >= barrierIndex && voter.log().isMembershipCommitted();
+  }
+
+  private Verdict onceSettled(String message) {
+    return isSettled() ? Verdict.accepted(message) : Verdict.pending(message);
+  }
+
+  /** A removal ends before anything else begins. */
   private boolean mayChange() {
-    return leaderIsSettled.getAsBoolean() && voter.log().isMembershipCommitted();
+    return isSettled()
+        && acceptsProposals.getAsBoolean()
+        && membership().getMembersList().stream().noneMatch(Member::getLeaving);
+  }
+
+  /** A member that was not at this term's roll call ends its use, so it must not be needed. */
+  private boolean mayLengthenRoll() {
+    return Quorum.isMet(membership(), followers.standingsIf(followers::isReachable));
   }
 
   private boolean isReady(Member member) {
@@ -106,7 +145,59 @@ final class Reconfiguration {
     return link != null
         && followers.isVerified(link)
         && followers.isReachable(link)
-        && link.isCaughtUp();
+        && link.isCaughtUp()
+        && !Members.isAtFirstLevel(membership());
+  }
+
+  /** Waits for every voter that is up to be a witness, since each one more is safer. */
+  private void promote(Member member) {
+    long index = Math.max(barrierIndex, membership().getIndex());
+    List<Standing> witnesses = new ArrayList<>();
+    for (Member each : Members.voters(membership())) {
+      Standing standing = followers.standingIfStored(each.getId(), index);
+      if (standing != null && !isAboutToRecord(standing)) {
+        witnesses.add(standing);
+      } else if (!followers.isDown(each.getId())) {
+        return;
+      }
+    }
+    if (append(MembershipRules.promote(membership(), member, witnesses))) {
+      LOG.info("Promoting {} to voter", member.getId());
+    }
+  }
+
+  private boolean isAboutToRecord(Standing standing) {
+    return MembershipRules.outgrowsWitnesses(membership())
+        && !MembershipRules.hasRecorded(membership(), standing)
+        && !standing.getConfigurationReadOnly();
+  }
+
+  /** Why no member could be promoted until an operator has acted, if that is so. */
+  private @Nullable Verdict refusalToGrow() {
+    if (Members.isAtFirstLevel(membership())) {
+      return new Verdict(
+          Verdict.Outcome.UPGRADE_REQUIRED,
+          "adding a voter needs format level 2; run 'quarry-meta upgrade'");
+    }
+    List<String> stuck = new ArrayList<>();
+    List<Member> voters = Members.voters(membership());
+    for (Member each : voters) {
+      Standing standing = followers.standingOf(each.getId());
+      if (standing != null
+          && standing.getConfigurationReadOnly()
+          && !MembershipRules.hasRecorded(membership(), standing)) {
+        stuck.add(each.getId());
+      }
+    }
+    if (!MembershipRules.outgrowsWitnesses(membership())
+        || voters.size() - stuck.size() > MembershipRules.harmedAfterPromotion(membership())) {
+      return null;
+    }
+    return Verdict.refused(
+        ("with %d voters, old copies of a minority of the disks could form a cluster of their own."
+                + " To prevent that, set \"votersAdded\": %d in the read-only configuration of %s,"
+                + " restart them one at a time, and ask again")
+            .formatted(voters.size() + 1, membership().getVotersAdded(), String.join(", ", stuck)));
   }
 
   /** The log's history, or a new one if it has none yet. */
@@ -124,8 +215,13 @@ final class Reconfiguration {
     return voter.log().membership();
   }
 
-  private void append(Membership membership) {
+  /** Logs a membership, unless nothing has changed. */
+  private boolean append(Membership membership) {
+    if (membership.equals(membership())) {
+      return false;
+    }
     Membership placed = membership.toBuilder().setIndex(voter.log().lastIndex() + 1).build();
     voter.log().append(voter.record().term(), Entry.Kind.MEMBERSHIP, placed.toByteString());
+    return true;
   }
 }

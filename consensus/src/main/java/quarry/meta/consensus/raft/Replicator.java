@@ -32,13 +32,13 @@ final class Replicator {
   private long heardAt;
   private long serial;
 
-  /** Messages up to this serial may have been answered by an earlier start of the member. */
-  private long startSerial;
+  /** Messages up to this serial may have been answered by an earlier run of the member. */
+  private long runSerial;
 
   /** Messages up to this serial were sent before the last rewind, so their refusal is old news. */
   private long rewindSerial;
 
-  /** Never falls while the member's start id stays the same. */
+  /** Never falls while the member's run stays the same. */
   private long durableIndex;
 
   private long sentIndex;
@@ -70,7 +70,12 @@ final class Replicator {
   }
 
   boolean answeredWithin(long nanos) {
-    return standing != null && voter.now() - heardAt < nanos;
+    return standing != null && silenceNanos() < nanos;
+  }
+
+  /** Since its last answer, or since this link was made. */
+  long silenceNanos() {
+    return voter.now() - heardAt;
   }
 
   /** Whether it is at most one window behind. */
@@ -127,17 +132,17 @@ final class Replicator {
   }
 
   /**
-   * Accepts a different start id only in answer to a message sent after the present one was first
-   * heard. That proves it the later start, so a delayed reply cannot bring back an earlier one.
+   * Accepts a different run only in answer to a message sent after the present one was first
+   * heard. That proves it the later run, so a delayed reply cannot bring back an earlier one.
    */
   private boolean recognise(Standing sender, long answeredSerial) {
-    if (standing != null && standing.getStartId().equals(sender.getStartId())) {
+    if (standing != null && RollCall.isSameRun(standing, sender)) {
       if (sender.getVerified()) {
         standing = sender;
       }
       return true;
     }
-    if (answeredSerial <= startSerial) {
+    if (answeredSerial <= runSerial) {
       return false;
     }
     if (standing != null) {
@@ -145,7 +150,7 @@ final class Replicator {
       rewind(voter.log().lastIndex());
     }
     standing = sender;
-    startSerial = serial;
+    runSerial = serial;
     return true;
   }
 

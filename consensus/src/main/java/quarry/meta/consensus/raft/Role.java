@@ -9,7 +9,7 @@ package quarry.meta.consensus.raft;
  * PreCandidate to Candidate     a quorum would vote for it
  * Candidate    to Leader        a quorum voted for it
  * Candidate    to PreCandidate  the election timed out
- * Leader       to Follower      it has lost its quorum, or has been removed
+ * Leader       to Follower      it has lost its quorum
  * any          to Follower      it hears a later term, or this term's leader, or grants a vote
  * </pre>
  */

@@ -24,15 +24,11 @@ record Voter(
     return clock.now();
   }
 
-  /**
-   * Whether this voter may ask for votes. One whose removal is not known to be committed may, since
-   * it could hold the only log that can win. One that is waiting for its disk would lead badly.
-   */
+  /** Whether this voter may ask for votes. One that is waiting for its disk would lead badly. */
   boolean mayCampaign() {
-    boolean votes =
-        Members.isVoter(log.membership(), id())
-            || (!log.isMembershipCommitted() && log.membership().getLastRemoved().equals(id()));
-    return votes && record.isSaved() && log.isSynced();
+    return MembershipRules.mayCampaign(log.membership(), id())
+        && record.isSaved()
+        && log.isSynced();
   }
 
   void send(Peer to, RaftMessage.Builder message) {

@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import quarry.meta.consensus.wire.Membership;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,27 +29,50 @@ final class VoterRecord {
   private final VoterStore store;
   private final RandomGenerator random;
   private final List<String> configuredVoters;
+  private final long runId;
+  private int configuredVotersAdded;
+  private boolean configurationReadOnly;
   private VoterState state;
   private Standing standing = Standing.getDefaultInstance();
   private int unsavedPromises;
 
-  VoterRecord(VoterStore store, RaftOptions options, RandomGenerator random) {
+  /** Takes the newest membership of the log that was found on the disk. */
+  VoterRecord(VoterStore store, RaftOptions options, Membership found, RandomGenerator random) {
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.store = store;
     this.random = random;
+    this.runId = random.nextLong();
     this.state = store.initial();
     VoterStore.Disk disk = store.disk();
+    // A configuration that is used again for a new cluster speaks of the old one.
+    boolean justCreated = disk == VoterStore.Disk.CURRENT && state.getStartId().isEmpty();
+    this.configuredVotersAdded = justCreated ? 0 : options.votersAdded();
     boolean lost = disk == VoterStore.Disk.LOST || state.getLost();
-    boolean vouched = options.trustDisk() && !lost;
-    if (options.trustDisk() && lost) {
-      LOG.warn("Ignoring --trust-disk: this disk is known to be empty, damaged or out of date");
-    }
-    boolean current = disk == VoterStore.Disk.CURRENT && !state.getStartId().isEmpty();
-    if (current && (state.getVerified() || !vouched)) {
+    boolean vouched =
+        options.trustDisk() && !lost && configuredVotersAdded <= found.getVotersAdded();
+    if (keepsStartId(disk, state)) {
       publishStanding();
     } else {
+      if (options.trustDisk() && !vouched) {
+        LOG.warn("Ignoring --trust-disk: this disk is known to be empty, damaged or out of date");
+      }
       startAgain(vouched, lost);
     }
+  }
+
+  /**
+   * Only a verified id outlives its process. An unverified one would be named by any leader that
+   * heard it, even from a folder that has since been moved and has run elsewhere.
+   */
+  static boolean keepsStartId(VoterStore.Disk disk, VoterState state) {
+    return disk == VoterStore.Disk.CURRENT && state.getVerified();
+  }
+
+  /** Takes the outcome of an attempt to record a number of promotions in the configuration. */
+  void onConfigured(int votersAdded, boolean written) {
+    configuredVotersAdded = written ? votersAdded : configuredVotersAdded;
+    configurationReadOnly = !written;
+    standing = withConfiguration(standing.toBuilder());
   }
 
   long term() {
@@ -93,7 +117,7 @@ final class VoterRecord {
    * @param settled this voter in the newest membership that is committed and on its disk
    */
   void review(@Nullable Member newest, @Nullable Member settled) {
-    if (standing.getVerified() && isSupersededBy(newest)) {
+    if (newest != null && MembershipRules.isSuperseded(newest, standing)) {
       LOG.warn("The log names another start of this voter; starting again unverified");
       startAgain(false, state.getLost());
     } else if ((!state.getVerified() || state.getFormerStartIdsCount() > 0)
@@ -101,11 +125,6 @@ final class VoterRecord {
         && namesThisStart(settled)) {
       verify();
     }
-  }
-
-  /** A member without a start id has yet to be named, which supersedes nobody. */
-  private boolean isSupersededBy(@Nullable Member member) {
-    return member != null && !member.getStartId().isEmpty() && !Quorum.isVerified(member, standing);
   }
 
   private boolean namesThisStart(@Nullable Member member) {
@@ -146,12 +165,19 @@ final class VoterRecord {
 
   private void publishStanding() {
     standing =
-        Standing.newBuilder()
+        withConfiguration(Standing.newBuilder()
+            .setRunId(runId)
             .setStartId(state.getStartId())
             .setVerified(state.getVerified())
             .setLost(state.getLost())
             .addAllVouchedStartIds(state.getVerified() ? state.getFormerStartIdsList() : List.of())
-            .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters)
-            .build();
+            .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));
+  }
+
+  private Standing withConfiguration(Standing.Builder builder) {
+    return builder
+        .setConfiguredVotersAdded(configuredVotersAdded)
+        .setConfigurationReadOnly(configurationReadOnly)
+        .build();
   }
 }

@@ -11,65 +11,115 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
+import quarry.meta.protocol.FormatLevel;
 
+/** Answers are one letter for each of five voters, and then one for a member that is no voter. */
 class QuorumTest {
-  /** One letter for each of five voters and a joining member, which comes last. */
+  enum Sixth {
+    UNNAMED,
+    JOINING,
+    LEAVING
+  }
+
   @ParameterizedTest(name = "{0}: {1}")
   @CsvSource({
-    // V verified, u unverified, L known to have lost data, - silent.
+    // V verified, u unverified, - silent.
     "VVV---, true",
     "VV----, false",
     "VV---V, false",
-    "VVuu--, false",
-    "VVuu-V, false",
-    "uuuuu-, true",
-    "VuuLL-, true",
-    "VVLLL-, false",
+    "VVuuuV, false",
     // S verified under a start id that the membership does not name.
     "VVS---, false",
-    "VVSuu-, true",
     // T vouched for under its earlier, named id.
-    "VVT---, true",
-    // C unverified, and configured with the joining member; X with a stranger; R with the voter
-    // that was removed last.
-    "uuuuC-, false",
-    "uuuuCu, true",
-    "uuuuXu, false",
-    "VVVuX-, true",
-    "uuuuR-, true"
+    "VVT---, true"
   })
-  void aQuorumIsAVerifiedMajorityOrEveryVoter(String answers, boolean expected) {
-    Membership.Builder membership = Membership.newBuilder().setLastRemoved("removed");
-    Map<String, Standing> agreeing = new HashMap<>();
-    for (int i = 0; i < answers.length(); i++) {
-      String id = "v" + i;
-      membership.addMembers(
-          Member.newBuilder().setId(id).setStartId(ByteString.copyFromUtf8(id)).setJoining(i == 5));
-      if (answers.charAt(i) != '-') {
-        agreeing.put(id, standing(ByteString.copyFromUtf8(id), answers.charAt(i)).build());
-      }
+  void aMajorityCountsOnlyVerifiedVoters(String letters, boolean expected) {
+    for (Sixth sixth : Sixth.values()) {
+      assertThat(Quorum.isMet(membership(sixth, FormatLevel.NEWEST), answers(letters)::get))
+          .isEqualTo(expected);
     }
+  }
 
-    assertThat(Quorum.isMet(membership.build(), agreeing::get)).isEqualTo(expected);
+  @ParameterizedTest(name = "{0} then {1}, {2} at level {3}: {4}")
+  @CsvSource({
+    "uuuuu-, uuuuu-, UNNAMED, 2, true",
+    "uuuuu-, uuuuu-, JOINING, 2, false",
+    "uuuuu-, uuuuu-, LEAVING, 2, false",
+    "uuuuuu, uuuuuu, LEAVING, 2, true",
+    "uuuu--, uuuuu-, UNNAMED, 2, false",
+    "uuuuu-, uuuu--, UNNAMED, 2, false",
+    // P another process under the same start id.
+    "uuuuV-, uuuuP-, UNNAMED, 2, false",
+    "uuuuV-, uuuuS-, UNNAMED, 2, false",
+    // L known to have lost data.
+    "VuuLLL, VuuLLL, JOINING, 2, true",
+    "VVLLL-, VVLLL-, UNNAMED, 2, false",
+    // A configured with more promotions than the membership has had.
+    "uuuuA-, uuuuA-, UNNAMED, 2, false",
+    // X configured with a stranger, R with the member that was removed last.
+    "uuuuX-, uuuuX-, UNNAMED, 1, false",
+    "uuuuR-, uuuuR-, UNNAMED, 1, true",
+    "uuuuX-, uuuuX-, UNNAMED, 2, true"
+  })
+  void aRollCallNeedsEveryMemberTwiceFromOneProcess(
+      String preVotes, String votes, Sixth sixth, int level, boolean expected) {
+    Membership membership = membership(sixth, level);
+
+    assertThat(
+            RollCall.take(membership, answers(preVotes)::get)
+                .isMet(membership, answers(votes)::get))
+        .isEqualTo(expected);
   }
 
   @Test
   void nobodyIsNoQuorumOfAnEmptyMembership() {
-    assertThat(Quorum.isMet(Membership.getDefaultInstance(), _ -> null)).isFalse();
+    Membership empty = Membership.getDefaultInstance();
+
+    assertThat(Quorum.isMet(empty, _ -> null)).isFalse();
+    assertThat(RollCall.take(empty, _ -> null).isMet(empty, _ -> null)).isFalse();
+  }
+
+  private static Membership membership(Sixth sixth, int level) {
+    Membership.Builder membership =
+        Membership.newBuilder().setLastRemoved("removed").setFormatLevel(level);
+    for (int i = 0; i < 6; i++) {
+      membership.addMembers(Member.newBuilder().setId("v" + i).setStartId(startId("v" + i)));
+    }
+    Member.Builder last = membership.getMembersBuilder(5);
+    last.setLeaving(sixth == Sixth.LEAVING).setJoining(sixth != Sixth.LEAVING);
+    if (sixth == Sixth.UNNAMED) {
+      last.clearStartId();
+    }
+    return membership.build();
+  }
+
+  private static Map<String, Standing> answers(String letters) {
+    Map<String, Standing> answers = new HashMap<>();
+    for (int i = 0; i < letters.length(); i++) {
+      if (letters.charAt(i) != '-') {
+        answers.put("v" + i, standing(startId("v" + i), letters.charAt(i)).build());
+      }
+    }
+    return answers;
   }
 
   private static Standing.Builder standing(ByteString namedId, char letter) {
-    Standing.Builder standing = Standing.newBuilder().setStartId(namedId);
-    ByteString otherId = ByteString.copyFromUtf8("other");
+    Standing.Builder standing = Standing.newBuilder().setStartId(namedId).setRunId(1);
+    ByteString otherId = startId("other");
     return switch (letter) {
       case 'V' -> standing.setVerified(true);
+      case 'P' -> standing.setVerified(true).setRunId(2);
       case 'L' -> standing.setLost(true);
       case 'S' -> standing.setVerified(true).setStartId(otherId);
       case 'T' -> standing.setVerified(true).setStartId(otherId).addVouchedStartIds(namedId);
-      case 'C' -> standing.addConfiguredVoters("v5");
+      case 'A' -> standing.setConfiguredVotersAdded(1);
       case 'X' -> standing.addConfiguredVoters("stranger");
       case 'R' -> standing.addConfiguredVoters("removed");
       default -> standing;
     };
+  }
+
+  private static ByteString startId(String text) {
+    return ByteString.copyFromUtf8(text);
   }
 }

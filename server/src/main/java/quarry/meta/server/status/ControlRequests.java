@@ -1,5 +1,7 @@
 package quarry.meta.server.status;
 
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,14 @@ public final class ControlRequests implements RequestHandler {
   /** Keeps a crowd of callers from delaying the replica's own work. */
   private static final int MAX_QUEUED = 256;
 
+  /** Five seconds in all. A leader without a quorum steps down well before that. */
+  private static final int MAX_REPEATS = 500;
+
+  private static final long REPEAT_MS = 10;
+
+  private static final Reply IN_DOUBT =
+      Replies.error(
+          ErrorCode.OUTCOME_UNKNOWN, "the change was logged, but may never commit; ask again");
   private static final Reply PONG = Replies.ok(0);
   private static final Reply OVERLOADED = Replies.unavailable("too many status requests");
 
@@ -52,10 +62,13 @@ public final class ControlRequests implements RequestHandler {
       done.accept(OVERLOADED);
     } else {
       core.execute(
-          () -> {
-            queued.decrementAndGet();
-            done.accept(answer(request));
-          });
+          () ->
+              answer(
+                  request,
+                  reply -> {
+                    queued.decrementAndGet();
+                    done.accept(reply);
+                  }));
     }
   }
 
@@ -64,13 +77,32 @@ public final class ControlRequests implements RequestHandler {
     return discovery.notLeader();
   }
 
-  private Reply answer(Request request) {
+  private void answer(Request request, Consumer<Reply> done) {
     long index = reporter.appliedIndex();
-    return switch (request.getOperationCase()) {
-      case GET_STATUS -> Replies.ok(index, status(request.getGetStatus().getTree()));
-      case DISCOVER -> Replies.ok(index, discovery.directory());
-      default -> voter == null ? notLeader() : reply(administer(voter, request.getAdmin()), index);
-    };
+    if (request.hasGetStatus()) {
+      done.accept(Replies.ok(index, status(request.getGetStatus().getTree())));
+    } else if (request.hasDiscover()) {
+      done.accept(Replies.ok(index, discovery.directory()));
+    } else if (voter == null) {
+      done.accept(notLeader());
+    } else {
+      seeThrough(() -> administer(voter, request.getAdmin()), 0, done);
+    }
+  }
+
+  /** Asks until a change that was logged is committed. From then on no refusal proves anything. */
+  private void seeThrough(Supplier<Verdict> change, int repeats, Consumer<Reply> done) {
+    Verdict verdict = change.get();
+    boolean underWay =
+        verdict.outcome() == Verdict.Outcome.PENDING
+            || (verdict.outcome() == Verdict.Outcome.BUSY && repeats > 0);
+    if (underWay && repeats < MAX_REPEATS) {
+      Runnable again = () -> core.run(() -> seeThrough(change, repeats + 1, done));
+      var _ = core.eventLoop().schedule(again, REPEAT_MS, TimeUnit.MILLISECONDS);
+    } else {
+      boolean certain = repeats == 0 || verdict.outcome() == Verdict.Outcome.ACCEPTED;
+      done.accept(certain ? reply(verdict) : IN_DOUBT);
+    }
   }
 
   private NodeStatus status(boolean withTree) {
@@ -94,12 +126,14 @@ public final class ControlRequests implements RequestHandler {
     };
   }
 
-  private Reply reply(Verdict verdict, long index) {
+  private Reply reply(Verdict verdict) {
     return switch (verdict.outcome()) {
-      case ACCEPTED -> Reply.newBuilder().setIndex(index).setMessage(verdict.message()).build();
+      case ACCEPTED -> Reply.newBuilder().setIndex(reporter.appliedIndex()).setMessage(verdict.message()).build();
+      case PENDING -> IN_DOUBT;
       case NOT_LEADER -> notLeader();
       case BUSY -> Replies.unavailable(verdict.message());
       case REFUSED -> Replies.error(ErrorCode.INVALID_ARGUMENT, verdict.message());
+      case UPGRADE_REQUIRED -> Replies.error(ErrorCode.UPGRADE_REQUIRED, verdict.message());
     };
   }
 }

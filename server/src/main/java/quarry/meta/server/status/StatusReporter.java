@@ -1,6 +1,7 @@
 package quarry.meta.server.status;
 
 import java.util.HexFormat;
+import quarry.meta.consensus.raft.Members;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -128,7 +129,7 @@ public final class StatusReporter {
         VoterStatus.newBuilder()
             .setId(member.getId())
             .setAddress(member.getAddress())
-            .setJoining(member.getJoining());
+            .setJoining(!Members.isVoter(member));
     if (member.getId().equals(self.getId())) {
       voter.setVerified(raft.verified()).setReachable(true).setMatchIndex(raft.lastIndex());
     }

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.check;
 
+import java.util.function.Consumer;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
@@ -15,6 +16,7 @@ public final class Checkers {
   private final OneHistory oneHistory;
   private final ExactlyOnce exactlyOnce;
   private final long maxLagNanos;
+  private Consumer<Entry> commitWatcher = _ -> {};
 
   public Checkers(World world, Membership founders, long maxLagNanos) {
     this.maxLagNanos = maxLagNanos;
@@ -42,6 +44,11 @@ public final class Checkers {
     return oneHistory.highestLedTerm();
   }
 
+  /** Shows a watcher each entry from now on, once it is in the history. */
+  public void watchCommits(Consumer<Entry> watcher) {
+    commitWatcher = watcher;
+  }
+
   public void onAppended(Entry entry) {
     durableWrites.onAppended(entry);
   }
@@ -57,6 +64,7 @@ public final class Checkers {
       History.Step step = history.add(entry);
       oneHistory.checkChanges(step);
       exactlyOnce.onCommitted(entry.getIndex(), step);
+      commitWatcher.accept(entry);
     } else {
       oneHistory.requireCommitted(node, entry.getIndex(), entry.getHash());
     }

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.check;
 
+import quarry.meta.consensus.raft.Members;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -50,10 +51,8 @@ final class DurableWrites {
 
   private static boolean isMajority(Membership membership, Set<String> holders) {
     int lead = 0;
-    for (Member member : membership.getMembersList()) {
-      if (!member.getJoining()) {
-        lead += holders.contains(member.getId()) ? 1 : -1;
-      }
+    for (Member member : Members.voters(membership)) {
+      lead += holders.contains(member.getId()) ? 1 : -1;
     }
     return lead > 0;
   }

@@ -77,6 +77,10 @@ public final class History {
     return membership;
   }
 
+  public long hashAt(long index) {
+    return step(index).hash();
+  }
+
   public Contents contentsAt(long index) {
     return step(index).stages().getLast();
   }

@@ -9,11 +9,13 @@ import quarry.meta.simulation.world.Probe;
 /** What outlives a node's process: its name, clock, disk and place on the network. */
 public final class Machine {
   private final Cluster cluster;
-  private final Peer peer;
   private final boolean voter;
   private final int host;
   private final MachineClock clock;
   private final Disk disk;
+  private Peer peer;
+  private int moves;
+  private Configuration configuration;
   private @Nullable Node node;
   private boolean powered = true;
 
@@ -24,6 +26,7 @@ public final class Machine {
     this.host = cluster.network().addHost();
     this.clock = new MachineClock(cluster.world());
     this.disk = new Disk(cluster.world(), id);
+    this.configuration = Configuration.of(cluster.checkers().history().membership());
   }
 
   public String id() {
@@ -51,6 +54,21 @@ public final class Machine {
     return disk;
   }
 
+  /** What its next start will read. */
+  public Configuration configuration() {
+    return configuration;
+  }
+
+  public void configure(Configuration next) {
+    configuration = next;
+  }
+
+  /** Gives it a new address, while it is down. Nothing answers at the old one. */
+  public void changeAddress() {
+    peer = new Peer(id(), id() + "@" + ++moves);
+    cluster.register(this);
+  }
+
   /** Null while it is down. */
   public @Nullable Node node() {
     return node;
@@ -70,6 +88,10 @@ public final class Machine {
     if (node == null) {
       cluster.world().trace(id() + " starts");
       powered = true;
+      if (!voter) {
+        // No listener rewrites its seeds, so the runbook has the operator do it.
+        configuration = Configuration.of(cluster.checkers().history().membership());
+      }
       node = new Node(cluster, this, trustDisk);
     }
   }
@@ -92,7 +114,8 @@ public final class Machine {
   public void closeConnectionTo(Machine other) {
     Node told = other.node;
     if (told != null && !other.equals(this)) {
-      Runnable notice = () -> told.process().run(() -> told.replica().onDisconnected(peer));
+      Peer closed = peer;
+      Runnable notice = () -> told.process().run(() -> told.replica().onDisconnected(closed));
       cluster.network().carryOnce(host, other.host, 0, notice);
     }
   }

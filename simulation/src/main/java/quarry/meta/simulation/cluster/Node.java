@@ -43,7 +43,7 @@ public final class Node {
   private final SimVoterStore voterStore;
   private final SimState state;
   private final SimSnapshots snapshots;
-  private final List<Peer> configuredVoters;
+  private final Configuration configuration;
   private final Replica replica;
   private final WritePort writes;
   private final ReadPort reads;
@@ -55,7 +55,7 @@ public final class Node {
     World world = cluster.world();
     Setup setup = cluster.setup();
     process = new SimProcess(world, machine.clock());
-    Drive drive = new Drive(world, machine.id(), process, machine.disk(), setup.syncNanos());
+    Drive drive = new Drive(world, machine.id(), process, machine.disk(), setup.syncNanos(), cluster::requiredLevel);
     voterStore = new SimVoterStore(drive);
     log =
         new SimLog(
@@ -77,7 +77,7 @@ public final class Node {
             1 + (int) (cacheBytes % 3));
     state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
     snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
-    configuredVoters = cluster.voters().stream().map(Machine::peer).toList();
+    configuration = machine.configuration();
     PeerTransport transport = new PeerTransport(cluster, machine);
     replica =
         newReplica(
@@ -87,6 +87,9 @@ public final class Node {
     reads = new ReadPort(cluster, this);
     process.start(this::poll);
     varyLoad(random.nextDouble());
+    if (machine.isVoter()) {
+      new ConfigurationWriter(cluster, this).start();
+    }
   }
 
   /** Often, so that a paced listener goes through all its paces in a short run. */
@@ -120,7 +123,7 @@ public final class Node {
   }
 
   public List<Peer> configuredVoters() {
-    return configuredVoters;
+    return configuration.voters();
   }
 
   /** Only for a node that runs as a voter. */
@@ -191,7 +194,7 @@ public final class Node {
             log.last().getIndex(),
             status.commitIndex(),
             PeerTransport.brief(status.self()),
-            raft == null ? "" : (raft.verified() ? "" : "unverified ") + raft.waitingFor());
+            raft == null ? "" : (raft.verified() ? "" : "unverified ") + raft.obstacle());
   }
 
   SimLog log() {
@@ -229,10 +232,10 @@ public final class Node {
 
   private Replica newReplica(Host host, boolean trustDisk) {
     Setup setup = cluster.setup();
-    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters, machine.isVoter());
+    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters(), machine.isVoter());
     return machine.isVoter()
         ? new VoterReplica(
-            settings, host, voterStore, setup.raft(machine.peer(), configuredVoters, trustDisk))
+            settings, host, voterStore, setup.raft(machine.peer(), configuration, trustDisk))
         : new ListenerReplica(settings, host);
   }
 

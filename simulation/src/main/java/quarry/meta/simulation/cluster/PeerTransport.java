@@ -36,11 +36,19 @@ final class PeerTransport implements Transport {
       cluster.world().hit(Probe.FOLLOWER_MERGED_CHECKS, self.id());
     }
     Machine target = cluster.machine(to.address());
+    if (!target.peer().address().equals(to.address())) {
+      return;
+    }
     Node meant = target.node();
     cluster
         .network()
         .carry(
             self.host(), target.host(), LANES.indexOf(lane), () -> deliver(target, meant, message));
+  }
+
+  @Override
+  public int requiredLevel() {
+    return cluster.requiredLevel();
   }
 
   /** One line, without the start ids, hashes and payloads that would bury the rest. */
@@ -49,7 +57,7 @@ final class PeerTransport implements Transport {
         .emittingSingleLine(true)
         .printToString(message)
         .replaceAll("(payload|data|\\w*start_ids?): \"(\\\\.|[^\"\\\\])*+\" ", "")
-        .replaceAll("(hash|address|asker_run|\\w*membership\\w*): \\S+ ", "");
+        .replaceAll("(hash|address|asker_run|run_id|\\w*membership\\w*): \\S+ ", "");
   }
 
   private void deliver(Machine target, @Nullable Node meant, PeerMessage message) {

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.cluster;
 
+import quarry.meta.consensus.raft.Members;
 import java.util.function.Consumer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.check.ReadGate;
@@ -142,7 +143,7 @@ public final class ReadPort {
     RaftStatus status = node.raftStatus();
     wasSoleVoter |=
         status != null
-            && status.membership().getMembersList().stream().filter(m -> !m.getJoining()).count()
+            && Members.voters(status.membership()).size()
                 == 1;
     return wasSoleVoter ? 0 : cluster.world().now() - heardAt;
   }

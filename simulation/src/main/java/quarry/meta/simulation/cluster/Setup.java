@@ -113,7 +113,7 @@ public record Setup(
     return Duration.ofMillis(mixedPaces && luck % 3 == 0 ? 1 + luck / 3 : 0);
   }
 
-  RaftOptions raft(Peer self, List<Peer> voters, boolean trustDisk) {
-    return new RaftOptions(self, voters, trustDisk, heartbeatNanos, batchBytes, 4 * batchBytes);
+  RaftOptions raft(Peer self, Configuration configuration, boolean trustDisk) {
+    return new RaftOptions(self, configuration.voters(), configuration.votersAdded(), trustDisk, heartbeatNanos, batchBytes, 4 * batchBytes);
   }
 }

@@ -1,21 +1,35 @@
 package quarry.meta.simulation.disk;
 
-import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.World;
 
 /** A machine's disk, its start mark, and the harm that can be done to both while no node runs. */
 public final class Disk {
-  private record Mark(ByteString startId, long writes) {}
+  private static final long USUAL_PLACE = 1;
+  private static final long MISTYPED_PLACE = 2;
+
+  /** A folder and its mark, on a machine that no longer runs the voter. */
+  public static final class LeftBehind {
+    private final DiskImage image;
+    private final Recovery.@Nullable Stamp mark;
+
+    private LeftBehind(DiskImage image, Recovery.@Nullable Stamp mark) {
+      this.image = image;
+      this.mark = mark;
+    }
+  }
 
   private final World world;
   private final String owner;
   private DiskImage image = new DiskImage();
-  private @Nullable Mark mark;
+  private long place = USUAL_PLACE;
+  private Recovery.@Nullable Stamp mark;
 
   /** Whether the mark may follow writes, which it must not for a start id that is in doubt. */
   private boolean marking;
@@ -24,6 +38,7 @@ public final class Disk {
   public Disk(World world, String owner) {
     this.world = world;
     this.owner = owner;
+    this.mark = stamp();
   }
 
   public VoterState voterState() {
@@ -34,34 +49,59 @@ public final class Disk {
     return image.log.lastIndex();
   }
 
-  /** Takes a copy, as a backup tool or a volume snapshot would. */
+  /** Whether it holds a committed entry, given by index and hash, or has trimmed it away. */
+  public boolean holds(long index, long hash) {
+    return index < image.log.base().getIndex()
+        || (index <= lastIndex() && image.log.positionAt(index).getHash() == hash);
+  }
+
+  /** Takes a copy, as a volume snapshot would. */
   public DiskImage copy() {
     return image.copy();
   }
 
-  /** Puts back a copy, and returns whether that lost any write. */
+  /** Puts back a copy at the usual path, and returns whether that lost any write. */
   public boolean restore(DiskImage copy) {
-    boolean older = copy.writes != image.writes || !copy.voter.equals(image.voter);
+    Recovery.Stamp before = stamp();
     image = copy.copy();
-    return older;
+    place = USUAL_PLACE;
+    return !before.equals(stamp());
+  }
+
+  /** Starts on an empty folder: another path, or the usual one with its volume not mounted. */
+  public void mistakeFolder(boolean samePath) {
+    wipe();
+    place = samePath ? USUAL_PLACE : MISTYPED_PLACE;
+  }
+
+  /** Moves the folder to a machine that has no mark, or returns to one that was left. */
+  public LeftBehind moveTo(@Nullable LeftBehind other) {
+    LeftBehind left = new LeftBehind(image.copy(), mark);
+    image = other == null ? image : other.image;
+    mark = other == null ? null : other.mark;
+    return left;
   }
 
   public void wipe() {
     image = new DiskImage();
-    image.visiblyLost = true;
+    image.lossRecorded = true;
   }
 
-  /** Ruins the log from some entry on, and perhaps the term and vote. */
+  /** Ruins an entry, for which the node discards its whole log, and perhaps the term and vote. */
   public void damageLog() {
-    long base = image.log.base().getIndex();
-    image.log.truncateAfter(base + world.dice().between(0, image.log.entries().size()));
     if (world.dice().chance(0.3)) {
       image.voter = VoterState.getDefaultInstance();
     }
-    image.visiblyLost = true;
+    discardLog();
   }
 
-  /** Ruins the namespace, which the node then discards, keeping its log and its standing. */
+  /** Deletes the oldest files of the log, as someone short of space might. */
+  public void deleteOldLog() {
+    Dice dice = world.dice();
+    image.log.dropUpTo(image.log.base().getIndex() + dice.between(0, image.log.entries().size()));
+  }
+
+  /** Ruins the namespace, which the node then discards. */
   public void damageState() {
     image.state = new MemoryStore();
   }
@@ -71,19 +111,26 @@ public final class Disk {
     mark = null;
   }
 
-  /** Judges the disk by its mark, as a starting node does. */
+  /** Judges the disk as a starting node does. */
   VoterStore.Disk open() {
-    if (mark != null && image.writes < mark.writes() && !image.visiblyLost) {
-      world.hit(Probe.DISK_BEHIND_ITS_MARK, owner);
-      image.visiblyLost = true;
+    long storeIndex = SimState.basisOf(image.state).getPosition().getIndex();
+    if (!image.log.isKeptBeside(storeIndex)) {
+      world.hit(Probe.LOG_DISCARDED, owner);
+      discardLog();
     }
-    marking = !image.visiblyLost && mark != null && mark.startId().equals(image.voter.getStartId());
+    VoterStore.Disk verdict = Recovery.judge(stamp(), mark);
+    if (verdict == VoterStore.Disk.LOST && !image.lossRecorded) {
+      world.hit(Probe.DISK_BEHIND_ITS_MARK, owner);
+      image.lossRecorded = true;
+    }
+    marking = verdict == VoterStore.Disk.CURRENT && !image.lossRecorded;
     if (marking) {
       // Writes that survived a crash unsynced can now be acknowledged.
       synced();
-      return VoterStore.Disk.CURRENT;
+    } else {
+      image.voter = image.voter.toBuilder().setVerified(false).build();
     }
-    return image.visiblyLost ? VoterStore.Disk.LOST : VoterStore.Disk.UNPROVEN;
+    return image.lossRecorded ? VoterStore.Disk.LOST : verdict;
   }
 
   DiskImage image() {
@@ -92,19 +139,30 @@ public final class Disk {
 
   void write(VoterState state) {
     image.voter = state;
-    image.visiblyLost = false;
-    image.writes++;
+    image.lossRecorded = false;
+    image.stateCounter++;
   }
 
   void voterStateSynced() {
     marking = true;
-    synced();
+    mark = stamp();
   }
 
   void synced() {
-    image.writes++;
+    image.logCounter++;
     if (marking) {
-      mark = new Mark(image.voter.getStartId(), image.writes);
+      mark = stamp();
     }
+  }
+
+  private void discardLog() {
+    image.log = new LogContents();
+    image.logCounter = 0;
+    image.lossRecorded = true;
+  }
+
+  private Recovery.Stamp stamp() {
+    return new Recovery.Stamp(
+        place, image.voter.getStartId(), image.stateCounter, image.logCounter);
   }
 }

@@ -17,11 +17,20 @@ public final class DiskImage {
   MemoryStore state = new MemoryStore();
   List<StagedFile> staged = new ArrayList<>();
 
-  /** Counts the durable writes to the log and the voter's state. */
-  long writes;
+  long logCounter;
+  long stateCounter;
 
-  /** Whether opening it shows that something is missing. */
-  boolean visiblyLost;
+  /** The voter's state says that something is missing. */
+  boolean lossRecorded;
+
+  /** What a tool that copies file by file may make of a node that is running. */
+  public static DiskImage mix(DiskImage ofLog, DiskImage ofVoter, DiskImage ofState) {
+    DiskImage mixed = ofVoter.copy();
+    mixed.log = ofLog.log.copy();
+    mixed.logCounter = ofLog.logCounter;
+    mixed.state = ofState.state.copy();
+    return mixed;
+  }
 
   DiskImage copy() {
     DiskImage copy = new DiskImage();
@@ -29,8 +38,9 @@ public final class DiskImage {
     copy.voter = voter;
     copy.state = state.copy();
     copy.staged = new ArrayList<>(staged);
-    copy.writes = writes;
-    copy.visiblyLost = visiblyLost;
+    copy.logCounter = logCounter;
+    copy.stateCounter = stateCounter;
+    copy.lossRecorded = lossRecorded;
     return copy;
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.disk;
 
+import quarry.meta.consensus.Recovery;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Chain;
@@ -14,9 +15,14 @@ final class LogContents {
   /** A running total of bytes, at the base and after each entry. */
   private final List<Long> totals = new ArrayList<>(List.of(0L));
 
+  private long resetIndex;
+  private long trimmedIndex;
+
   LogContents copy() {
     LogContents copy = new LogContents();
     copy.base = base;
+    copy.resetIndex = resetIndex;
+    copy.trimmedIndex = trimmedIndex;
     copy.entries.addAll(entries);
     copy.totals.clear();
     copy.totals.addAll(totals);
@@ -67,7 +73,17 @@ final class LogContents {
     base = newBase;
   }
 
+  void recordTrim(long index) {
+    trimmedIndex = index;
+  }
+
+  boolean isKeptBeside(long storeIndex) {
+    long baseIndex = base.getIndex();
+    return Recovery.keepsLog(baseIndex, baseIndex == resetIndex, trimmedIndex, storeIndex);
+  }
+
   void reset(Position newBase) {
+    resetIndex = newBase.getIndex();
     entries.clear();
     totals.subList(1, totals.size()).clear();
     base = newBase;

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.disk;
 
+import quarry.meta.protocol.FormatLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,9 @@ public final class SimLog implements Log {
     if (upTo > log.base().getIndex()) {
       drive.hit(Probe.LOG_COMPACTED);
       log.dropUpTo(upTo);
+      if (drive.requiredLevel().getAsInt() >= FormatLevel.SECOND) {
+        unsynced.add(disk -> disk.recordTrim(upTo));
+      }
       unsynced.add(disk -> disk.dropUpTo(upTo));
     }
   }

@@ -5,107 +5,171 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
-import quarry.meta.simulation.cluster.Node;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.Probe;
 
-/**
- * Wipes, damages and rolls back disks, within the assumption behind P6: at any time only a minority
- * of the voters have lost something and not yet recovered.
- */
+/** Wipes, damages, rolls back, moves and mistakes disks, as far as {@link Assumptions} allows. */
 final class DiskFaults {
   private static final int KEPT_COPIES = 4;
 
-  /**
-   * Harm that lasts until the machine has applied the index and is verified.
-   *
-   * @param visible whether the node can tell by itself
-   */
-  private record Harm(long recoveredAtIndex, boolean visible) {}
+  private record Copy(DiskImage image, Configuration configuration) {}
+
+  /** The other machine of the one voter that has been moved. */
+  private record Move(Machine voter, Disk.LeftBehind folder, Configuration configuration) {}
 
   private final Cluster cluster;
-  private final Map<String, Harm> harmed = new TreeMap<>();
-  private final Map<String, List<DiskImage>> copies = new HashMap<>();
-  private int leavingVoters;
+  private final Dice dice;
+  private final Assumptions assumptions;
+  private final Map<String, List<Copy>> copies = new HashMap<>();
 
-  DiskFaults(Cluster cluster) {
+  /** The real folders of voters that run on wrong ones. */
+  private final Map<String, DiskImage> realFolders = new HashMap<>();
+
+  private @Nullable Move move;
+
+  /** Most voters are on wrong folders, so the cluster stands still and nothing more is harmed. */
+  private boolean mistakenTogether;
+
+  DiskFaults(Cluster cluster, Assumptions assumptions) {
     this.cluster = cluster;
+    this.dice = cluster.world().dice();
+    this.assumptions = assumptions;
   }
 
   void copyAll() {
-    for (Machine machine : cluster.machines()) {
-      List<DiskImage> kept = copies.computeIfAbsent(machine.id(), _ -> new ArrayList<>());
+    for (Machine machine : mistakenTogether ? List.<Machine>of() : cluster.machines()) {
+      List<Copy> kept = copies.computeIfAbsent(machine.id(), _ -> new ArrayList<>());
       if (kept.size() == KEPT_COPIES) {
-        kept.remove(cluster.world().dice().between(0, KEPT_COPIES - 1));
+        kept.remove(dice.between(0, KEPT_COPIES - 1));
       }
-      kept.add(machine.disk().copy());
+      kept.add(new Copy(machine.disk().copy(), machine.configuration()));
     }
   }
 
-  /** Harms the disk of a machine that is down, if the assumption allows. */
+  /** Harms the disk of a machine that is down, if the assumptions allow. */
   void harm(Machine machine, Probe kind) {
-    if (machine.isVoter() && !mayHarm(machine)) {
+    boolean withConfiguration = kind == Probe.CONFIGURATION_ROLLED_BACK;
+    if (machine.isVoter() && !mayHarm(machine, withConfiguration)) {
       return;
     }
     Disk disk = machine.disk();
-    boolean visible = isTrustworthy(machine);
+    boolean forgot = false;
     switch (kind) {
       case DISK_WIPED -> disk.wipe();
       case LOG_DAMAGED -> disk.damageLog();
+      case OLD_LOG_DELETED -> disk.deleteOldLog();
       case STATE_DAMAGED -> disk.damageState();
+      case WRONG_FOLDER -> forgot = mistakeOrReturn(machine);
+      case TORN_COPY ->
+          forgot =
+              disk.restore(
+                  DiskImage.mix(
+                      anyVersion(machine), anyVersion(machine), anyVersion(machine)));
       default -> {
-        disk.restore(cluster.world().dice().pick(Objects.requireNonNull(copies.get(machine.id()))));
-        visible = false;
-        if (machine.isVoter() && !machine.isPowered()) {
-          cluster.world().hit(Probe.OLD_DISK_UNNOTICED, machine.id());
+        Copy copy = anyCopy(machine);
+        forgot = disk.restore(copy.image());
+        if (withConfiguration) {
+          restoreConfiguration(machine, copy.configuration());
         }
       }
     }
     cluster.world().hit(kind, machine.id());
-    harmed.put(machine.id(), new Harm(cluster.checkers().history().lastIndex(), visible));
-  }
-
-  /** Whether an honest operator could pass --trust-disk: it is no old copy, or visibly so. */
-  boolean isTrustworthy(Machine machine) {
-    Harm harm = harmed.get(machine.id());
-    return harm == null || harm.visible();
-  }
-
-  /** Counts one voter as gone from now on, if the harmed are still a minority of the rest. */
-  boolean beginRemoval() {
-    leavingVoters = 1;
-    if (harmedMembers() > tolerated()) {
-      leavingVoters = 0;
+    if (machine.isVoter()) {
+      assumptions.onHarm(machine, forgot, !forgot);
+      if (forgot && !machine.isPowered()) {
+        cluster.world().hit(Probe.OLD_DISK_UNNOTICED, machine.id());
+      }
     }
-    return leavingVoters > 0;
   }
 
-  void endRemoval() {
-    leavingVoters = 0;
+  /** The one voter that goes to and fro between two machines: this one, if it is the first. */
+  Machine mover(Machine candidate) {
+    return move == null ? candidate : move.voter();
   }
 
-  private boolean mayHarm(Machine machine) {
-    long others = harmedMembers() - (harmed.containsKey(machine.id()) ? 1 : 0);
-    return cluster.isMember(machine) && others < tolerated();
+  /** Moves a voter that is down to another machine, or back to the folder that it left there. */
+  void move(Machine machine) {
+    Move earlier = move;
+    boolean allowed =
+        earlier == null
+            ? machine.isVoter() && cluster.voters().size() > 1 && !mistakenTogether
+            : mayHarm(machine, true);
+    if (!allowed || realFolders.containsKey(machine.id())) {
+      return;
+    }
+    Disk.LeftBehind left = machine.disk().moveTo(earlier == null ? null : earlier.folder());
+    move = new Move(machine, left, machine.configuration());
+    cluster.world().hit(earlier == null ? Probe.FOLDER_MOVED : Probe.FOLDER_RETURNED_TO, machine.id());
+    if (earlier != null) {
+      restoreConfiguration(machine, earlier.configuration());
+      assumptions.onHarm(machine, true, false);
+    }
   }
 
-  private int tolerated() {
-    return (cluster.voters().size() - leavingVoters - 1) / 2;
+  /**
+   * Restarts most voters on empty folders, and returns whether it did. They can commit nothing
+   * there, so the real folders miss nothing, and must all be accepted again.
+   */
+  boolean mistakeTogether(List<Machine> victims) {
+    if (mistakenTogether || !realFolders.isEmpty() || assumptions.isAnyHarmed()) {
+      return false;
+    }
+    mistakenTogether = true;
+    cluster.world().hit(Probe.MAJORITY_ON_WRONG_FOLDERS, "site");
+    switchFolders(victims);
+    return true;
   }
 
-  private long harmedMembers() {
-    harmed.entrySet().removeIf(entry -> hasRecovered(entry.getKey(), entry.getValue()));
-    return harmed.keySet().stream().map(cluster::machine).filter(cluster::isMember).count();
+  void returnTogether(List<Machine> victims) {
+    switchFolders(victims);
+    mistakenTogether = false;
   }
 
-  private boolean hasRecovered(String id, Harm harm) {
-    Node node = cluster.machine(id).node();
-    return node != null
-        && node.isVerified()
-        && node.namespace().flushedIndex() >= harm.recoveredAtIndex();
+  /** Whether an honest operator could pass --trust-disk. */
+  boolean isTrustworthy(Machine machine) {
+    return assumptions.isTrustworthy(machine) && (move == null || !move.voter().equals(machine));
+  }
+
+  private void switchFolders(List<Machine> victims) {
+    List<Machine> running = victims.stream().filter(victim -> victim.node() != null).toList();
+    running.forEach(Machine::kill);
+    victims.forEach(this::mistakeOrReturn);
+    running.forEach(Machine::start);
+  }
+
+  /** Returns true on going back, since the real folder then misses what the wrong one did. */
+  private boolean mistakeOrReturn(Machine machine) {
+    DiskImage real = realFolders.remove(machine.id());
+    if (real != null) {
+      return machine.disk().restore(real);
+    }
+    realFolders.put(machine.id(), machine.disk().copy());
+    machine.disk().mistakeFolder(dice.chance(0.5));
+    return false;
+  }
+
+  private void restoreConfiguration(Machine machine, Configuration old) {
+    if (old.votersAdded() < machine.configuration().votersAdded()) {
+      assumptions.onOldConfiguration(machine);
+    }
+    machine.configure(old);
+  }
+
+  private boolean mayHarm(Machine voter, boolean withConfiguration) {
+    return !mistakenTogether && assumptions.allow(voter, withConfiguration);
+  }
+
+  private DiskImage anyVersion(Machine machine) {
+    return dice.chance(0.4) ? machine.disk().copy() : anyCopy(machine).image();
+  }
+
+  private Copy anyCopy(Machine machine) {
+    return dice.pick(Objects.requireNonNull(copies.get(machine.id())));
   }
 }

@@ -39,7 +39,14 @@ public final class Nemesis {
           Probe.DISK_ROLLED_BACK,
           Probe.DISK_WIPED,
           Probe.LOG_DAMAGED,
-          Probe.STATE_DAMAGED);
+          Probe.OLD_LOG_DELETED,
+          Probe.STATE_DAMAGED,
+          Probe.TORN_COPY,
+          Probe.CONFIGURATION_ROLLED_BACK,
+          Probe.WRONG_FOLDER);
+
+  /** Leaves most of the time that a run has to recover in. */
+  private static final long MAX_ABSENCE_NANOS = 12 * World.SECONDS;
 
   private final Cluster cluster;
   private final World world;
@@ -50,13 +57,12 @@ public final class Nemesis {
   private final List<Consumer<Machine>> faults = new ArrayList<>();
   private final long meanGapNanos;
   private final long longestNanos;
+  private final long runNanos;
 
   /** A clock that both misses a suspension and steps back can hide any amount of time. */
   private final boolean suspends;
 
-  /**
-   * With changes asked for at random, nobody can keep harmed disks a minority, so there are none.
-   */
+  /** Whether changes of voters are asked for at random, and forgotten. */
   private final boolean reckless;
 
   private boolean healed;
@@ -66,16 +72,24 @@ public final class Nemesis {
     world = cluster.world();
     dice = world.dice();
     network = new NetworkFaults(cluster);
-    disks = new DiskFaults(cluster);
-    operator = new Operator(cluster, disks);
+    Assumptions assumptions = new Assumptions(cluster);
+    disks = new DiskFaults(cluster, assumptions);
+    operator = new Operator(cluster, assumptions);
     meanGapNanos = dice.scale(40 * World.MILLIS, 600 * World.MILLIS);
     longestNanos = dice.scale(300 * World.MILLIS, 3 * World.SECONDS);
+    // A few runs outlast every timer, the longest being the 30 s for which a spool is held.
+    runNanos = dice.scale(World.SECONDS, (dice.chance(0.05) ? 60 : 8) * World.SECONDS);
     suspends = dice.chance(0.5);
     reckless = dice.chance(0.15);
   }
 
   public Operator operator() {
     return operator;
+  }
+
+  /** How long the faults should go on. */
+  public long runNanos() {
+    return runNanos;
   }
 
   /** Adds a fault outside the nodes to those that this run may use. */
@@ -102,6 +116,15 @@ public final class Nemesis {
       faults.add(_ -> operator.changeRecklessly());
       holdGrudge(Probe.ELECTED, _ -> operator.changeRecklessly());
     }
+    if (dice.chance(0.15)) {
+      // The cluster grows as far as it can, and then old disks bring back how it began.
+      operator.grow();
+      holdGrudge(Probe.VOTER_ADDED, _ -> operator.grow());
+      holdGrudge(Probe.VOTER_ADDED, _ -> takeDown(victim(), true, Probe.DISK_ROLLED_BACK));
+    }
+    if (dice.chance(0.8)) {
+      world.after(dice.around(runNanos / 2), operator::upgrade);
+    }
     if (dice.chance(0.6)) {
       network.changeWeather();
     }
@@ -127,6 +150,9 @@ public final class Nemesis {
         _ -> network.changeWeather(),
         this::disconnectFalsely,
         this::pause,
+        this::stutter,
+        this::move,
+        _ -> mistakeFolders(),
         this::stepClock,
         this::stall,
         this::crash,
@@ -135,6 +161,7 @@ public final class Nemesis {
         machine -> takeDown(machine, dice.chance(0.6), Probe.DISK_ROLLED_BACK),
         machine -> takeDown(machine, dice.chance(0.5), dice.pick(DISK_HARMS)),
         reckless ? _ -> operator.changeRecklessly() : _ -> operator.changeMembership(),
+        this::abandonRemoval,
         _ -> operator.transferLeadership());
   }
 
@@ -176,7 +203,12 @@ public final class Nemesis {
     List<Node> leaders = cluster.leaders();
     return !leaders.isEmpty() && dice.chance(0.4)
         ? dice.pick(leaders).machine()
-        : dice.pick(cluster.inService());
+        : dice.pick(dice.chance(0.9) ? cluster.inService() : cluster.machines());
+  }
+
+  /** Now and then a node stays away for so long that the others go through several faults. */
+  private long absence(long usualNanos) {
+    return dice.chance(0.1) ? dice.scale(World.SECONDS, MAX_ABSENCE_NANOS) : usualNanos;
   }
 
   private long duration() {
@@ -197,7 +229,44 @@ public final class Nemesis {
     Node node = machine.node();
     if (node != null) {
       world.hit(suspends ? Probe.SUSPEND : Probe.PAUSE, machine.id());
-      node.process().pause(dice.scale(longestNanos / 8, longestNanos), suspends);
+      node.process().pause(absence(dice.scale(longestNanos / 8, longestNanos)), suspends);
+    }
+  }
+
+  /** A leader that wakes only for moments never learns that its quorum has gone. */
+  private void stutter(Machine machine) {
+    Node node = machine.node();
+    if (node != null && !healed && dice.chance(0.85)) {
+      long nanos = dice.scale(longestNanos / 8, longestNanos);
+      node.process().pause(nanos, suspends);
+      world.after(nanos + dice.around(20 * World.MILLIS), () -> stutter(machine));
+    }
+  }
+
+  /** The change may reach one disk or all of them, and nobody asks for it again. */
+  private void abandonRemoval(Machine machine) {
+    if (!operator.isBusy()) {
+      forAWhile(() -> network.partition(machine, false));
+      operator.removeOnce();
+      world.after(dice.scale(World.MILLIS, 100 * World.MILLIS), () -> strike(this::crash, machine));
+    }
+  }
+
+  private void move(Machine candidate) {
+    Machine machine = disks.mover(candidate);
+    crash(machine);
+    disks.move(machine);
+  }
+
+  /** One voter may be spared, unless a change of voters could make it half of them. */
+  private void mistakeFolders() {
+    List<Machine> victims =
+        new ArrayList<>(cluster.machines().stream().filter(Machine::isVoter).toList());
+    if (cluster.voters().size() > 3) {
+      victims.remove(dice.pick(cluster.voters()));
+    }
+    if (dice.chance(0.3) && disks.mistakeTogether(victims)) {
+      world.after(duration(), () -> disks.returnTogether(victims));
     }
   }
 
@@ -233,18 +302,18 @@ public final class Nemesis {
   }
 
   private void takeDown(Machine machine, boolean cutPower, @Nullable Probe harm) {
-    if (machine.node() == null) {
-      return;
-    }
+    boolean wasUp = machine.node() != null;
     if (cutPower) {
       machine.cutPower();
     } else {
       machine.kill();
     }
-    if (harm != null && !(reckless && machine.isVoter())) {
+    if (harm != null) {
       disks.harm(machine, harm);
     }
-    world.after(duration() / 2, () -> restart(machine));
+    if (wasUp || harm != null) {
+      world.after(absence(duration() / 2), () -> restart(machine));
+    }
   }
 
   private void restart(Machine machine) {

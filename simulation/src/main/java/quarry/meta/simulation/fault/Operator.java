@@ -1,5 +1,9 @@
 package quarry.meta.simulation.fault;
 
+import quarry.meta.simulation.cluster.Configuration;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.protocol.FormatLevel;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,13 +21,13 @@ public final class Operator {
 
   private final Cluster cluster;
   private final World world;
-  private final DiskFaults disks;
+  private final Assumptions assumptions;
   private boolean busy;
 
-  Operator(Cluster cluster, DiskFaults disks) {
+  Operator(Cluster cluster, Assumptions assumptions) {
     this.cluster = cluster;
     this.world = cluster.world();
-    this.disks = disks;
+    this.assumptions = assumptions;
   }
 
   public boolean isBusy() {
@@ -31,15 +35,32 @@ public final class Operator {
   }
 
   void changeMembership() {
+    Machine leaving = world.dice().pick(cluster.voters());
+    if (world.dice().chance(0.5)) {
+      grow();
+    }
+    if (!busy && cluster.voters().size() > 1 && assumptions.allowRemoval(leaving)) {
+      remove(leaving);
+    }
+  }
+
+  void grow() {
     List<Machine> outside =
         cluster.machines().stream().filter(m -> m.isVoter() && !cluster.isMember(m)).toList();
-    if (busy) {
-      return;
-    }
-    if (!outside.isEmpty() && world.dice().chance(0.5)) {
+    if (!busy && !outside.isEmpty()) {
       add(world.dice().pick(outside));
-    } else if (cluster.voters().size() > 1 && disks.beginRemoval()) {
-      remove(world.dice().pick(cluster.voters()));
+    }
+  }
+
+  void removeOnce() {
+    String id = world.dice().pick(cluster.voters()).id();
+    askLeaders(voter -> voter.removeVoter(id));
+  }
+
+  void upgrade() {
+    if (cluster.requiredLevel() < FormatLevel.NEWEST) {
+      world.hit(Probe.LEVEL_RAISED, "cluster");
+      cluster.upgrade();
     }
   }
 
@@ -66,44 +87,71 @@ public final class Operator {
   }
 
   /**
-   * Starts what is down. Restarts, with a current configuration, an unverified voter that waits for
-   * one that was removed, and a listener that was cut off while every voter that it knows was
-   * replaced.
+   * Starts what is down. Restarts with a current configuration a listener that was cut off while
+   * every voter that it knows was replaced, and at level 1 a voter that waits for one that is gone.
    */
   public void repair() {
     for (Machine machine : cluster.inService()) {
       Node node = machine.node();
       if (node != null && (machine.isVoter() ? awaitsRemovedVoter(node) : knowsNoMember(node))) {
-        machine.kill();
+        reconfigure(machine);
       }
       machine.start();
     }
   }
 
+  private void reconfigure(Machine machine) {
+    machine.kill();
+    machine.configure(Configuration.of(membership()));
+    machine.start();
+  }
+
+  private Membership membership() {
+    return cluster.checkers().history().membership();
+  }
+
   private boolean awaitsRemovedVoter(Node node) {
-    return !node.isVerified()
-        && !cluster.voters().stream()
-            .map(Machine::peer)
-            .toList()
-            .containsAll(node.configuredVoters());
+    return FormatLevel.of(membership().getFormatLevel()) == FormatLevel.FIRST
+        && !node.isVerified()
+        && !Configuration.of(membership()).voters().containsAll(node.configuredVoters());
   }
 
   private boolean knowsNoMember(Node node) {
     return !node.replica().gate().isServing()
         && Stream.concat(
                 node.configuredVoters().stream(), node.replica().status().voters().stream())
-            .noneMatch(peer -> cluster.isMember(cluster.machine(peer.id())));
+            .noneMatch(Configuration.of(membership()).voters()::contains);
   }
 
   private void add(Machine machine) {
     world.trace("operator adds " + machine.id());
+    if (world.dice().chance(0.3)) {
+      world.hit(Probe.ADDRESS_CHANGED, machine.id());
+      machine.kill();
+      machine.changeAddress();
+    }
     persist(
         voter -> {
           machine.start();
-          voter.addVoter(machine.peer());
+          Verdict verdict = voter.addVoter(machine.peer());
+          if (verdict.outcome() == Verdict.Outcome.UPGRADE_REQUIRED) {
+            upgrade();
+          } else if (verdict.message().contains("votersAdded")) {
+            world.hit(Probe.GROWTH_REFUSED, machine.id());
+            world.after(0, this::recordPromotions);
+          }
         },
         () -> cluster.voters().contains(machine),
         () -> world.hit(Probe.VOTER_ADDED, machine.id()));
+  }
+
+  /** Does by hand what a read-only configuration cannot. */
+  private void recordPromotions() {
+    for (Machine voter : cluster.voters()) {
+      if (voter.configuration().votersAdded() < membership().getVotersAdded()) {
+        reconfigure(voter);
+      }
+    }
   }
 
   /** The removed node is often left running, to do what harm it can. */
@@ -113,10 +161,9 @@ public final class Operator {
     Probe probe = node != null && node.isLeading() ? Probe.LEADER_REMOVED : Probe.VOTER_REMOVED;
     persist(
         voter -> voter.removeVoter(machine.id()),
-        () -> !cluster.isMember(machine),
+        () -> !cluster.isMember(machine) || cluster.voters().equals(List.of(machine)),
         () -> {
           world.hit(probe, machine.id());
-          disks.endRemoval();
           if (world.dice().chance(0.5)) {
             machine.kill();
           }
@@ -136,8 +183,7 @@ public final class Operator {
   private void askLeaders(Consumer<VoterReplica> request) {
     for (Node leader : cluster.leaders()) {
       if (leader.process().isRunning()) {
-        // Configurations follow what is committed, which the history must know before the next
-        // change.
+        // The operator goes by the history, which must first know all that is committed.
         leader.reportCommitted(leader.replica().status().commitIndex());
         leader.process().run(() -> request.accept(leader.voter()));
       }

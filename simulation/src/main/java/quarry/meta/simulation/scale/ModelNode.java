@@ -1,5 +1,6 @@
 package quarry.meta.simulation.scale;
 
+import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -70,7 +71,7 @@ final class ModelNode implements ReplicaEvents {
     this.process = new SimProcess(world, clock, WAKE_NANOS);
     this.state = new ModelState(world, process, this::chargeOtherThread);
     Drive drive =
-        new Drive(world, peer.id(), process, new Disk(world, peer.id()), Model.SYNC_NANOS);
+        new Drive(world, peer.id(), process, new Disk(world, peer.id()), Model.SYNC_NANOS, () -> FormatLevel.NEWEST);
     Log log = new SimLog(drive, CACHED_ENTRIES, _ -> {}, _ -> {});
     Host host = new Host(clock, world.dice().fork(), this::send, log, state, state, this);
     this.replica =
@@ -79,7 +80,7 @@ final class ModelNode implements ReplicaEvents {
                 settings,
                 host,
                 new SimVoterStore(drive),
-                RaftOptions.defaults(peer, settings.seeds(), false))
+                RaftOptions.defaults(peer, settings.seeds(), 0, false))
             : new ListenerReplica(settings, host);
     process.start(this::poll);
     watchLoad();

@@ -65,7 +65,7 @@ public final class Network {
   public void carry(int from, int to, int lane, Runnable delivery) {
     Dice dice = world.dice();
     if (dice.chance(weather.replay())) {
-      world.after(dice.scale(50 * World.MILLIS, 4 * World.SECONDS), delivery);
+      world.after(dice.scale(50 * World.MILLIS, 30 * World.SECONDS), delivery);
     }
     if (dice.chance(weather.duplication())) {
       world.hit(Probe.MESSAGE_DUPLICATED, "network");

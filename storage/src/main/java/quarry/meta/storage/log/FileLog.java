@@ -1,5 +1,7 @@
 package quarry.meta.storage.log;
 
+import quarry.meta.protocol.FormatLevel;
+import java.util.function.IntSupplier;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ public final class FileLog implements Log, AutoCloseable {
 
   private final Path folder;
   private final LogOptions options;
+  private final Host host;
   private final Executor core;
   private final SegmentSupply supply;
   private final LogWriter writer;
@@ -56,8 +59,9 @@ public final class FileLog implements Log, AutoCloseable {
    *
    * @param core runs completions
    * @param onFailure told of a failed write, sync or read, on any thread
+   * @param formatLevel what the folder may use; asked on any thread
    */
-  public record Host(Disk disk, Executor core, Counters counters, Consumer<Throwable> onFailure) {}
+  public record Host(Disk disk, Executor core, Counters counters, Consumer<Throwable> onFailure, IntSupplier formatLevel) {}
 
   /** Creates an empty log. */
   public static void create(Disk disk, Path folder) throws IOException {
@@ -74,11 +78,13 @@ public final class FileLog implements Log, AutoCloseable {
   /**
    * Opens a log, repairing a torn tail. Throws {@link DamagedDataException} on other damage.
    *
-   * @param stateIndex where the state machine stands; the log may not have lost entries after it
+   * @param stateIndex where the state machine stands; only the log itself may have dropped entries
+   *     after it
    */
   public FileLog(Path folder, long stateIndex, LogOptions options, Host host) throws IOException {
     this.folder = folder;
     this.options = options;
+    this.host = host;
     this.core = host.core();
     this.tail = new LogTail(options.tailBytes());
     this.index = LogRecovery.recover(host.disk(), folder, stateIndex);
@@ -96,7 +102,7 @@ public final class FileLog implements Log, AutoCloseable {
       throw e;
     }
     this.reader = new Worker("log-reader", host.onFailure());
-    writer.deleteBefore(index.oldestSequence());
+    deleteDroppedSegments();
   }
 
   @Override
@@ -157,7 +163,7 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public synchronized void reset(Position base) {
     writer.begin(begin(index, base, true));
-    writer.deleteBefore(index.oldestSequence());
+    deleteDroppedSegments();
     tail.clear();
     rewrites++;
   }
@@ -165,7 +171,7 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public synchronized void compact(long upToIndex, long keepBytes) {
     if (index.compact(upToIndex, keepBytes)) {
-      writer.deleteBefore(index.oldestSequence());
+      deleteDroppedSegments();
     }
   }
 
@@ -212,6 +218,17 @@ public final class FileLog implements Log, AutoCloseable {
           result.complete(entries);
         });
     return result;
+  }
+
+  private void deleteDroppedSegments() {
+    long baseIndex = index.base().getIndex();
+    writer.deleteBefore(
+        index.oldestSequence(),
+        () -> {
+          if (baseIndex > 0 && host.formatLevel().getAsInt() >= FormatLevel.SECOND) {
+            TrimRecord.write(host.disk(), folder, baseIndex);
+          }
+        });
   }
 
   private synchronized List<Entry> unlessRewritten(long asked, List<Entry> entries) {

@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import quarry.meta.consensus.Recovery;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -40,8 +41,8 @@ final class LogRecovery {
       throw new DamagedDataException(folder + " holds no log segment");
     }
     long baseIndex = recovery.index.base().getIndex();
-    // Only a reset, made for a checkpoint on its way, may leave a gap after the state.
-    if (baseIndex > stateIndex && !recovery.index.startsAtReset()) {
+    boolean reset = recovery.index.startsAtReset();
+    if (!Recovery.keepsLog(baseIndex, reset, TrimRecord.read(folder), stateIndex)) {
       throw new DamagedDataException(
           "%s starts after entry %d, but the state is only at %d"
               .formatted(folder, baseIndex, stateIndex));

@@ -110,12 +110,13 @@ final class LogWriter implements AutoCloseable {
         true);
   }
 
-  void deleteBefore(long sequence) {
+  /** Deletes segments in the background, once a job has run there. */
+  void deleteBefore(long sequence, Worker.Job first) {
     enqueue(
         () -> {
           // A deletion must not reach the disk before the changes that made it safe.
           appender.sync();
-          supply.deleteBefore(sequence);
+          supply.deleteBefore(sequence, first);
         },
         true);
   }

@@ -85,9 +85,10 @@ final class SegmentSupply implements AutoCloseable {
   }
 
   /** Deletes oldest first, and durably one by one, so that a crash leaves no gap. */
-  void deleteBefore(long sequence) {
+  void deleteBefore(long sequence, Worker.Job first) {
     worker.submit(
         () -> {
+          first.run();
           for (SegmentFile file : SegmentFile.list(folder)) {
             if (file.sequence() < sequence) {
               Files.delete(file.path());

@@ -71,38 +71,31 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
 
   /** Durably notes that the disk has lost something. Only before {@link #recovered}. */
   public void recordLoss() throws IOException {
-    // Pass the mark's counter, so that every older copy of this disk stays behind the next mark.
-    Mark found = mark.found();
-    long counter = Math.max(stored.getCounter(), found == null ? 0 : found.getStateCounter());
-    write(initial, counter + 1, true);
+    write(initial, stored.getCounter() + 1, true);
   }
 
   /** Judges the disk by its mark. */
   @Override
   public void recovered(long logCounter) throws IOException {
-    Mark found = mark.found();
+    verdict =
+        stored.getLost()
+            ? Disk.LOST
+            : mark.judge(initial.getStartId(), stored.getCounter(), logCounter);
     mark.logIsDurable(logCounter);
-    if (stored.getLost() || (found != null && isBehind(found, logCounter))) {
-      recordLoss();
-      verdict = Disk.LOST;
-    } else if (found != null && found.getStartId().equals(initial.getStartId())) {
+    if (verdict == Disk.CURRENT) {
       // The process may have died between a save's rename and its sync.
       write(initial, stored.getCounter() + 1, false);
       mark.stateIsDurable(initial.getStartId(), stored.getCounter());
-      verdict = Disk.CURRENT;
+    } else {
+      // The log's counter is about to rise, and must not bring an old copy level with some mark.
+      VoterState unverified = initial.toBuilder().setVerified(false).build();
+      write(unverified, stored.getCounter() + 1, verdict == Disk.LOST);
     }
   }
 
   @Override
   public void durable(long logCounter) {
     mark.logIsDurable(logCounter);
-  }
-
-  private boolean isBehind(Mark found, long logCounter) {
-    boolean otherStart = !found.getStartId().equals(initial.getStartId());
-    return logCounter < found.getLogCounter()
-        || stored.getCounter() < found.getStateCounter()
-        || (otherStart && stored.getCounter() == found.getStateCounter());
   }
 
   @Override

@@ -1,5 +1,10 @@
 package quarry.meta.storage.state;
 
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Recovery;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.dynatrace.hash4j.hashing.Hashing;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,22 +29,39 @@ import quarry.meta.storage.format.Mark;
  * ordinary Raft. Each update is one write within one page, which a crash cannot tear. Thread-safe.
  */
 public final class StartMark implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StartMark.class);
+
   /** The file is a length byte and a stored message, padded to this size. */
   private static final int FILE_BYTES = 128;
 
   private static final StoredFile<Mark> FORMAT = new StoredFile<>("QMRK", Mark.parser());
 
-  private final @Nullable Mark found;
+  private final boolean existed;
+  private final Recovery.@Nullable Stamp found;
   private final FileChannel channel;
   private final Mark.Builder current = Mark.newBuilder();
 
-  /** Opens a mark, in a folder that is created if need be and that only its owner may enter. */
-  public StartMark(Path folder, String name) throws IOException {
+  /**
+   * Opens a mark, in a folder that is created if need be and that only its owner may enter.
+   *
+   * @param dataFolder the one that this process has opened, which the mark will speak of
+   */
+  public StartMark(Disk disk, Path folder, String name, Path dataFolder) throws IOException {
     var ownerOnly = PosixFilePermissions.fromString("rwx------");
     Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(ownerOnly));
     Files.setPosixFilePermissions(folder, ownerOnly);
     Path file = folder.resolve(name);
-    this.found = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
+    Mark stored = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
+    boolean inMemory = disk.isInMemory(folder);
+    if (!inMemory) {
+      LOG.warn(
+          "{} is not a tmpfs, so it could be restored along with an old disk. This voter will"
+              + " treat every start as a restart of its machine",
+          folder);
+    }
+    this.existed = stored != null;
+    this.found = stored != null && inMemory ? stampOf(stored) : null;
+    current.setPlace(Hashing.xxh3_64().hashCharsToLong(disk.bootId() + dataFolder.toRealPath()));
     this.channel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
   }
 
@@ -55,9 +77,20 @@ public final class StartMark implements AutoCloseable {
     }
   }
 
-  /** What an earlier process left. */
-  public @Nullable Mark found() {
-    return found;
+  private static Recovery.Stamp stampOf(Mark mark) {
+    return new Recovery.Stamp(
+        mark.getPlace(), mark.getStartId(), mark.getStateCounter(), mark.getLogCounter());
+  }
+
+  /** Whether an earlier process of this voter left one, for whichever folder. */
+  public boolean existed() {
+    return existed;
+  }
+
+  /** Judges what this process found in its data folder by what an earlier one left here. */
+  synchronized VoterStore.Disk judge(ByteString startId, long stateCounter, long logCounter) {
+    return Recovery.judge(
+        new Recovery.Stamp(current.getPlace(), startId, stateCounter, logCounter), found);
   }
 
   /**

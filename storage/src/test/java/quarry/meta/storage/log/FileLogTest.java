@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,7 +89,7 @@ class FileLogTest {
     var core = new LinkedBlockingQueue<Runnable>();
     Disk disk = CrashDisk.withoutSyncs();
     FileLog.create(disk, folder);
-    var host = new FileLog.Host(disk, core::add, FileLog.Counters.IGNORED, failure::complete);
+    var host = new FileLog.Host(disk, core::add, FileLog.Counters.IGNORED, failure::complete, () -> FormatLevel.NEWEST);
     try (FileLog log = new FileLog(folder, 0, Logs.TINY, host)) {
       log.append(Logs.after(log.last(), 10, random));
       CompletableFuture<List<Entry>> fetched = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ public final class Logs {
 
   static FileLog open(Path folder, LogOptions options, Disk disk, Consumer<Throwable> onFailure)
       throws IOException {
-    var host = new FileLog.Host(disk, Runnable::run, FileLog.Counters.IGNORED, onFailure);
+    var host = new FileLog.Host(disk, Runnable::run, FileLog.Counters.IGNORED, onFailure, () -> FormatLevel.NEWEST);
     return new FileLog(folder, Long.MAX_VALUE, options, host);
   }
 

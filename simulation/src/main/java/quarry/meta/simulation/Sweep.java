@@ -11,7 +11,7 @@ import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.World;
 
 /** Runs a range of seeds on every core, and adds up what they reached. */
-final class Sweep {
+public final class Sweep {
   /** A broken build fails most seeds, and the first few say enough. */
   private static final int MAX_FAILURES = 20;
 
@@ -24,6 +24,18 @@ final class Sweep {
   /** Runs the seeds from {@code first} on. */
   Sweep(long first, long count) {
     LongStream.range(first, first + count).parallel().forEach(this::run);
+  }
+
+  /** Takes the first seed and how many to run. With one seed alone, tells its story. */
+  public static void main(String[] args) {
+    long first = Long.parseLong(args[0]);
+    if (args.length == 1) {
+      Simulation.run(first, System.out::println);
+      return;
+    }
+    Sweep sweep = new Sweep(first, Long.parseLong(args[1]));
+    System.out.print(sweep.report());
+    System.exit(sweep.failures().isEmpty() ? 0 : 1);
   }
 
   /** In order of seed. */

@@ -1,0 +1,131 @@
+package quarry.meta.consensus.raft;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.VoteRequest;
+
+/** One round of requests for votes or pre-votes, and the latest answer from each member. */
+final class Campaign {
+  private record Answer(Standing standing, boolean granted, long at) {}
+
+  private final Voter voter;
+  private final VoteRequest request;
+  private final long answerLifeNanos;
+  private final Map<String, Answer> answers = new HashMap<>();
+  private long askAt;
+
+  /** An answer is forgotten after {@code answerLifeNanos}. */
+  Campaign(Voter voter, boolean preVote, long answerLifeNanos) {
+    this.voter = voter;
+    this.answerLifeNanos = answerLifeNanos;
+    this.request =
+        VoteRequest.newBuilder()
+            .setPreVote(preVote)
+            .setLast(voter.log().last())
+            .setCampaign(voter.random().nextLong())
+            .build();
+  }
+
+  void onVote(Peer from, RaftMessage message) {
+    if (message.getVote().getCampaign() == request.getCampaign()) {
+      answers.put(
+          from.id(), new Answer(message.getSender(), message.getVote().getGranted(), voter.now()));
+    }
+  }
+
+  /** Asks everyone, about once a heartbeat, since a request or its answer may be lost. */
+  void ask() {
+    if (voter.now() < askAt) {
+      return;
+    }
+    long heartbeat = voter.options().heartbeatNanos();
+    askAt = voter.now() + heartbeat / 2 + voter.random().nextLong(heartbeat);
+    for (Member member : membership().getMembersList()) {
+      if (!member.getId().equals(voter.id())) {
+        voter.send(Members.peer(member), RaftMessage.newBuilder().setVoteRequest(request));
+      }
+    }
+  }
+
+  long askAt() {
+    return askAt;
+  }
+
+  boolean hasMajority() {
+    return Quorum.isMet(membership(), this::granting);
+  }
+
+  RollCall takeRoll() {
+    return RollCall.take(membership(), this::granting);
+  }
+
+  boolean meets(RollCall rollCall) {
+    return rollCall.isMet(membership(), this::granting);
+  }
+
+  /** The silent members of the roll, if a majority answers and yet too few are verified. */
+  List<String> waitingFor() {
+    return needsRollCall()
+        ? RollCall.roll(membership()).stream()
+            .map(Member::getId)
+            .filter(id -> answering(id) == null)
+            .sorted()
+            .toList()
+        : List.of();
+  }
+
+  /** Why the members that answer cannot elect this one, and what to do about it; or empty. */
+  String obstacle() {
+    if (RollCall.haveMostLostData(membership(), this::answering)) {
+      return "A majority of the voters have lost data, so acknowledged writes may be missing."
+          + " Bring back their disks, or restore a backup into a new cluster.";
+    }
+    List<String> silent = waitingFor();
+    if (!silent.isEmpty()) {
+      return "Too few voters can prove that their disks are current, so the cluster is waiting for "
+          + String.join(", ", silent)
+          + ". Start them; or, if no disk was restored from a copy, restart the other voters once"
+          + " with --trust-disk.";
+    }
+    for (Member member : needsRollCall() ? RollCall.roll(membership()) : List.<Member>of()) {
+      if (RollCall.isOutdated(membership(), Objects.requireNonNull(answering(member.getId())))) {
+        return ("The configuration of %s records a voter that this log does not know, so this disk"
+                + " may be an old copy. Start the voters that were added. If the configuration is"
+                + " wrong, correct its \"voters\" and \"votersAdded\".")
+            .formatted(member.getId());
+      }
+    }
+    return "";
+  }
+
+  private boolean needsRollCall() {
+    List<Member> voters = Members.voters(membership());
+    long answered = voters.stream().filter(member -> answering(member.getId()) != null).count();
+    return 2 * answered > voters.size() && !Quorum.isMet(membership(), this::answering);
+  }
+
+  private Membership membership() {
+    return voter.log().membership();
+  }
+
+  private @Nullable Standing granting(String id) {
+    Answer answer = answers.get(id);
+    return answer == null || answer.granted() ? answering(id) : null;
+  }
+
+  private @Nullable Standing answering(String id) {
+    if (id.equals(voter.id())) {
+      return voter.record().standing();
+    }
+    Answer answer = answers.get(id);
+    return answer != null && voter.now() - answer.at() < answerLifeNanos ? answer.standing() : null;
+  }
+}

@@ -1,0 +1,98 @@
+package quarry.meta.consensus.raft;
+
+import java.util.List;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Standing;
+
+/**
+ * The steps by which a membership may change, on which {@link Quorum} and {@link RollCall} rely.
+ * Each returns the next membership, or the same one if the step is not allowed. {@link
+ * Reconfiguration} decides when to take them.
+ */
+final class MembershipRules {
+  private MembershipRules() {}
+
+  /**
+   * Names the start that a member answers from. A verified start that this membership does not
+   * count has been superseded, perhaps on another machine. Naming it again would make it count at
+   * once, so it must first see the log and draw a new id.
+   */
+  static Membership name(Membership membership, Member member, Standing standing) {
+    return isSuperseded(member, standing) || member.getStartId().equals(standing.getStartId())
+        ? membership
+        : Members.with(membership, member.toBuilder().setStartId(standing.getStartId()).build());
+  }
+
+  /** A member without a start id has yet to be named, which supersedes nobody. */
+  static boolean isSuperseded(Member member, Standing standing) {
+    return standing.getVerified()
+        && !member.getStartId().isEmpty()
+        && !Quorum.isVerified(member, standing);
+  }
+
+  /**
+   * Takes the next step of a removal. A voter first gives up its vote, and stays on the roll, since
+   * that entry may never commit. Level 1 has no leaving members, but a joining one does as well.
+   */
+  static Membership remove(Membership membership, Member member, String leaderId) {
+    boolean firstLevel = Members.isAtFirstLevel(membership);
+    if (Members.isVoter(member)) {
+      return Members.with(
+          membership, member.toBuilder().setJoining(firstLevel).setLeaving(!firstLevel).build());
+    }
+    if (member.getId().equals(leaderId)) {
+      // After a power cut it might hold the only log that could win, and have no right to campaign.
+      return membership;
+    }
+    Membership rest = Members.without(membership, member);
+    return firstLevel ? rest.toBuilder().setLastRemoved(member.getId()).build() : rest;
+  }
+
+  /** Whoever is on a roll may hold the only log that all will vote for, so any member may. */
+  static boolean mayCampaign(Membership membership, String id) {
+    return Members.find(membership, id) != null;
+  }
+
+  /**
+   * Makes a joining member a voter.
+   *
+   * <p>A candidate that missed this would call a roll without the new voter. It is stopped by the
+   * witnesses, who hold an entry that it lacks, so they must outnumber the disks that may be harmed:
+   * now, and after every later promotion. Once the cluster outgrows the witnesses of an earlier
+   * one, their configurations must remember it for them.
+   *
+   * @param witnesses the voters that have stored this membership and the leader's barrier
+   */
+  static Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+    int count = witnesses.size();
+    int fewest = membership.getFewestWitnesses();
+    if (outgrowsWitnesses(membership)) {
+      count = (int) witnesses.stream().filter(each -> hasRecorded(membership, each)).count();
+      fewest = 0;
+    }
+    if (count <= harmedAfterPromotion(membership)) {
+      return membership;
+    }
+    return Members.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
+        .setVotersAdded(membership.getVotersAdded() + 1)
+        .setFewestWitnesses(fewest == 0 ? count : Math.min(fewest, count))
+        .build();
+  }
+
+  /** Whether, with one more voter, all the witnesses of some promotion would be a minority. */
+  static boolean outgrowsWitnesses(Membership membership) {
+    int fewest = membership.getFewestWitnesses();
+    return fewest > 0 && fewest <= harmedAfterPromotion(membership);
+  }
+
+  /** Whether a voter's configuration records every promotion so far. */
+  static boolean hasRecorded(Membership membership, Standing standing) {
+    return standing.getConfiguredVotersAdded() >= membership.getVotersAdded();
+  }
+
+  /** The largest minority of one more voter than there are now. */
+  static int harmedAfterPromotion(Membership membership) {
+    return Members.voters(membership).size() / 2;
+  }
+}

@@ -1,0 +1,103 @@
+package quarry.meta.consensus.raft;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Standing;
+
+/**
+ * The quorum for when too few voters are verified, as after a site-wide power cut: every member,
+ * each answering from the process that granted the pre-vote. It holds for one term.
+ *
+ * <p>Those processes were all alive at one instant, between the pre-vote and the vote. Only a
+ * minority of the voters had harmed disks then, so one that holds each commit has judged the
+ * candidate's log. Answers gathered from any process would prove nothing: disks can be harmed and
+ * healed in turn.
+ */
+final class RollCall {
+  /** Of an election without a unanimous pre-vote. It is never met. */
+  static final RollCall NONE = new RollCall(Map.of());
+
+  private final Map<String, Standing> present;
+
+  private RollCall(Map<String, Standing> present) {
+    this.present = present;
+  }
+
+  /** Notes who granted a pre-vote. Call it before any request for a real vote is sent. */
+  static RollCall take(Membership membership, Function<String, @Nullable Standing> granting) {
+    Map<String, Standing> present = new HashMap<>();
+    for (Member member : roll(membership)) {
+      Standing standing = granting.apply(member.getId());
+      if (standing == null) {
+        return NONE;
+      }
+      present.put(member.getId(), standing);
+    }
+    return new RollCall(present);
+  }
+
+  /**
+   * Who must answer: everyone that may be a voter, whatever became of the newest entries. A removal
+   * may never have committed, and a promotion may have committed unseen, but only after a naming.
+   */
+  static List<Member> roll(Membership membership) {
+    return membership.getMembersList().stream().filter(RollCall::isOnRoll).toList();
+  }
+
+  static boolean isOnRoll(Member member) {
+    return !member.getJoining() || !member.getStartId().isEmpty();
+  }
+
+  /** Takes the same arguments as {@link Quorum#isMet}. */
+  boolean isMet(Membership membership, Function<String, @Nullable Standing> agreeing) {
+    if (present.isEmpty()) {
+      return false;
+    }
+    for (Member member : roll(membership)) {
+      Standing then = present.get(member.getId());
+      Standing now = agreeing.apply(member.getId());
+      if (then == null || now == null || !isSameRun(then, now) || isOutdated(membership, now)) {
+        return false;
+      }
+    }
+    return !haveMostLostData(membership, agreeing);
+  }
+
+  /** Release 0.1.0 sends no run id, which leaves the start id to tell its processes apart. */
+  static boolean isSameRun(Standing one, Standing other) {
+    return one.getRunId() == other.getRunId() && one.getStartId().equals(other.getStartId());
+  }
+
+  /** Then the harm is plainly more than a minority. */
+  static boolean haveMostLostData(
+      Membership membership, Function<String, @Nullable Standing> answering) {
+    List<Member> voters = Members.voters(membership);
+    long lost =
+        voters.stream()
+            .map(voter -> answering.apply(voter.getId()))
+            .filter(standing -> standing != null && standing.getLost())
+            .count();
+    return 2 * lost > voters.size();
+  }
+
+  /**
+   * Whether a member's configuration, which outlives its disk, knows of a voter that was added
+   * after this membership. Level 1 keeps no count of them, so there only the names can tell.
+   */
+  static boolean isOutdated(Membership membership, Standing standing) {
+    if (standing.getConfiguredVotersAdded() > membership.getVotersAdded()) {
+      return true;
+    }
+    if (!Members.isAtFirstLevel(membership)) {
+      return false;
+    }
+    List<String> known = roll(membership).stream().map(Member::getId).toList();
+    return standing.getConfiguredVotersList().stream()
+        .anyMatch(id -> !known.contains(id) && !id.equals(membership.getLastRemoved()));
+  }
+}

@@ -1,0 +1,15 @@
+package quarry.meta.simulation.cluster;
+
+import java.util.List;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.wire.Membership;
+
+/** What a node's configuration file says of the voters. */
+public record Configuration(List<Peer> voters, int votersAdded) {
+  public static Configuration of(Membership membership) {
+    return new Configuration(
+        Members.voters(membership).stream().map(m -> new Peer(m.getId(), m.getAddress())).toList(),
+        membership.getVotersAdded());
+  }
+}

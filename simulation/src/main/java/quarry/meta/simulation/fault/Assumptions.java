@@ -1,0 +1,161 @@
+package quarry.meta.simulation.fault;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.simulation.check.History;
+import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.world.Probe;
+
+/**
+ * The assumptions about disks in docs/guarantees.md, and no stricter ones. Any harm that keeps to
+ * them is allowed, even if a change of voters that is under way may then take the run outside.
+ */
+public final class Assumptions {
+  /** Ends a run in which a committed change of voters has left too many disks harmed. */
+  public static final class Left extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * Harm that lasts until the voter is verified under some other start id than these.
+   *
+   * @param visible whether the node can tell by itself
+   */
+  private record Harm(Set<ByteString> forgetfulStarts, boolean visible) {}
+
+  /**
+   * A committed promotion.
+   *
+   * @param witnessedIndex of the entry that its witnesses stored
+   */
+  private record Promotion(List<Machine> earlierVoters, long witnessedIndex, int votersAdded) {}
+
+  private final Cluster cluster;
+  private final Map<String, Harm> harmed = new TreeMap<>();
+  private final Set<String> oldConfigurations = new HashSet<>();
+  private final List<Promotion> promotions = new ArrayList<>();
+  private List<Machine> voters;
+  private Membership membership;
+  private long barrierIndex;
+
+  public Assumptions(Cluster cluster) {
+    this.cluster = cluster;
+    this.voters = cluster.voters();
+    this.membership = history().membership();
+    cluster.checkers().watchCommits(this::onCommitted);
+  }
+
+  /** Whether this voter's disk may be harmed now, perhaps along with its configuration. */
+  boolean allow(Machine victim, boolean withConfiguration) {
+    Set<String> disks = new HashSet<>(harmed());
+    Set<String> configurations = new HashSet<>(oldConfigurations);
+    disks.add(victim.id());
+    if (withConfiguration) {
+      configurations.add(victim.id());
+    }
+    return hold(voters, disks, configurations);
+  }
+
+  /** Whether a careful operator would ask for this removal now. */
+  boolean allowRemoval(Machine leaving) {
+    List<Machine> rest = voters.stream().filter(voter -> !voter.equals(leaving)).toList();
+    return hold(rest, harmed(), oldConfigurations);
+  }
+
+  boolean isAnyHarmed() {
+    return !harmed().isEmpty();
+  }
+
+  /**
+   * Notes harm that has just been done.
+   *
+   * @param forgot whether the start id on the disk has forgotten something that it promised
+   */
+  void onHarm(Machine victim, boolean forgot, boolean visible) {
+    Harm before = harmed.getOrDefault(victim.id(), new Harm(Set.of(), true));
+    Set<ByteString> starts = new HashSet<>(before.forgetfulStarts());
+    if (forgot) {
+      starts.add(victim.disk().voterState().getStartId());
+    }
+    harmed.put(victim.id(), new Harm(starts, visible && before.visible()));
+  }
+
+  void onOldConfiguration(Machine victim) {
+    oldConfigurations.add(victim.id());
+  }
+
+  /** Whether an honest operator could pass --trust-disk: it is no old copy, or visibly so. */
+  boolean isTrustworthy(Machine machine) {
+    Harm harm = harmed.get(machine.id());
+    return harm == null || harm.visible();
+  }
+
+  private void onCommitted(Entry entry) {
+    if (entry.getKind() == Entry.Kind.BARRIER) {
+      barrierIndex = entry.getIndex();
+    } else if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
+      Membership next = Chain.membershipOf(entry);
+      if (next.getVotersAdded() > membership.getVotersAdded()) {
+        long witnessed = Math.max(barrierIndex, membership.getIndex());
+        promotions.add(new Promotion(voters, witnessed, next.getVotersAdded()));
+      }
+      boolean fewer = cluster.voters().size() < voters.size();
+      membership = next;
+      voters = cluster.voters();
+      if (fewer && !hold(voters, harmed(), oldConfigurations)) {
+        cluster.world().hit(Probe.ASSUMPTIONS_LEFT, "cluster");
+        throw new Left();
+      }
+    }
+  }
+
+  private boolean hold(List<Machine> present, Set<String> disks, Set<String> configurations) {
+    long count = present.stream().filter(voter -> disks.contains(voter.id())).count();
+    return 2 * count < present.size()
+        && promotions.stream().allMatch(each -> isKnown(each, present, disks, configurations));
+  }
+
+  /** The leader sees to this, unless a removed voter or a configuration is harmed. */
+  private boolean isKnown(
+      Promotion promotion, List<Machine> present, Set<String> disks, Set<String> configurations) {
+    long index = promotion.witnessedIndex();
+    boolean guarded = true;
+    for (Machine voter : promotion.earlierVoters()) {
+      boolean whole = !disks.contains(voter.id());
+      boolean current = !configurations.contains(voter.id());
+      if ((whole && voter.disk().holds(index, history().hashAt(index)))
+          || (current && voter.configuration().votersAdded() >= promotion.votersAdded())) {
+        return true;
+      }
+      guarded &= whole || (current && present.contains(voter));
+    }
+    return guarded;
+  }
+
+  private Set<String> harmed() {
+    harmed.entrySet().removeIf(entry -> hasRecovered(entry.getKey(), entry.getValue()));
+    return harmed.keySet();
+  }
+
+  private boolean hasRecovered(String id, Harm harm) {
+    Machine machine = cluster.machine(id);
+    Node node = machine.node();
+    return node != null
+        && node.isVerified()
+        && !harm.forgetfulStarts().contains(machine.disk().voterState().getStartId());
+  }
+
+  private History history() {
+    return cluster.checkers().history();
+  }
+}

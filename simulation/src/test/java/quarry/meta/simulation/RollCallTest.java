@@ -1,0 +1,192 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.simulation.cluster.Configuration;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.disk.Disk;
+import quarry.meta.simulation.disk.DiskImage;
+
+/** Schedules in which "every voter agrees" would be no proof, though few disks are harmed. */
+class RollCallTest {
+  @ParameterizedTest
+  @CsvSource({"3, 2", "5, 2", "3, 1", "5, 1"})
+  void anAbandonedRemovalAndAMinorityOfEmptyDisksLoseNoWrite(int voters, int level) {
+    Story story = new Story(1, Setup.plain(voters, 0), level);
+    Machine first = story.leader();
+    List<Machine> followers = story.followers();
+    Machine holder = followers.getFirst();
+    List<Machine> emptied = followers.subList(1, 1 + voters / 2);
+    List<Machine> lagging = followers.subList(1 + voters / 2, followers.size());
+    story.isolate(List.of(first));
+    story.ask(first, voter -> voter.removeVoter(holder.id()));
+    story.world.runFor(100 * MILLIS);
+    first.kill();
+    lagging.forEach(Machine::kill);
+    story.heal();
+    story.write();
+    long term = story.term();
+
+    holder.kill();
+    for (Machine victim : emptied) {
+      victim.kill();
+      victim.disk().wipe();
+      victim.start();
+    }
+    first.start();
+    lagging.forEach(Machine::start);
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    holder.start();
+    story.write();
+  }
+
+  @Test
+  void aPausedLeaderWithAnAbandonedRemovalCommitsNothing() {
+    Story story = new Story(1, 3, 0);
+    Machine paused = story.leader();
+    Machine holder = story.followers().getFirst();
+    Machine emptied = story.followers().getLast();
+    story.isolate(List.of(paused));
+    story.ask(paused, voter -> voter.removeVoter(holder.id()));
+    story.world.runFor(20 * MILLIS);
+    node(paused).process().pause(4 * SECONDS, true);
+    story.write();
+
+    emptied.kill();
+    emptied.disk().wipe();
+    story.heal();
+    story.isolate(List.of(holder));
+    story.await(() -> node(paused).process().isRunning());
+    emptied.start();
+    story.world.runFor(500 * MILLIS);
+
+    assertThat(story.servesRead(paused)).isFalse();
+  }
+
+  @Test
+  void aLeaderThatWakesNowAndThenCannotCollectEveryVoterOneByOne() {
+    Story story = new Story(1, 5, 0);
+    Machine stale = story.leader();
+    List<Machine> others = story.followers();
+    List<DiskImage> copies = others.stream().map(voter -> voter.disk().copy()).toList();
+    long commit = status(stale).commitIndex();
+    story.isolate(List.of(stale));
+    node(stale).process().pause(4 * SECONDS, true);
+    story.write();
+
+    for (int i = 0; i < others.size(); i++) {
+      Machine victim = others.get(i);
+      victim.cutPower();
+      victim.disk().restore(copies.get(i));
+      story.heal();
+      story.isolate(List.of(stale, victim));
+      victim.start();
+      story.await(() -> node(stale).process().isRunning());
+      story.world.runFor(100 * MILLIS);
+      node(stale).process().pause(4 * SECONDS, true);
+      story.heal();
+      story.isolate(List.of(stale));
+      story.await(() -> node(victim).isVerified());
+    }
+    assertThat(status(stale).role()).isEqualTo("leader");
+    assertThat(status(stale).commitIndex()).isEqualTo(commit);
+  }
+
+  @Test
+  void aFolderLeftBehindWithItsMarkIsNotCountedAgain() {
+    Story story = new Story(1, 3, 0);
+    Machine leader = story.leader();
+    Machine moved = story.followers().getFirst();
+    Machine lagging = story.followers().getLast();
+    moved.kill();
+    Disk.LeftBehind left = moved.disk().moveTo(null);
+    moved.start();
+    story.await(() -> node(moved).isVerified());
+    story.write();
+    story.isolate(List.of(lagging));
+    story.write();
+    long term = story.term();
+
+    moved.kill();
+    moved.disk().moveTo(left);
+    story.heal();
+    story.isolate(List.of(leader));
+    moved.start();
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldDiskOfASoleVoterCannotLeadOnceThereAreThree(boolean readOnly) {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    Machine third = story.cluster.machine("v3");
+    DiskImage alone = founder.disk().copy();
+    if (readOnly) {
+      story.cluster.makeConfigurationsReadOnly();
+    }
+    story.addVoter(story.cluster.machine("v2"));
+    if (readOnly) {
+      third.start();
+      // Asked for before the leader knows that the configurations cannot be written.
+      story.ask(founder, voter -> voter.addVoter(third.peer()));
+      story.world.runFor(3 * SECONDS);
+      Verdict verdict = story.ask(founder, voter -> voter.addVoter(third.peer()));
+
+      assertThat(story.cluster.voters()).hasSize(2);
+      assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+      assertThat(verdict.message()).contains("\"votersAdded\": 1", "v1, v2");
+      for (Machine voter : story.cluster.voters()) {
+        voter.kill();
+        voter.configure(new Configuration(voter.configuration().voters(), 1));
+        voter.start();
+      }
+    }
+    story.addVoter(third);
+    story.write();
+
+    founder.cutPower();
+    founder.disk().restore(alone);
+    story.isolate(List.of(founder));
+    founder.start(true);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(founder)).isFalse();
+    assertThat(status(founder).obstacle()).contains("may be an old copy");
+    story.heal();
+    story.await(() -> node(founder).isVerified());
+  }
+
+  @Test
+  void twoDamagedStoresOfThreeAreFilledFromTheThird() {
+    Story story = new Story(1, Setup.plain(3, 0).withCatchUp(2_000, 4_000, 1_000_000));
+    List<Machine> victims = story.followers();
+    while (victims.stream().anyMatch(v -> node(v).replica().status().logBaseIndex() == 0)) {
+      story.write();
+    }
+    story.write();
+    victims.forEach(Machine::kill);
+    victims.forEach(victim -> victim.disk().damageState());
+    victims.forEach(Machine::start);
+
+    victims.forEach(story::read);
+    story.write();
+    assertThat(victims)
+        .allMatch(victim -> node(victim).replica().status().counters().snapshotsInstalled() == 1);
+  }
+}
