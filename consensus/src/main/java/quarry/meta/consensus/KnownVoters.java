@@ -1,9 +1,9 @@
 package quarry.meta.consensus;
 
-import quarry.meta.consensus.raft.Members;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.raft.Members;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.VoterView;

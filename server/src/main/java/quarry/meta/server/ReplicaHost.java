@@ -91,7 +91,8 @@ final class ReplicaHost {
                 sizing.replica(),
                 host,
                 storage.voterStore(),
-                RaftOptions.defaults(config.self(), config.voters(), config.votersAdded(), trustDisk))
+                RaftOptions.defaults(
+                    config.self(), config.voters(), config.votersAdded(), trustDisk))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     lifetime.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));

@@ -1,7 +1,5 @@
 package quarry.meta.server;
 
-import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.raft.Members;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.server.loop.PolledLoop;
 
 /**

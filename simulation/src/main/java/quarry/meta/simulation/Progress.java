@@ -62,13 +62,15 @@ final class Progress {
 
   void awaitEveryNode() {
     await("the end of a membership change", () -> !operator.isBusy());
-    for (Machine machine : cluster.voters()) {
-      await(machine.id() + " verified", () -> holds(machine, Node::isVerified));
-    }
+    // A removal that nobody waits for may still commit, so the nodes are counted again each time.
+    await(
+        "every voter verified",
+        () -> cluster.voters().stream().allMatch(voter -> holds(voter, Node::isVerified)));
     List<Machine> unread = new ArrayList<>(cluster.inService());
     await(
         "a read at every node",
         () -> {
+          unread.retainAll(cluster.inService());
           List.copyOf(unread).forEach(machine -> read(machine, () -> unread.remove(machine)));
           return unread.isEmpty();
         });

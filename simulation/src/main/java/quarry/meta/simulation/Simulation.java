@@ -1,13 +1,13 @@
 package quarry.meta.simulation;
 
-import quarry.meta.simulation.fault.Assumptions;
-import quarry.meta.protocol.FormatLevel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.fault.Assumptions;
 import quarry.meta.simulation.fault.Nemesis;
 import quarry.meta.simulation.load.HttpWrites;
 import quarry.meta.simulation.load.Mirrors;
@@ -44,7 +44,9 @@ public final class Simulation {
   private static void run(World world) {
     Setup setup = Setup.random(world.dice());
     world.trace(setup.toString());
-    Cluster cluster = new Cluster(world, setup, world.dice().chance(0.1) ? FormatLevel.FIRST : FormatLevel.NEWEST);
+    Cluster cluster =
+        new Cluster(
+            world, setup, world.dice().chance(0.1) ? FormatLevel.FIRST : FormatLevel.NEWEST);
     if (world.dice().chance(0.3)) {
       cluster.makeConfigurationsReadOnly();
     }

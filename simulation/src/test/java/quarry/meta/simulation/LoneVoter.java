@@ -46,7 +46,9 @@ final class LoneVoter {
   LoneVoter() {
     MachineClock clock = new MachineClock(world);
     process = new SimProcess(world, clock);
-    Drive drive = new Drive(world, "v1", process, new Disk(world, "v1"), MILLIS / 10, () -> FormatLevel.NEWEST);
+    Drive drive =
+        new Drive(
+            world, "v1", process, new Disk(world, "v1"), MILLIS / 10, () -> FormatLevel.NEWEST);
     store = new SimVoterStore(drive);
     log = new SimLog(drive, 1_000, _ -> {}, _ -> {});
     List<Peer> voters = List.of(peer("v1"), peer("v2"), peer("v3"));

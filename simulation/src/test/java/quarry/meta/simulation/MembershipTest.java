@@ -1,9 +1,5 @@
 package quarry.meta.simulation;
 
-import quarry.meta.consensus.wire.Member;
-import quarry.meta.simulation.cluster.Setup;
-import quarry.meta.protocol.FormatLevel;
-import quarry.meta.simulation.disk.DiskImage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.status;
 import static quarry.meta.simulation.world.World.MILLIS;
@@ -13,7 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.Verdict.Outcome;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.disk.DiskImage;
 
 /** Adding and removing voters. */
 class MembershipTest {

@@ -1,6 +1,5 @@
 package quarry.meta.simulation;
 
-import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
@@ -15,6 +14,7 @@ import java.util.function.Function;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;

@@ -1,6 +1,5 @@
 package quarry.meta.storage;
 
-import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
 

@@ -94,7 +94,8 @@ public final class ReplicaStorage implements AutoCloseable {
     try {
       this.folder = keep(new DataFolder(disk, options));
       folder.claim();
-      this.voterStore = options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
+      this.voterStore =
+          options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);
       this.log = openLog(disk, options, host);
       this.snapshots =
@@ -157,7 +158,10 @@ public final class ReplicaStorage implements AutoCloseable {
 
   private static StartMark openMark(Disk disk, StorageOptions options) throws IOException {
     return new StartMark(
-        disk, options.markFolder(), StorageOptions.markName(options.clusterId(), options.nodeId()), options.folder());
+        disk,
+        options.markFolder(),
+        StorageOptions.markName(options.clusterId(), options.nodeId()),
+        options.folder());
   }
 
   private FileVoterStore openVoter(Disk disk, StartMark mark, Host host) throws IOException {
@@ -178,7 +182,8 @@ public final class ReplicaStorage implements AutoCloseable {
 
   private FileLog openLog(Disk disk, StorageOptions options, Host host) throws IOException {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
-    FileLog.Host logHost = new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
+    FileLog.Host logHost =
+        new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
     return openPart(
         DataFolder.LOG,
         () -> new FileLog(folder.path(DataFolder.LOG), state.openedAt(), options.log(), logHost),

@@ -1,8 +1,5 @@
 package quarry.meta.storage;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import quarry.meta.protocol.FormatLevel;
-import quarry.meta.consensus.wire.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +13,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.VoterState;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
 

@@ -14,7 +14,8 @@ import quarry.meta.consensus.wire.ProbeReply;
 
 /**
  * A voter's side of a check. It answers the newest probe of each asker, and on taking the lead or
- * being verified answers them all again, so that checks parked by an election finish without waiting for a retry.
+ * being verified answers them all again, so that checks parked by an election finish without
+ * waiting for a retry.
  */
 final class ProbeResponder {
   /** Far more than the voters and their children. The asker heard from longest ago is forgotten. */

@@ -1,10 +1,10 @@
 package quarry.meta.consensus.raft;
 
-import java.util.function.Function;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
@@ -56,7 +56,8 @@ final class Followers {
 
   /** The standing of a member, the leader included, if it has the log on disk up to an index. */
   @Nullable Standing standingIfStored(String id, long index) {
-    return standingIf(id, voter.log().durableIndex() >= index, link -> link.durableIndex() >= index);
+    return standingIf(
+        id, voter.log().durableIndex() >= index, link -> link.durableIndex() >= index);
   }
 
   /** Whether a member has been silent for so long that it is not worth waiting for. */

@@ -1,11 +1,11 @@
 package quarry.meta.consensus.raft;
 
-import quarry.meta.protocol.FormatLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.FormatLevel;
 
 /** Look-ups and edits on the immutable {@link Membership} message. */
 public final class Members {

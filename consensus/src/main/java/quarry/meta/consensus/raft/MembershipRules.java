@@ -58,9 +58,9 @@ final class MembershipRules {
    * Makes a joining member a voter.
    *
    * <p>A candidate that missed this would call a roll without the new voter. It is stopped by the
-   * witnesses, who hold an entry that it lacks, so they must outnumber the disks that may be harmed:
-   * now, and after every later promotion. Once the cluster outgrows the witnesses of an earlier
-   * one, their configurations must remember it for them.
+   * witnesses, who hold an entry that it lacks, so they must outnumber the disks that may be
+   * harmed: now, and after every later promotion. Once the cluster outgrows the witnesses of an
+   * earlier one, their configurations must remember it for them.
    *
    * @param witnesses the voters that have stored this membership and the leader's barrier
    */

@@ -42,7 +42,8 @@ public record RaftOptions(
     }
   }
 
-  public static RaftOptions defaults(Peer self, List<Peer> startupVoters, int votersAdded, boolean trustDisk) {
+  public static RaftOptions defaults(
+      Peer self, List<Peer> startupVoters, int votersAdded, boolean trustDisk) {
     return new RaftOptions(
         self,
         startupVoters,

@@ -132,8 +132,8 @@ final class Replicator {
   }
 
   /**
-   * Accepts a different run only in answer to a message sent after the present one was first
-   * heard. That proves it the later run, so a delayed reply cannot bring back an earlier one.
+   * Accepts a different run only in answer to a message sent after the present one was first heard.
+   * That proves it the later run, so a delayed reply cannot bring back an earlier one.
    */
   private boolean recognise(Standing sender, long answeredSerial) {
     if (standing != null && RollCall.isSameRun(standing, sender)) {

@@ -1,12 +1,12 @@
 package quarry.meta.consensus.raft;
 
-/**
- * A leader's answer to an operator's request. Every request may be repeated.
- */
+/** A leader's answer to an operator's request. Every request may be repeated. */
 public record Verdict(Outcome outcome, String message) {
   /** What became of the request. Only an accepted or a pending one has any effect. */
   public enum Outcome {
-    /** A change of membership is committed. Any other has begun, and its end shows in the status. */
+    /**
+     * A change of membership is committed. Any other has begun, and its end shows in the status.
+     */
     ACCEPTED,
     /** Logged, but it may yet be lost. Ask again to learn when it is committed. */
     PENDING,

@@ -1,6 +1,5 @@
 package quarry.meta.consensus.raft;
 
-import quarry.meta.consensus.wire.Membership;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.VoterState;
 
@@ -165,13 +165,15 @@ final class VoterRecord {
 
   private void publishStanding() {
     standing =
-        withConfiguration(Standing.newBuilder()
-            .setRunId(runId)
-            .setStartId(state.getStartId())
-            .setVerified(state.getVerified())
-            .setLost(state.getLost())
-            .addAllVouchedStartIds(state.getVerified() ? state.getFormerStartIdsList() : List.of())
-            .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));
+        withConfiguration(
+            Standing.newBuilder()
+                .setRunId(runId)
+                .setStartId(state.getStartId())
+                .setVerified(state.getVerified())
+                .setLost(state.getLost())
+                .addAllVouchedStartIds(
+                    state.getVerified() ? state.getFormerStartIdsList() : List.of())
+                .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));
   }
 
   private Standing withConfiguration(Standing.Builder builder) {

@@ -1,9 +1,9 @@
 package quarry.meta.server.status;
 
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
@@ -128,7 +128,11 @@ public final class ControlRequests implements RequestHandler {
 
   private Reply reply(Verdict verdict) {
     return switch (verdict.outcome()) {
-      case ACCEPTED -> Reply.newBuilder().setIndex(reporter.appliedIndex()).setMessage(verdict.message()).build();
+      case ACCEPTED ->
+          Reply.newBuilder()
+              .setIndex(reporter.appliedIndex())
+              .setMessage(verdict.message())
+              .build();
       case PENDING -> IN_DOUBT;
       case NOT_LEADER -> notLeader();
       case BUSY -> Replies.unavailable(verdict.message());

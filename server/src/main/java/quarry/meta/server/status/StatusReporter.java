@@ -1,7 +1,6 @@
 package quarry.meta.server.status;
 
 import java.util.HexFormat;
-import quarry.meta.consensus.raft.Members;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.Members;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;

@@ -1,12 +1,12 @@
 package quarry.meta.simulation.check;
 
-import quarry.meta.consensus.raft.Members;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.raft.Members;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;

@@ -55,7 +55,14 @@ public final class Node {
     World world = cluster.world();
     Setup setup = cluster.setup();
     process = new SimProcess(world, machine.clock());
-    Drive drive = new Drive(world, machine.id(), process, machine.disk(), setup.syncNanos(), cluster::requiredLevel);
+    Drive drive =
+        new Drive(
+            world,
+            machine.id(),
+            process,
+            machine.disk(),
+            setup.syncNanos(),
+            cluster::requiredLevel);
     voterStore = new SimVoterStore(drive);
     log =
         new SimLog(

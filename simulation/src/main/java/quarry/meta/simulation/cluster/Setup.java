@@ -114,6 +114,13 @@ public record Setup(
   }
 
   RaftOptions raft(Peer self, Configuration configuration, boolean trustDisk) {
-    return new RaftOptions(self, configuration.voters(), configuration.votersAdded(), trustDisk, heartbeatNanos, batchBytes, 4 * batchBytes);
+    return new RaftOptions(
+        self,
+        configuration.voters(),
+        configuration.votersAdded(),
+        trustDisk,
+        heartbeatNanos,
+        batchBytes,
+        4 * batchBytes);
   }
 }

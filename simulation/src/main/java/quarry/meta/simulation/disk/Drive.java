@@ -13,7 +13,13 @@ import quarry.meta.simulation.world.World;
  * @param syncNanos the mean time of a durable write
  * @param requiredLevel the format level that the folder may use
  */
-public record Drive(World world, String owner, SimProcess process, Disk disk, long syncNanos, IntSupplier requiredLevel) {
+public record Drive(
+    World world,
+    String owner,
+    SimProcess process,
+    Disk disk,
+    long syncNanos,
+    IntSupplier requiredLevel) {
 
   /** A queue whose jobs take about this share of a sync, and now and then ten times as long. */
   WorkQueue queue(double share) {

@@ -1,9 +1,9 @@
 package quarry.meta.simulation.disk;
 
-import quarry.meta.consensus.Recovery;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 

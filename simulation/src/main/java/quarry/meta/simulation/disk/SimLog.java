@@ -1,6 +1,5 @@
 package quarry.meta.simulation.disk;
 
-import quarry.meta.protocol.FormatLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.WorkQueue;
 

@@ -69,8 +69,7 @@ final class DiskFaults {
       case TORN_COPY ->
           forgot =
               disk.restore(
-                  DiskImage.mix(
-                      anyVersion(machine), anyVersion(machine), anyVersion(machine)));
+                  DiskImage.mix(anyVersion(machine), anyVersion(machine), anyVersion(machine)));
       default -> {
         Copy copy = anyCopy(machine);
         forgot = disk.restore(copy.image());
@@ -105,7 +104,9 @@ final class DiskFaults {
     }
     Disk.LeftBehind left = machine.disk().moveTo(earlier == null ? null : earlier.folder());
     move = new Move(machine, left, machine.configuration());
-    cluster.world().hit(earlier == null ? Probe.FOLDER_MOVED : Probe.FOLDER_RETURNED_TO, machine.id());
+    cluster
+        .world()
+        .hit(earlier == null ? Probe.FOLDER_MOVED : Probe.FOLDER_RETURNED_TO, machine.id());
     if (earlier != null) {
       restoreConfiguration(machine, earlier.configuration());
       assumptions.onHarm(machine, true, false);

@@ -1,15 +1,15 @@
 package quarry.meta.simulation.fault;
 
-import quarry.meta.simulation.cluster.Configuration;
-import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.raft.Verdict;
-import quarry.meta.protocol.FormatLevel;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Node;
 import quarry.meta.simulation.world.Probe;

@@ -1,6 +1,5 @@
 package quarry.meta.simulation.scale;
 
-import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +18,7 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.Drive;
 import quarry.meta.simulation.disk.SimLog;
@@ -71,7 +71,13 @@ final class ModelNode implements ReplicaEvents {
     this.process = new SimProcess(world, clock, WAKE_NANOS);
     this.state = new ModelState(world, process, this::chargeOtherThread);
     Drive drive =
-        new Drive(world, peer.id(), process, new Disk(world, peer.id()), Model.SYNC_NANOS, () -> FormatLevel.NEWEST);
+        new Drive(
+            world,
+            peer.id(),
+            process,
+            new Disk(world, peer.id()),
+            Model.SYNC_NANOS,
+            () -> FormatLevel.NEWEST);
     Log log = new SimLog(drive, CACHED_ENTRIES, _ -> {}, _ -> {});
     Host host = new Host(clock, world.dice().fork(), this::send, log, state, state, this);
     this.replica =

@@ -1,7 +1,5 @@
 package quarry.meta.storage.log;
 
-import quarry.meta.protocol.FormatLevel;
-import java.util.function.IntSupplier;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,10 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.Worker;
@@ -61,7 +61,12 @@ public final class FileLog implements Log, AutoCloseable {
    * @param onFailure told of a failed write, sync or read, on any thread
    * @param formatLevel what the folder may use; asked on any thread
    */
-  public record Host(Disk disk, Executor core, Counters counters, Consumer<Throwable> onFailure, IntSupplier formatLevel) {}
+  public record Host(
+      Disk disk,
+      Executor core,
+      Counters counters,
+      Consumer<Throwable> onFailure,
+      IntSupplier formatLevel) {}
 
   /** Creates an empty log. */
   public static void create(Disk disk, Path folder) throws IOException {

@@ -1,6 +1,5 @@
 package quarry.meta.storage.log;
 
-import quarry.meta.consensus.Recovery;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;

@@ -10,7 +10,6 @@ import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.Worker;
-import quarry.meta.storage.format.Mark;
 import quarry.meta.storage.format.VoterRecord;
 import quarry.meta.storage.log.FileLog;
 

@@ -1,14 +1,10 @@
 package quarry.meta.storage.state;
 
-import quarry.meta.consensus.VoterStore;
-import quarry.meta.consensus.Recovery;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import com.dynatrace.hash4j.hashing.Hashing;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Recovery;
+import quarry.meta.consensus.VoterStore;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;

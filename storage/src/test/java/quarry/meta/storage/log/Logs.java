@@ -1,6 +1,5 @@
 package quarry.meta.storage.log;
 
-import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -28,7 +28,9 @@ public final class Logs {
 
   static FileLog open(Path folder, LogOptions options, Disk disk, Consumer<Throwable> onFailure)
       throws IOException {
-    var host = new FileLog.Host(disk, Runnable::run, FileLog.Counters.IGNORED, onFailure, () -> FormatLevel.NEWEST);
+    var host =
+        new FileLog.Host(
+            disk, Runnable::run, FileLog.Counters.IGNORED, onFailure, () -> FormatLevel.NEWEST);
     return new FileLog(folder, Long.MAX_VALUE, options, host);
   }
 
