@@ -96,6 +96,17 @@ class StatusPageTest extends JsonFixture {
   }
 
   @Test
+  void listenersThatHaveGoneAreNotTakenForHealth() {
+    NodeStatus.Builder status = cluster(0);
+    open(status, "No listener is serving");
+
+    status.addMissingListenersBuilder().setId("listener-1").setAddress("l1.example:7100");
+    show(status, "1 listener is missing");
+    assertThat(text("#verdict")).doesNotContain("healthy");
+    assertThat(text("#figures")).containsPattern("Listeners serving\\s+0 of 1");
+  }
+
+  @Test
   void reportsThatFormACycleAreStillDrawnOnce() {
     NodeStatus.Builder status = cluster(3);
     status.getListenersBuilder(0).setParent("listener-2");
@@ -119,7 +130,7 @@ class StatusPageTest extends JsonFixture {
   @Test
   void asksForATokenWhenItNeedsOne() {
     credentials.openOnLoopback = false;
-    open(cluster(0), "valid token");
+    open(cluster(1), "valid token");
     browser.findElement(By.id("token")).sendKeys("reader", Keys.ENTER);
     awaitVerdict("healthy");
     assertThat(browser.getCurrentUrl()).doesNotContain("reader");

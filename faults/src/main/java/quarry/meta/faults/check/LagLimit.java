@@ -32,7 +32,7 @@ final class LagLimit extends Checker {
     }
     Call call = read.call();
     Freshness.Mode mode = read.freshness().mode();
-    if (call.answered() && (mode == Freshness.Mode.STALE || mode == Freshness.Mode.CURSOR)) {
+    if (call.answered() && mode == Freshness.Mode.STALE) {
       long due = facts.frontier.before(call.startUs() - facts.lagLimitUs);
       require(call.index() >= due, "index %d was older than the lag limit: %s", due, read);
     }

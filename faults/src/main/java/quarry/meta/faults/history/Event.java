@@ -53,7 +53,7 @@ public sealed interface Event {
   record Changes(Call call, long after, long last, List<Change> changes) implements Read {
     @Override
     public Freshness freshness() {
-      return Freshness.AT_CURSOR;
+      return Freshness.DEFAULT;
     }
   }
 

@@ -7,14 +7,12 @@ package quarry.meta.faults.history;
  */
 public record Freshness(Mode mode, long value) {
   public static final Freshness DEFAULT = new Freshness(Mode.DEFAULT, 0);
-  public static final Freshness AT_CURSOR = new Freshness(Mode.CURSOR, 0);
 
   /** The ways to ask. */
   public enum Mode {
     DEFAULT,
     STALE,
-    PINNED,
-    CURSOR
+    PINNED
   }
 
   public static Freshness staleBy(long boundMs) {

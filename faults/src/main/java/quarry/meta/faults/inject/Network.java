@@ -17,14 +17,14 @@ import quarry.meta.protocol.Addresses;
  * A loopback proxy in front of each node. A cut holds bytes back rather than drop them, as TCP
  * does, so healing either delivers them late or breaks their connections. Thread-safe.
  */
-final class Network implements AutoCloseable {
+public final class Network implements AutoCloseable {
   /** The name of every caller that is not a node. */
-  static final String CLIENTS = "clients";
+  public static final String CLIENTS = "clients";
 
   private static final Duration POLL = Duration.ofMillis(5);
 
   /** What befalls the bytes that go from one name to another. Compared by identity. */
-  static final class Rule {
+  public static final class Rule {
     private final BiPredicate<String, String> covers;
     private final Duration delay;
 
@@ -40,7 +40,7 @@ final class Network implements AutoCloseable {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
   /** Opens a node's proxy, and returns its address. */
-  String proxy(String nodeId, String address) {
+  public String proxy(String nodeId, String address) {
     try {
       ServerSocket port = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
       ports.add(port);
@@ -52,7 +52,7 @@ final class Network implements AutoCloseable {
   }
 
   /** No byte that is sent after this returns gets through. */
-  Rule cut(BiPredicate<String, String> covers) {
+  public Rule cut(BiPredicate<String, String> covers) {
     Rule rule = new Rule(covers, Duration.ZERO);
     cuts.add(rule);
     return rule;
@@ -70,7 +70,7 @@ final class Network implements AutoCloseable {
     connections.stream().filter(each -> each.joins(rule.covers)).forEach(Connection::close);
   }
 
-  void heal(Rule rule) {
+  public void heal(Rule rule) {
     cuts.remove(rule);
     delays.remove(rule);
   }

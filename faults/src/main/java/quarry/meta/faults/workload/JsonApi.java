@@ -78,10 +78,19 @@ final class JsonApi implements Api {
     return indexed(reply, new Page(new Listed(items(reply), prefixes, !next.isEmpty()), next));
   }
 
+  /** Makes any read, and returns the index of its answer. */
+  long send(String operation, Map<String, Object> fields, Freshness freshness) {
+    return post(operation, new HashMap<>(fields), freshness).path("index").asLong();
+  }
+
   private JsonNode post(
       String operation, String bucket, Map<String, Object> fields, Freshness freshness) {
     Map<String, Object> request = new HashMap<>(fields);
     request.put("bucket", bucket);
+    return post(operation, request, freshness);
+  }
+
+  private JsonNode post(String operation, Map<String, Object> request, Freshness freshness) {
     if (freshness.mode() == Freshness.Mode.STALE) {
       request.put("maxStalenessMs", freshness.value());
       request.put("minIndex", seen);

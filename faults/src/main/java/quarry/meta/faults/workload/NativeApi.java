@@ -13,6 +13,7 @@ import quarry.meta.client.Lookup;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Receipt;
 import quarry.meta.client.Session;
 import quarry.meta.faults.history.Freshness;
@@ -20,6 +21,9 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Listed;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** The Java client, which keeps the session's index and retries by itself. */
 final class NativeApi implements Api {
@@ -69,6 +73,18 @@ final class NativeApi implements Api {
   @Override
   public Indexed<Page> list(Query query, String token, Freshness freshness) {
     return page(reads(freshness).list(query(query, token)));
+  }
+
+  /** Makes any read in wire form, and returns the index of its answer. */
+  long send(Request.Builder request, Freshness freshness) {
+    if (freshness.mode() == Freshness.Mode.STALE) {
+      request.setMaxStalenessMs((int) freshness.value()).setMinIndex(session.index());
+    }
+    Reply reply = reads.async().send(request.build()).join();
+    if (reply.getError() != ErrorCode.OK) {
+      throw QuarryException.of(reply);
+    }
+    return reply.getIndex();
   }
 
   Session reads(Freshness freshness) {

@@ -216,6 +216,13 @@ public final class Workload implements AutoCloseable {
   private void startProbers(Target.Node node) {
     traffic.start(worker(session(direct, PROBE_TIMEOUT), 0, List.of(node)), PROBE_PERIOD);
     traffic.start(prober(keyspace, node), PROBE_PERIOD);
+    String bucket = buckets.getFirst();
+    NativeApi wire = session(direct, PROBE_TIMEOUT);
+    JsonApi http = new JsonApi(json, PROBE_TIMEOUT);
+    traffic.start(
+        Tour.of(callerAt(node, wire), wire, bucket, witness, random.split()), PROBE_PERIOD);
+    traffic.start(
+        Tour.of(callerAt(node, http), http, bucket, witness, random.split()), PROBE_PERIOD);
   }
 
   private void startWide(WideKeyspace keys) throws InterruptedException {
@@ -239,9 +246,13 @@ public final class Workload implements AutoCloseable {
 
   private Prober prober(Keyspace keys, Target.Node node) {
     NativeApi api = session(direct, PROBE_TIMEOUT);
+    return new Prober(callerAt(node, api), api, keys, changes, witness.cursor(), random.split());
+  }
+
+  private Caller callerAt(Target.Node node, Api api) {
     Caller caller = caller(api);
     caller.readFrom(node);
-    return new Prober(caller, api, keys, changes, witness.cursor(), random.split());
+    return caller;
   }
 
   private Worker worker(Api api, int writePercent, List<Target.Node> nodes) {

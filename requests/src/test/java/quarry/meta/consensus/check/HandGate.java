@@ -12,9 +12,16 @@ public final class HandGate implements Clock {
 
   /** Starts a check, and confirms it at an index. */
   public void check(long index) {
+    startCheck(index).run();
+  }
+
+  /** Starts a check, and returns the step that confirms it at an index. */
+  public Runnable startCheck(long index) {
     CheckStart start = gate.startCheck();
-    gate.applied(index);
-    gate.confirm(start);
+    return () -> {
+      gate.applied(index);
+      gate.confirm(start);
+    };
   }
 
   public void identify(long historyId) {

@@ -1,0 +1,245 @@
+package quarry.meta.acceptance;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import quarry.meta.acceptance.ReadSite.Ask;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.Session;
+import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.wire.Request;
+import software.amazon.awssdk.awscore.AwsResponse;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Every read on every interface. {@link FreshnessTest} holds each row to the promises, and fails
+ * for an operation that has neither a row nor a place in {@link #NOT_READS}.
+ */
+final class ReadTable {
+  static final String BUCKET = "fresh";
+  static final String KEY = "key";
+
+  enum Way {
+    NATIVE,
+    JSON,
+    JAVA,
+    S3,
+    COMMAND
+  }
+
+  /** Which freshness a read can be asked for. */
+  enum Kind {
+    ALWAYS_DEFAULT,
+    DEFAULT_OR_STALE,
+    /** Likewise, and it can name the index that its session has seen. */
+    IN_SESSION,
+    PINNED,
+    PINNED_IN_SESSION
+  }
+
+  record Row(Way way, String operation, Kind kind, BiFunction<ReadSite, Ask, OptionalLong> read) {
+    boolean isPinned() {
+      return kind == Kind.PINNED || kind == Kind.PINNED_IN_SESSION;
+    }
+
+    @Override
+    public String toString() {
+      return way + " " + operation + (isPinned() ? " at a pin" : "");
+    }
+  }
+
+  /** Operations that write, describe a node or the caller, or read no node's copy. */
+  static final Map<Way, Set<String>> NOT_READS =
+      Map.of(
+          Way.NATIVE,
+          words("WRITE GET_STATUS DISCOVER ADMIN OPERATION_NOT_SET"),
+          Way.JSON,
+          words(
+              "create-bucket delete-bucket put delete rename batch add-voter remove-voter"
+                  + " transfer-leader"),
+          Way.JAVA,
+          words(
+              "createBucket deleteBucket put delete rename renameIfAbsent batch admin async at"
+                  + " withMaxStaleness withTimeout withoutRetries index cursor send"
+                  + " Snapshot.index Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges"
+                  + " Snapshot.close"),
+          Way.S3,
+          words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
+          Way.COMMAND,
+          words(
+              "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
+                  + " credentials restore ledgerview"));
+
+  final List<Row> rows = new ArrayList<>();
+
+  ReadTable() {
+    addNative();
+    addJson();
+    addJava();
+    addS3();
+    command("stat " + BUCKET + "/" + KEY, Kind.DEFAULT_OR_STALE);
+    command("stat " + BUCKET + "/missing", Kind.DEFAULT_OR_STALE);
+    command("ls", Kind.DEFAULT_OR_STALE);
+    command("ls " + BUCKET, Kind.DEFAULT_OR_STALE);
+    command("ls " + BUCKET + " --pinned", Kind.DEFAULT_OR_STALE);
+    command("watch --limit 0", Kind.ALWAYS_DEFAULT);
+    command("export FILE", Kind.ALWAYS_DEFAULT);
+    command("backup FILE", Kind.ALWAYS_DEFAULT);
+  }
+
+  private void addNative() {
+    ByteString key = ByteString.copyFromUtf8(KEY);
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatBuilder().setBucket(BUCKET).setKey(key));
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatBuilder().setBucket(BUCKET).setKey(key.concat(key)));
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatManyBuilder().setBucket(BUCKET).addKeys(key));
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatBucketBuilder().setBucket(BUCKET));
+    wire(Kind.IN_SESSION, (r, _) -> r.getListObjectsBuilder().setBucket(BUCKET));
+    wire(Kind.IN_SESSION, (r, _) -> r.getListBucketsBuilder());
+    wire(Kind.IN_SESSION, (r, _) -> r.getOpenPinBuilder().setLeaseMs(1));
+    wire(Kind.IN_SESSION, (r, _) -> r.getClosePinBuilder().setPinId(1));
+    wire(Kind.IN_SESSION, (r, _) -> r.getScanBuilder());
+    wire(Kind.IN_SESSION, (r, _) -> r.getReadChangesBuilder().setAfterIndex(1));
+    wire(Kind.IN_SESSION, (r, _) -> r.getReadIndexBuilder());
+    Kind pinned = Kind.PINNED_IN_SESSION;
+    wire(pinned, (r, pin) -> r.getListObjectsBuilder().setBucket(BUCKET).setPinId(pin));
+    wire(pinned, (r, pin) -> r.getListBucketsBuilder().setPinId(pin));
+    wire(pinned, (r, pin) -> r.getScanBuilder().setPinId(pin));
+  }
+
+  private void addJson() {
+    json("stat", Map.of("bucket", BUCKET, "key", KEY));
+    json("stat", Map.of("bucket", BUCKET, "key", "missing"));
+    json("stat-many", Map.of("bucket", BUCKET, "keys", List.of(KEY)));
+    json("stat-bucket", Map.of("bucket", BUCKET));
+    json("list", Map.of("bucket", BUCKET));
+    json("list-buckets", Map.of());
+    json("read-index", Map.of());
+    json("open-pin", Map.of("leaseMs", 1));
+    json("close-pin", Map.of("pin", "0000000000000001"));
+    json("changes", Map.of("afterIndex", 1));
+    pinnedJson("list", pin -> Map.of("bucket", BUCKET, "pin", pin));
+    pinnedJson("list-buckets", pin -> Map.of("pin", pin));
+    pinnedJson("scan", pin -> Map.of("pin", pin));
+  }
+
+  /** A call that returns no index is judged by that of its session, which is new. */
+  private void addJava() {
+    ListQuery all = ListQuery.of(BUCKET);
+    java("stat", s -> s.stat(BUCKET, KEY).index());
+    java("stat", s -> s.stat(BUCKET, "missing").index());
+    java("statMany", s -> s.statMany(BUCKET, List.of(KEY)).index());
+    java("list", s -> s.list(all).index());
+    java("listAll", s -> s.listAll(all).iterator().next().index());
+    java("statBucket", s -> s.statBucket(BUCKET).isPresent() ? s.index() : 0);
+    java("statBucketWithIndex", s -> s.statBucketWithIndex(BUCKET).index());
+    java("listBuckets", s -> s.listBuckets("").isEmpty() ? 0 : s.index());
+    java("listBucketsWithIndex", s -> s.listBucketsWithIndex("").index());
+    java("readIndex", Session::readIndex);
+    java("snapshot", ReadTable::pinAndClose);
+    java("changesAfter", ReadTable::follow);
+    java("readChanges", ReadTable::readChanges);
+    snapshot("list", s -> s.list(all).index());
+    snapshot("listAll", s -> s.listAll(all).iterator().next().index());
+    snapshot("listBuckets", s -> s.listBuckets("").isEmpty() ? 0 : s.index());
+    // A scan's first page is a scanPage.
+    for (String name : List.of("scan", "scanPage")) {
+      snapshot(
+          name,
+          s ->
+              s.scan(s.ranges().getFirst(), false).iterator().next().getBucketsCount() * s.index());
+    }
+  }
+
+  private void addS3() {
+    s3("HeadObject", c -> c.headObject(r -> r.bucket(BUCKET).key(KEY)));
+    s3("HeadObject", c -> c.headObject(r -> r.bucket(BUCKET).key("missing")));
+    s3("GetObject", c -> c.getObjectAsBytes(r -> r.bucket(BUCKET).key(KEY)).response());
+    s3("ListObjects", c -> c.listObjects(r -> r.bucket(BUCKET)));
+    s3("ListObjectsV2", c -> c.listObjectsV2(r -> r.bucket(BUCKET)));
+    s3("ListObjectVersions", c -> c.listObjectVersions(r -> r.bucket(BUCKET)));
+    s3("GetBucketLocation", c -> c.getBucketLocation(r -> r.bucket(BUCKET)));
+    s3("GetBucketVersioning", c -> c.getBucketVersioning(r -> r.bucket(BUCKET)));
+    s3("HeadBucket", c -> c.headBucket(r -> r.bucket(BUCKET)));
+    s3("ListBuckets", S3Client::listBuckets);
+  }
+
+  private static long pinAndClose(Session session) {
+    try (Snapshot snapshot = session.snapshot()) {
+      return snapshot.index();
+    }
+  }
+
+  /** The session must have seen what its stream has. */
+  private static long follow(Session session) {
+    ChangeStream stream = session.changesAfter(session.cursor());
+    stream.next(Duration.ZERO);
+    return Math.min(session.index(), stream.cursor().index() + stream.lag());
+  }
+
+  private static long readChanges(Session session) {
+    try {
+      return session.async().readChanges(1, Duration.ZERO).join().index();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void wire(Kind kind, BiConsumer<Request.Builder, Long> operation) {
+    Function<Long, Request.Builder> request =
+        pin -> {
+          Request.Builder builder = Request.newBuilder();
+          operation.accept(builder, pin);
+          return builder;
+        };
+    String name = request.apply(0L).getOperationCase().name();
+    rows.add(new Row(Way.NATIVE, name, kind, (at, ask) -> at.wire(ask, request.apply(at.pinId))));
+  }
+
+  private void json(String name, Map<String, Object> fields) {
+    rows.add(new Row(Way.JSON, name, Kind.IN_SESSION, (at, ask) -> at.json(ask, name, fields)));
+  }
+
+  private void pinnedJson(String name, Function<String, Map<String, Object>> fields) {
+    rows.add(
+        new Row(
+            Way.JSON,
+            name,
+            Kind.PINNED_IN_SESSION,
+            (at, ask) -> at.json(ask, name, fields.apply(at.pinText()))));
+  }
+
+  private void java(String name, ToLongFunction<Session> read) {
+    rows.add(new Row(Way.JAVA, name, Kind.IN_SESSION, (at, ask) -> at.java(ask, read)));
+  }
+
+  private void snapshot(String name, ToLongFunction<Snapshot> read) {
+    rows.add(
+        new Row(
+            Way.JAVA,
+            "Snapshot." + name,
+            Kind.PINNED,
+            (at, ask) -> at.java(ask, _ -> read.applyAsLong(at.snapshot))));
+  }
+
+  private void s3(String name, Function<S3Client, AwsResponse> read) {
+    rows.add(new Row(Way.S3, name, Kind.ALWAYS_DEFAULT, (at, _) -> at.s3(read)));
+  }
+
+  private void command(String line, Kind kind) {
+    rows.add(new Row(Way.COMMAND, line.split(" ", 2)[0], kind, (at, ask) -> at.command(ask, line)));
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split(" "));
+  }
+}

@@ -1,0 +1,103 @@
+package quarry.meta.faults.workload;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import quarry.meta.client.Indexed;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Freshness;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Request.OperationCase;
+
+/**
+ * Makes every kind of read at one node in turn, for the index of its answer alone; other actors
+ * check contents. Native reads come from the schema, so a new one is made without being named here.
+ */
+final class Tour implements Actor {
+  private static final Set<OperationCase> NOT_READS =
+      Set.of(
+          OperationCase.WRITE,
+          OperationCase.GET_STATUS,
+          OperationCase.DISCOVER,
+          OperationCase.ADMIN,
+          OperationCase.OPERATION_NOT_SET);
+
+  /** Small pages, and pins that end at once. */
+  private static final Set<String> SET_TO_ONE = Set.of("max_keys", "max_bytes", "lease_ms");
+
+  private final Caller caller;
+  private final List<Function<Freshness, Long>> reads;
+  private final RandomGenerator random;
+  private int next;
+
+  private Tour(Caller caller, List<Function<Freshness, Long>> reads, RandomGenerator random) {
+    this.caller = caller;
+    this.reads = reads;
+    this.random = random;
+  }
+
+  /** All but stats, whose key may be missing, and which every worker makes. */
+  static Tour of(
+      Caller caller, NativeApi api, String bucket, Witness witness, RandomGenerator random) {
+    return new Tour(
+        caller,
+        Stream.of(OperationCase.values())
+            .filter(operation -> !NOT_READS.contains(operation))
+            .filter(operation -> operation != OperationCase.STAT)
+            .filter(operation -> operation != OperationCase.STAT_MANY)
+            .<Function<Freshness, Long>>map(
+                operation ->
+                    freshness -> api.send(request(operation, bucket, witness.cursor()), freshness))
+            .toList(),
+        random);
+  }
+
+  /** The JSON reads that workers do not make, less those that need a pin. */
+  static Tour of(
+      Caller caller, JsonApi api, String bucket, Witness witness, RandomGenerator random) {
+    return new Tour(
+        caller,
+        List.of(
+            freshness -> api.send("stat-bucket", Map.of("bucket", bucket), freshness),
+            freshness -> api.send("list-buckets", Map.of(), freshness),
+            freshness -> api.send("read-index", Map.of(), freshness),
+            freshness -> api.send("open-pin", Map.of("leaseMs", 1), freshness),
+            freshness -> api.send("close-pin", Map.of("pin", "0000000000000001"), freshness),
+            freshness ->
+                api.send(
+                    "changes", Map.of("afterIndex", witness.cursor(), "maxBytes", 1), freshness)),
+        random);
+  }
+
+  @Override
+  public void step() {
+    Function<Freshness, Long> read = reads.get(next);
+    next = (next + 1) % reads.size();
+    Freshness freshness = Worker.anyFreshness(random);
+    caller.record(
+        () -> new Indexed<>(read.apply(freshness), true),
+        false,
+        (call, _) -> new Event.Stat(call, freshness, "", List.of(), List.of()));
+  }
+
+  private static Request.Builder request(OperationCase operation, String bucket, long cursor) {
+    Request.Builder request = Request.newBuilder();
+    FieldDescriptor field = Request.getDescriptor().findFieldByNumber(operation.getNumber());
+    Message.Builder read = request.newBuilderForField(field);
+    for (FieldDescriptor part : field.getMessageType().getFields()) {
+      if (part.getName().equals("bucket")) {
+        read.setField(part, bucket);
+      } else if (part.getName().equals("after_index")) {
+        read.setField(part, cursor);
+      } else if (SET_TO_ONE.contains(part.getName())) {
+        read.setField(part, 1);
+      }
+    }
+    return request.setField(field, read.build());
+  }
+}

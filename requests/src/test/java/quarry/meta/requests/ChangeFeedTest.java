@@ -1,0 +1,132 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.CURSOR_AHEAD;
+import static quarry.meta.protocol.wire.ErrorCode.CURSOR_COMPACTED;
+import static quarry.meta.protocol.wire.ErrorCode.INTERNAL;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.LogCursor;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Request;
+
+class ChangeFeedTest extends ReadFixture {
+  @Test
+  void everyPageAndPinNamesItsPlaceInTheHistory() throws InvalidProtocolBufferException {
+    replica.identify(7);
+    log.add(Entry.Kind.BARRIER, ByteString.EMPTY); // Not applied, so perhaps not committed.
+    LogCursor end =
+        LogCursor.newBuilder()
+            .setClusterId("cluster")
+            .setHistoryId(7)
+            .setIndex(5)
+            .setHash(log.positionAt(5).getHash())
+            .build();
+
+    for (long after : new long[] {2, 5}) {
+      poll(after(after));
+      ChangePage page = ChangePage.parseFrom(take(OK).getBody());
+      assertThat(page.getCursor()).isEqualTo(end);
+      assertThat(page.getLastIndex()).isEqualTo(5);
+    }
+    read(Request.newBuilder().setMaxStalenessMs(1).setOpenPin(OpenPin.getDefaultInstance()));
+    assertThat(Pin.parseFrom(take(OK).getBody()).getCursor()).isEqualTo(end);
+  }
+
+  @Test
+  void aCursorWithAnotherHashIsRefusedEvenWithoutAHistoryId() {
+    poll(after(2).setAfterHash(log.positionAt(2).getHash()));
+    take(OK);
+    poll(after(2).setAfterHash(log.positionAt(3).getHash()));
+    take(WRONG_CLUSTER);
+  }
+
+  @Test
+  void aCursorBeyondThisNodeWaitsForACheckAndIsThenServedOrRefused() {
+    poll(after(6));
+    assertThat(replies).isEmpty();
+    check(6);
+    take(OK);
+
+    poll(after(7));
+    check(6);
+    take(CURSOR_AHEAD);
+  }
+
+  @Test
+  void entriesThatHaveLeftTheLogAreNeverSkipped() {
+    log.compact(3, 0);
+    poll(after(2));
+    take(CURSOR_COMPACTED);
+
+    log.cold = true;
+    poll(after(3));
+    log.compact(4, 0);
+    log.fetches.forEach(Runnable::run);
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void aPollWaitsForNewsButForASecondAtMost() {
+    poll(after(5).setWaitMs(-1));
+    assertThat(replies).isEmpty();
+    check(6);
+    assertThat(take(OK).getIndex()).isEqualTo(6);
+
+    poll(after(6).setWaitMs(-1));
+    replica.pass(Duration.ofSeconds(1));
+    changes.poll();
+    take(OK);
+  }
+
+  @Test
+  void aPollThatWaitsPastTheLagLimitIsRefused() {
+    poll(after(5).setWaitMs(1000));
+    passLagLimit();
+    changes.poll();
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void aPollWhoseDiskTakesPastTheLagLimitIsRefused() {
+    log.cold = true;
+    poll(after(2));
+    passLagLimit();
+    log.fetches.forEach(Runnable::run);
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void pastItsBoundTheFeedRefusesAtOnce() {
+    for (int i = 0; i <= ChangeFeed.MAX_WAITING; i++) {
+      poll(after(5).setWaitMs(1000));
+    }
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void anEntryThatCannotBeDecodedFailsItsPoll() {
+    log.add(Entry.Kind.DATA, ByteString.copyFromUtf8("nonsense"));
+    check(6);
+    poll(after(5));
+    take(INTERNAL);
+  }
+
+  private static ReadChanges.Builder after(long index) {
+    return ReadChanges.newBuilder().setAfterIndex(index);
+  }
+
+  private void poll(ReadChanges.Builder changes) {
+    read(Request.newBuilder().setMaxStalenessMs(60_000).setReadChanges(changes));
+  }
+}

@@ -1,0 +1,94 @@
+package quarry.meta.requests;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/** A log for reading. Once it is cold, its reads wait until a test ends them. */
+final class ListLog implements Log {
+  final List<Runnable> fetches = new ArrayList<>();
+  boolean cold;
+  private final List<Entry> entries = new ArrayList<>();
+  private long baseIndex;
+
+  void add(Entry.Kind kind, ByteString payload) {
+    append(Chain.next(last(), 1, kind, payload));
+  }
+
+  @Override
+  public Position base() {
+    return positionAt(baseIndex);
+  }
+
+  @Override
+  public Position last() {
+    return positionAt(entries.size());
+  }
+
+  @Override
+  public Position positionAt(long index) {
+    return index == 0
+        ? Position.getDefaultInstance()
+        : Chain.positionOf(entries.get((int) index - 1));
+  }
+
+  @Override
+  public void append(Entry entry) {
+    entries.add(entry);
+  }
+
+  @Override
+  public void compact(long upToIndex, long keepBytes) {
+    baseIndex = upToIndex;
+  }
+
+  @Override
+  public @Nullable List<Entry> recent(long from, long to, int maxBytes) {
+    return cold ? null : range(from, to);
+  }
+
+  @Override
+  public void fetch(long from, long to, int maxBytes, Consumer<List<Entry>> done) {
+    fetches.add(() -> done.accept(from <= baseIndex ? List.of() : range(from, to)));
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return false;
+  }
+
+  @Override
+  public long bytesUpTo(long index) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<Entry> membershipEntries() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void truncateAfter(long index) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void reset(Position base) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  private List<Entry> range(long from, long to) {
+    return List.copyOf(entries.subList((int) from - 1, (int) to));
+  }
+}

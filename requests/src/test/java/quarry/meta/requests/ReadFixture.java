@@ -1,0 +1,70 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.check.HandGate;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** A read path on a replica that is serving at index 5, and whose pins are all at index 3. */
+abstract class ReadFixture {
+  static final long PIN_INDEX = 3;
+
+  final HandGate replica = new HandGate();
+  final HandLoop loop = new HandLoop();
+  final ListLog log = new ListLog();
+  final ChangeFeed changes =
+      new ChangeFeed("cluster", Runnable::run, Runnable::run, replica, log, replica.gate);
+  final List<Reply> replies = new ArrayList<>();
+  int checksRequested;
+
+  private final ReadPath path =
+      new ReadPath(
+          loop,
+          replica.gate,
+          () -> checksRequested++,
+          this::answerFromStore,
+          changes,
+          new RequestCounters());
+
+  ReadFixture() {
+    check(5);
+  }
+
+  void read(Request.Builder request) {
+    path.read(request.build(), replies::add);
+    changes.poll();
+  }
+
+  /** Confirms a new check at an index, as the core thread would. */
+  final void check(long index) {
+    while (log.last().getIndex() < index) {
+      log.add(Entry.Kind.BARRIER, ByteString.EMPTY);
+    }
+    replica.check(index);
+    path.wake();
+    changes.poll();
+  }
+
+  void passLagLimit() {
+    replica.pass(HandGate.MAX_LAG.plusMillis(1));
+  }
+
+  /** Takes the only reply so far, which must have the given outcome. */
+  Reply take(ErrorCode outcome) {
+    assertThat(replies).extracting(Reply::getError).containsExactly(outcome);
+    return replies.removeFirst();
+  }
+
+  private void answerFromStore(Read read) {
+    boolean pinned = Pins.idIn(read.request()) != 0;
+    read.done().accept(Replies.ok(pinned ? PIN_INDEX : replica.gate.appliedIndex()));
+  }
+}

@@ -1,0 +1,161 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static quarry.meta.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.protocol.wire.ListBuckets;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Request.OperationCase;
+import quarry.meta.protocol.wire.Scan;
+
+/** Every operation in the schema is tried as a read, so a new one is covered when it is added. */
+class ReadPathTest extends ReadFixture {
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void aDefaultReadWaitsForACheckThatStartsAfterIt(OperationCase operation) {
+    read(request(operation));
+    assertThat(replies).isEmpty();
+    assertThat(checksRequested).isOne();
+
+    check(6);
+    assertThat(take(OK).getIndex()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void aStaleReadKeepsToItsBoundAndItsSession(OperationCase operation) {
+    replica.pass(Duration.ofMillis(100));
+    read(request(operation).setMaxStalenessMs(100).setMinIndex(5));
+    assertThat(take(OK).getIndex()).isEqualTo(5);
+
+    read(request(operation).setMaxStalenessMs(99));
+    read(request(operation).setMaxStalenessMs(100).setMinIndex(6));
+    read(request(operation).setMaxStalenessMs(100).setMinIndex(7));
+    assertThat(replies).isEmpty();
+    check(6);
+    assertThat(replies)
+        .extracting(Reply::getError, Reply::getIndex)
+        .containsExactlyInAnyOrder(tuple(OK, 6L), tuple(OK, 6L), tuple(UNAVAILABLE, 0L));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void pastTheLagLimitNoBoundIsEnough(OperationCase operation) {
+    passLagLimit();
+    read(request(operation).setMaxStalenessMs(-1));
+    take(UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("pinned")
+  void aPinnedReadNeedsNoCheckButKeepsToItsSessionAndTheLagLimit(Request.Builder pinned) {
+    read(pinned.setMinIndex(PIN_INDEX));
+    assertThat(take(OK).getIndex()).isEqualTo(PIN_INDEX);
+
+    read(pinned.setMinIndex(PIN_INDEX + 1));
+    assertThat(take(INVALID_ARGUMENT).getMessage()).contains("the pin is at index 3");
+
+    passLagLimit();
+    read(pinned.clearMinIndex());
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void aParkedReadIsRefusedInTimeThoughTheCoreThreadIsStuck() {
+    read(request(OperationCase.STAT));
+    loop.fireTimers();
+    assertThat(replies).isEmpty();
+
+    passLagLimit();
+    loop.fireTimers();
+    take(UNAVAILABLE);
+  }
+
+  @Test
+  void aReadThatArrivesDuringACheckIsNotReleasedWithThoseBeforeIt() {
+    read(request(OperationCase.STAT));
+    Runnable confirm = replica.startCheck(5);
+    read(request(OperationCase.STAT));
+
+    confirm.run();
+    loop.fireTimers();
+    take(OK);
+    check(6);
+    assertThat(take(OK).getIndex()).isEqualTo(6);
+  }
+
+  @Test
+  void pastItsBoundTheQueueRefusesAtOnce() {
+    for (int i = 0; i <= ParkedReads.MAX_PARKED; i++) {
+      read(request(OperationCase.STAT));
+    }
+    take(UNAVAILABLE);
+
+    check(6);
+    assertThat(replies).hasSize(ParkedReads.MAX_PARKED);
+    assertThat(checksRequested).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void anotherHistoryIsRefusedOnceACheckHasShownThatThisNodeIsCurrent(OperationCase operation) {
+    read(request(operation).setMaxStalenessMs(100).setHistoryId(7));
+    read(request(operation).setMaxStalenessMs(100).setHistoryId(8));
+    assertThat(replies).isEmpty();
+
+    replica.identify(7);
+    check(6);
+    assertThat(replies).extracting(Reply::getError).containsExactlyInAnyOrder(OK, WRONG_CLUSTER);
+  }
+
+  @Test
+  void onlyACallerThatAsksIsToldTheHistory() {
+    replica.identify(7);
+    Request.Builder stat = request(OperationCase.STAT).setMaxStalenessMs(100);
+    read(stat);
+    read(stat.setHistoryId(0));
+    read(stat.setHistoryId(7));
+
+    assertThat(replies).extracting(Reply::getHistoryId).containsExactly(0L, 7L, 0L);
+  }
+
+  @Test
+  void aWriteForAnotherHistoryIsRefusedForGoodOnlyByANodeThatIsCurrent() {
+    Request write = request(OperationCase.WRITE).setHistoryId(7).build();
+    assertThat(Histories.objectionToWrite(write, replica.gate))
+        .returns(UNAVAILABLE, Reply::getError);
+    replica.identify(7);
+    assertThat(Histories.objectionToWrite(write, replica.gate)).isNull();
+    replica.identify(8);
+    assertThat(Histories.objectionToWrite(write, replica.gate)).isEqualTo(Histories.OTHER);
+    passLagLimit();
+    assertThat(Histories.objectionToWrite(write, replica.gate))
+        .returns(UNAVAILABLE, Reply::getError);
+  }
+
+  static Stream<Request.Builder> pinned() {
+    return Stream.of(
+        Request.newBuilder().setListObjects(ListObjects.newBuilder().setPinId(1)),
+        Request.newBuilder().setListBuckets(ListBuckets.newBuilder().setPinId(1)),
+        Request.newBuilder().setScan(Scan.newBuilder().setPinId(1)));
+  }
+
+  private static Request.Builder request(OperationCase operation) {
+    Request.Builder request = Request.newBuilder();
+    FieldDescriptor field = Request.getDescriptor().findFieldByNumber(operation.getNumber());
+    return request.setField(field, request.newBuilderForField(field).build());
+  }
+}
