@@ -3,53 +3,96 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.server.backup.BackupInfo;
+import quarry.meta.server.backup.BackupSource;
 import quarry.meta.server.backup.BackupWriter;
+import quarry.meta.server.backup.PinnedSource;
+import quarry.meta.server.backup.Survivor;
 
 @Command(
-    description = "Copy the namespace, at one log index, from a listener into a checksummed file.")
-final class BackupCommand extends ClientCommand {
-  @Parameters(paramLabel = "FILE", description = "Must not exist yet.")
-  private Path file;
+    sortOptions = false,
+    description =
+        "Copy the namespace, at one log index, from a listener or a stopped node's folder into a"
+            + " checksummed file.")
+final class BackupCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @Parameters(paramLabel = "FILE", arity = "0..1", description = "Must not exist yet.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Read a stopped voter's or listener's folder, with no cluster, and change nothing there.")
+  private @Nullable Path dataDir;
+
+  @Option(
+      names = "--dry-run",
+      description = "With --data-dir and no FILE: only say how far the folder goes.")
+  private boolean dryRun;
+
+  @Mixin private ClientOptions cluster;
+  @Mixin private Output output;
+  @Spec private CommandSpec spec;
 
   @Override
-  Duration usualTimeout() {
-    return Duration.ofMinutes(1);
-  }
-
-  @Override
-  int run(QuarryClient client) throws IOException {
-    BackupInfo info;
-    try (Snapshot snapshot = reached(client).snapshot();
-        ProgressBar progress = new ProgressBar(output.err())) {
-      double total = Math.max(1, snapshot.estimatedObjects());
-      info = BackupWriter.write(snapshot, file, done -> progress.onProgress(done / total, done));
+  public Integer call() throws IOException {
+    ParseResult given = spec.commandLine().getParseResult();
+    if (dataDir != null && (given.hasMatchedOption("--dir") || given.hasMatchedOption("--seeds"))) {
+      throw new IllegalArgumentException("give either --data-dir or a cluster, not both");
     }
-    print(output, "Backed up", info);
+    if (dryRun && dataDir != null && file == null) {
+      try (Survivor survivor =
+          new Survivor(dataDir, Path.of(System.getProperty("java.io.tmpdir")))) {
+        output.print(
+            () -> BackupText.describe(survivor.reach()), () -> BackupText.toJson(survivor.reach()));
+      }
+    } else if (dryRun || file == null) {
+      throw new IllegalArgumentException("give FILE, or else --data-dir and --dry-run");
+    } else if (dataDir != null) {
+      fromFolder(dataDir, file);
+    } else {
+      fromCluster(file);
+    }
     return ExitCode.OK;
   }
 
-  static void print(Output output, String done, BackupInfo info) {
-    output.print(
-        () ->
-            String.format(
-                Locale.ROOT,
-                "%s %,d objects in %,d buckets, of cluster %s at index %d",
-                done,
-                info.objects(),
-                info.buckets(),
-                info.clusterId(),
-                info.index()),
-        () ->
-            Output.object()
-                .put("clusterId", info.clusterId())
-                .put("index", info.index())
-                .put("buckets", info.buckets())
-                .put("objects", info.objects()));
+  private void fromCluster(Path target) throws IOException {
+    try (QuarryClient client = cluster.builder(TIMEOUT).build();
+        Snapshot snapshot = ClientCommand.reached(client).snapshot()) {
+      BackupInfo info = write(new PinnedSource(snapshot), target);
+      output.print(() -> BackupText.describe("Backed up", info), () -> BackupText.toJson(info));
+    }
+  }
+
+  private void fromFolder(Path folder, Path target) throws IOException {
+    Path beside = Objects.requireNonNull(target.toAbsolutePath().getParent());
+    try (Survivor survivor = new Survivor(folder, beside)) {
+      BackupInfo info = write(survivor, target);
+      output.print(
+          () ->
+              BackupText.describe("Backed up", info) + "\n" + BackupText.describe(survivor.reach()),
+          () -> BackupText.toJson(info).setAll(BackupText.toJson(survivor.reach())));
+    }
+  }
+
+  private BackupInfo write(BackupSource source, Path target) throws IOException {
+    double total = Math.max(1, source.loggedObjects());
+    try (ProgressBar progress = new ProgressBar(output.err())) {
+      return BackupWriter.write(source, target, done -> progress.onProgress(done / total, done));
+    }
   }
 }

@@ -39,7 +39,9 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "PORT", description = "With --dir. Default: 7100.")
   private int basePort = UpCommand.DEFAULT_BASE_PORT;
 
-  @Option(names = "--check", description = "Only read the backup against its checksums.")
+  @Option(
+      names = "--check",
+      description = "Only read the backup against its checksums, count and digest.")
   private boolean check;
 
   @Mixin private Output output;
@@ -56,7 +58,8 @@ final class RestoreCommand implements Callable<Integer> {
     } else if (dir != null) {
       LocalCluster.create(new ClusterSpec(dir).voters(voters).basePort(basePort), this::restore);
     }
-    BackupCommand.print(output, check ? "The backup is whole, with" : "Restored", info);
+    String done = check ? "The backup is whole, with" : "Restored";
+    output.print(() -> BackupText.describe(done, info), () -> BackupText.toJson(info));
     return ExitCode.OK;
   }
 

@@ -8,4 +8,9 @@ public record BucketInfo(String name, Instant created) {
   static BucketInfo of(BucketRecord record) {
     return new BucketInfo(record.getName(), Instant.ofEpochMilli(record.getCreatedMs()));
   }
+
+  /** The wire form. */
+  public BucketRecord toRecord() {
+    return BucketRecord.newBuilder().setName(name).setCreatedMs(created.toEpochMilli()).build();
+  }
 }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.OpenPin;
@@ -60,9 +62,24 @@ public final class Snapshot implements AutoCloseable {
     return scope.origin();
   }
 
-  /** A rough count, for progress reports. */
+  /** The log's own count of objects; 0 if {@link #isLimited}. */
   public long estimatedObjects() {
     return pin.getEstimatedObjects();
+  }
+
+  /** The log's digest of the namespace, unless {@link #isLimited} or the node runs 0.1.0. */
+  public OptionalLong digest() {
+    return pin.hasDigest() ? OptionalLong.of(pin.getDigest()) : OptionalLong.empty();
+  }
+
+  /** Whether this credential sees only some of the buckets. */
+  public boolean isLimited() {
+    return pin.getLimited();
+  }
+
+  /** The cluster's settings that belong to its data, for a backup to carry. */
+  public Map<String, ByteString> settings() {
+    return pin.getSettingsMap();
   }
 
   public ListPage list(ListQuery query) {

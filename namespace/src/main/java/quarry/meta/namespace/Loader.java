@@ -3,11 +3,10 @@ package quarry.meta.namespace;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -29,40 +28,39 @@ public final class Loader {
   private final OrderedStore store;
   private final List<Row> batch = new ArrayList<>();
   private long newestVersion;
-  private long objects;
-  private long digest;
+  private final Tally tally = new Tally();
 
   public Loader(OrderedStore store) {
     this.store = store;
   }
 
   public void add(BucketRecord bucket) {
-    put(Keys.bucket(bucket.getNameBytes()), Records.encodeBucket(bucket.getCreatedMs()));
+    put(tally.add(bucket));
   }
 
   public void add(ByteString bucket, ObjectRecord object) {
-    objects++;
     newestVersion = Math.max(newestVersion, object.getVersion());
-    put(
-        Keys.object(bucket, object.getKey()),
-        Records.encode(object, object.getVersion(), object.getModifiedMs()));
+    put(tally.add(bucket, object));
+  }
+
+  public void addSetting(String name, ByteString value) {
+    put(Settings.toRow(new Annex.Setting(name, value)));
   }
 
   /** The digest of what has been added. */
   public long digest() {
-    return digest;
+    return tally.digest();
   }
 
   /** Makes the store stand at an index. The caller must still flush it. */
   public void finish(long index, byte[] basis) {
-    Totals totals = new Totals(0, 0, newestVersion + SERIAL_GAP, objects, digest);
+    Totals totals = new Totals(0, 0, newestVersion + SERIAL_GAP, tally.objects(), tally.digest());
     batch.add(new Position(index, basis, totals, 0).toRow());
     store.write(batch);
   }
 
-  private void put(byte[] key, byte[] value) {
-    digest += RowKey.digest(RowKey.hash(key, key.length), value, value.length);
-    batch.add(new Row(key, value));
+  private void put(Row row) {
+    batch.add(row);
     if (batch.size() == BATCH_ROWS) {
       store.write(batch);
       batch.clear();

@@ -56,6 +56,8 @@ public final class NewFields {
           "ReadChanges.after_hash",
           "Request.history_id",
           "Request.caller",
+          "Request.caller_key_id",
+          "Request.caller_secret",
           "Request.sender",
           "Request.decide_by");
 

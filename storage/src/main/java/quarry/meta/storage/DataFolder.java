@@ -25,7 +25,7 @@ final class DataFolder implements AutoCloseable {
   static final String LOG = "log";
   static final String STATE = "state";
   static final String VOTER = "voter";
-  private static final String LOCK = "lock";
+  static final String LOCK = "lock";
   private static final String IDENTITY = "identity";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 

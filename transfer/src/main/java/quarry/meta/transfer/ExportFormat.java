@@ -3,6 +3,8 @@ package quarry.meta.transfer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.HexFormat;
+import java.util.OptionalLong;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.wire.MetadataEntry;
@@ -36,10 +38,15 @@ final class ExportFormat {
     return true;
   }
 
-  static void writeEnd(JsonGenerator out, long rows) throws IOException {
+  static void writeEnd(JsonGenerator out, long rows, long objects, OptionalLong digest)
+      throws IOException {
     out.writeStartObject();
     out.writeStringField("end", NAME);
     out.writeNumberField("rows", rows);
+    out.writeNumberField("objects", objects);
+    if (digest.isPresent()) {
+      out.writeStringField("digest", HexFormat.of().toHexDigits(digest.getAsLong()));
+    }
     endLine(out);
   }
 

@@ -14,13 +14,15 @@ import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.files.WholeFile;
+import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
 
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
- * each as a gzip member of its own. The file gets its name only once it is complete and on disk.
+ * each as a gzip member of its own. The file gets its name only once it is complete and on disk,
+ * and has been found to match the log's own count and digest.
  */
 public final class Exporter {
   /** What was exported. */
@@ -59,17 +61,22 @@ public final class Exporter {
             ExportFormat.writeBucket(out, bucket);
           }
         });
-    long objects = 0;
+    Tally tally = new Tally();
+    buckets.forEach(bucket -> tally.add(bucket.toRecord()));
     for (Snapshot.Range range : snapshot.ranges()) {
       for (ScanPage page : snapshot.scan(range, true)) {
         append(out -> writePage(out, page));
-        objects += page.getBucketsList().stream().mapToLong(BucketObjects::getObjectsCount).sum();
-        observer.onProgress(
-            (double) objects / Math.max(objects + 1, snapshot.estimatedObjects()), objects);
+        page.getBucketsList().forEach(tally::add);
+        long done = tally.objects();
+        observer.onProgress((double) done / Math.max(done + 1, snapshot.estimatedObjects()), done);
       }
     }
-    long rows = buckets.size() + objects;
-    append(out -> ExportFormat.writeEnd(out, rows));
+    // The log has figures only for the whole namespace.
+    if (!snapshot.isLimited()) {
+      tally.requireAsLogged(snapshot.estimatedObjects(), snapshot.digest());
+    }
+    long objects = tally.objects();
+    append(out -> ExportFormat.writeEnd(out, buckets.size() + objects, objects, snapshot.digest()));
     drainTo(0);
     return new Result(snapshot.index(), buckets.size(), objects);
   }

@@ -9,6 +9,7 @@ import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.protocol.Replies;
@@ -63,9 +64,14 @@ public final class Reads {
       case STAT_MANY -> statMany(view, request.getStatMany());
       case STAT_BUCKET -> statBucket(view, request.getStatBucket().getBucketBytes());
       case LIST_OBJECTS -> list(view, request.getListObjects());
-      case LIST_BUCKETS -> Replies.ok(index, Scans.buckets(view.rows(), request.getListBuckets()));
-      case SCAN -> ReadReplies.ok(index, Scans.objects(view, request.getScan()));
-      case OPEN_PIN -> openPin(view, request.getOpenPin());
+      case LIST_BUCKETS ->
+          Replies.ok(
+              index,
+              Scans.buckets(view.rows(), request.getListBuckets(), request.getCallerBucketsList()));
+      case SCAN ->
+          ReadReplies.ok(
+              index, Scans.objects(view, request.getScan(), request.getCallerBucketsList()));
+      case OPEN_PIN -> openPin(view, request.getOpenPin(), request.getCallerBucketsCount() > 0);
       case CLOSE_PIN -> {
         pins.release(request.getClosePin().getPinId());
         yield Replies.ok(index);
@@ -137,16 +143,20 @@ public final class Reads {
     return page;
   }
 
-  private Reply openPin(View view, OpenPin request) {
+  private Reply openPin(View view, OpenPin request, boolean limited) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
     long id = pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
     if (id == 0) {
       return Replies.unavailable("this node already holds " + Pins.MAX_PINS + " pins");
     }
-    long objects = view.position().totals().objects();
-    return Replies.ok(
-        view.index(),
-        Pin.newBuilder().setPinId(id).addAllSplits(splits).setEstimatedObjects(objects).build());
+    Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited);
+    // Splits are other buckets' keys, and the figures are about other buckets too.
+    if (!limited) {
+      Totals totals = view.position().totals();
+      pin.addAllSplits(splits).setEstimatedObjects(totals.objects()).setDigest(totals.digest());
+      pin.putAllSettings(state.settings().ofData());
+    }
+    return Replies.ok(view.index(), pin.build());
   }
 
   private byte @Nullable [] bucketRow(View view, ByteString name) {

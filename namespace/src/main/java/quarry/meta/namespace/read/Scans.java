@@ -34,13 +34,14 @@ final class Scans {
 
   private Scans() {}
 
-  static BucketPage buckets(StoreView rows, ListBuckets request) {
+  static BucketPage buckets(StoreView rows, ListBuckets request, List<String> patterns) {
     int asked = request.getMaxBuckets();
     int limit = asked <= 0 ? Limits.PAGE_BUCKETS : Math.min(asked, Limits.PAGE_BUCKETS);
     byte[] prefix = Keys.bucket(request.getPrefixBytes());
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
     BucketPage.Builder page = BucketPage.newBuilder();
-    try (Cursor cursor = rows.cursor(from, Keys.afterPrefix(prefix, prefix.length))) {
+    byte[] to = Keys.afterPrefix(prefix, prefix.length);
+    try (Cursor cursor = LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns)) {
       while (cursor.next()) {
         if (page.getBucketsCount() == limit) {
           return page.setTruncated(true).build();
@@ -53,13 +54,13 @@ final class Scans {
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
-  static ByteString objects(View view, Scan request) {
+  static ByteString objects(View view, Scan request, List<String> patterns) {
     long asked = Integer.toUnsignedLong(request.getMaxBytes());
     int limit = asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
-    try (Cursor cursor = view.rows().cursor(from, to)) {
+    try (Cursor cursor = LimitedCursor.of(view.rows().cursor(from, to), Keys.OBJECT, patterns)) {
       return request.getUsageOnly()
           ? usagePage(cursor, limit)
           : recordPage(cursor, request.getFullRecords(), limit);

@@ -24,6 +24,8 @@ public final class Settings {
   /** Every replica holds them in its heap, and one entry may carry them all. */
   public static final int MAX_BYTES = 4 << 20;
 
+  private static final String OF_DATA = "storage-class/";
+
   private final SortedMap<String, ByteString> values;
 
   private Settings(SortedMap<String, ByteString> values) {
@@ -47,6 +49,16 @@ public final class Settings {
       }
       found.put(entry.getKey().substring(prefix.length()), entry.getValue());
     }
+    return found;
+  }
+
+  /**
+   * Returns those that a backup carries into a new cluster. The others describe this cluster alone,
+   * as its credentials do.
+   */
+  public SortedMap<String, ByteString> ofData() {
+    SortedMap<String, ByteString> found = new TreeMap<>();
+    under(OF_DATA).forEach((name, value) -> found.put(OF_DATA + name, value));
     return found;
   }
 
@@ -83,7 +95,7 @@ public final class Settings {
   }
 
   /** Returns this same object if there are no changes. */
-  Settings apply(List<Annex.Setting> changes) {
+  public Settings apply(List<Annex.Setting> changes) {
     if (changes.isEmpty()) {
       return this;
     }
@@ -93,14 +105,14 @@ public final class Settings {
   }
 
   /** A row's value is never empty, so it begins with its length. */
-  static Row toRow(Annex.Setting change) {
+  public static Row toRow(Annex.Setting change) {
     ByteString value = change.value();
     return new Row(
         Keys.of(Keys.SETTING, ByteString.copyFromUtf8(change.name())),
         value == null ? null : new ByteWriter(0).varint(value.size()).raw(value).toArray());
   }
 
-  static Settings read(StoreView rows) {
+  public static Settings read(StoreView rows) {
     SortedMap<String, ByteString> values = new TreeMap<>();
     try (Cursor cursor = rows.cursor(Keys.first(Keys.SETTING), Keys.end(Keys.SETTING))) {
       while (cursor.next()) {

@@ -1,7 +1,25 @@
 package quarry.meta.server.backup;
 
-/** What a backup holds: every bucket and object of one cluster, exactly at one log index. */
-public record BackupInfo(String clusterId, long index, int buckets, long objects) {
+/**
+ * What a backup holds: every bucket and object of one cluster, exactly at one log index.
+ *
+ * @param digest of the buckets and objects, as the log computes it
+ * @param comparison what was found to equal the log's own figures when the backup was taken
+ */
+public record BackupInfo(
+    String clusterId, long index, int buckets, long objects, long digest, Comparison comparison) {
   static final String MAGIC = "quarry-meta backup";
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Version 1 had no settings and no digest. */
+  static final int OLDEST_VERSION = 1;
+
+  /** How far a backup was compared with the log. */
+  public enum Comparison {
+    /** A backup of version 1. */
+    NONE,
+    /** The node was too old to tell its digest. */
+    COUNT,
+    COUNT_AND_DIGEST
+  }
 }

@@ -121,7 +121,8 @@ public final class ControlRequests implements RequestHandler {
           voter.transferLeadership(
               admin.getTransferLeader().isEmpty() ? null : admin.getTransferLeader());
       case UPGRADE -> level.raise(voter, admin.getUpgrade());
-      case REVOCATIONS -> new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
+      case REVOCATIONS, ROTATE_SECRET ->
+          new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
       case ACTION_NOT_SET -> new Verdict(Verdict.Outcome.REFUSED, "no action was given");
     };
   }

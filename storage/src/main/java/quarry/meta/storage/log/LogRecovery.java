@@ -21,7 +21,7 @@ import quarry.meta.storage.format.SegmentStart;
  */
 final class LogRecovery {
   /** A full segment and one entry are far below this; a longer file is not ours. */
-  private static final int MAX_FILE_BYTES = 128 << 20;
+  static final int MAX_FILE_BYTES = 128 << 20;
 
   private final LogIndex index = new LogIndex();
   private final List<Path> unused = new ArrayList<>();

@@ -14,13 +14,17 @@ final class CursorPool {
 
   private final RocksDB db;
 
+  /** A read-only database never changes, and cannot refresh an iterator for another use. */
+  private final boolean readOnly;
+
   /**
    * The last one used comes first, since its memory is likeliest to be in the processor's cache.
    */
   private final Deque<RocksCursor> idle = new ArrayDeque<>();
 
-  CursorPool(RocksDB db) {
+  CursorPool(RocksDB db, boolean readOnly) {
     this.db = db;
+    this.readOnly = readOnly;
   }
 
   Cursor take(Snapshot snapshot, byte[] from, byte[] to) {
@@ -28,13 +32,13 @@ final class CursorPool {
     if (cursor == null) {
       cursor = new RocksCursor(db, this);
     }
-    cursor.start(snapshot, from, to);
+    cursor.start(readOnly ? null : snapshot, from, to);
     return cursor;
   }
 
   void giveBack(RocksCursor cursor) {
     synchronized (this) {
-      if (idle.size() < MAX_IDLE) {
+      if (!readOnly && idle.size() < MAX_IDLE) {
         idle.push(cursor);
         return;
       }

@@ -52,7 +52,7 @@ final class RocksCursor implements Cursor {
     iterator = db.newIterator(options);
   }
 
-  void start(Snapshot snapshot, byte[] from, byte[] to) {
+  void start(@Nullable Snapshot snapshot, byte[] from, byte[] to) {
     this.from = from;
     this.to = to;
     int length = Math.min(to.length, MAX_BOUND_BYTES);
@@ -60,7 +60,9 @@ final class RocksCursor implements Cursor {
     bound.setLength(length);
     seeksBeforeStepping = 0;
     try {
-      iterator.refresh(snapshot);
+      if (snapshot != null) {
+        iterator.refresh(snapshot);
+      }
     } catch (RocksDBException e) {
       destroy();
       throw RocksStore.failure("scan", e);

@@ -66,7 +66,7 @@ public final class RocksStore implements OrderedStore {
   private RocksStore(StoreFolder.Opened opened, StoreOptions store) {
     this.opened = opened;
     this.db = opened.db();
-    this.cursors = new CursorPool(db);
+    this.cursors = new CursorPool(db, opened.readOnly());
     this.indexes = new IndexMemory(db, store.indexBytes());
     this.writer = new BatchWriter(db, opened.options());
     this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
@@ -89,6 +89,11 @@ public final class RocksStore implements OrderedStore {
     return opened;
   }
 
+  /** Opens a checkpoint or a closed store for reading only, and changes no file. */
+  public static RocksStore inspect(Path folder) throws IOException {
+    return new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL);
+  }
+
   /** Returns the memory that a closed store's indexes and filters will take once it is open. */
   public static long readIndexBytes(Path folder) throws IOException {
     return StoreFolder.indexBytes(folder);
@@ -96,7 +101,7 @@ public final class RocksStore implements OrderedStore {
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
   public static byte[] readBasis(Path folder) throws IOException {
-    try (RocksStore store = new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL)) {
+    try (RocksStore store = inspect(folder)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
       throw asIoException(e);

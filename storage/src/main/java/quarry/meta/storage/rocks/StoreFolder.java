@@ -16,7 +16,7 @@ final class StoreFolder {
   }
 
   /** An open database, and the options that must outlive it. */
-  record Opened(RocksDB db, Options options) implements AutoCloseable {
+  record Opened(RocksDB db, Options options, boolean readOnly) implements AutoCloseable {
     @Override
     public void close() {
       db.close();
@@ -24,21 +24,17 @@ final class StoreFolder {
     }
   }
 
-  private interface Opener {
-    RocksDB open(Options options, String path) throws RocksDBException;
-  }
-
   private StoreFolder() {}
 
   static Opened create(Path folder, StoreOptions store) throws IOException {
     Files.createDirectories(folder);
     Options options = RocksSettings.options(store).setCreateIfMissing(true).setErrorIfExists(true);
-    return start(folder, RocksDB::open, options);
+    return start(folder, false, options);
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
     IndexMemory.requireRoom(folder, indexBytes(folder), store.indexBytes());
-    return start(folder, RocksDB::open, RocksSettings.options(store));
+    return start(folder, false, RocksSettings.options(store));
   }
 
   /** Changes no file, and takes little memory. */
@@ -46,7 +42,7 @@ final class StoreFolder {
     if (!Files.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
-    return start(folder, RocksDB::openReadOnly, RocksSettings.forInspection());
+    return start(folder, true, RocksSettings.forInspection());
   }
 
   static long indexBytes(Path folder) throws IOException {
@@ -57,9 +53,11 @@ final class StoreFolder {
     }
   }
 
-  private static Opened start(Path folder, Opener opener, Options options) throws IOException {
+  private static Opened start(Path folder, boolean readOnly, Options options) throws IOException {
     try {
-      return new Opened(opener.open(options, folder.toString()), options);
+      String path = folder.toString();
+      RocksDB db = readOnly ? RocksDB.openReadOnly(options, path) : RocksDB.open(options, path);
+      return new Opened(db, options, readOnly);
     } catch (RocksDBException e) {
       options.close();
       throw unreadable("open " + folder, e);

@@ -30,6 +30,11 @@ public final class StateFolder {
     return store(root, 1);
   }
 
+  /** Returns the live folder of a node that is not running, even a condemned one. Only reads. */
+  public static Path liveIn(Path root) throws IOException {
+    return store(root, POINTER.read(root.resolve(POINTER_NAME)).getGeneration());
+  }
+
   public StateFolder(Disk disk, Path root) throws IOException {
     this.disk = disk;
     this.root = root;

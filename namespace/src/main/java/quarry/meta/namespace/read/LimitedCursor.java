@@ -1,0 +1,96 @@
+package quarry.meta.namespace.read;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.protocol.BucketPatterns;
+
+/** Walks only the rows of the buckets that some patterns allow, and jumps over the rest. */
+final class LimitedCursor implements Cursor {
+  private record Range(byte[] from, byte[] to) {}
+
+  private final Cursor rows;
+
+  /** By their starts. They may overlap. */
+  private final List<Range> ranges;
+
+  /** No range before this one has a row left. */
+  private int range;
+
+  /** Takes a cursor over one kind of row: {@link Keys#BUCKET} or {@link Keys#OBJECT}. */
+  static Cursor of(Cursor rows, byte kind, List<String> patterns) {
+    return patterns.isEmpty() ? rows : new LimitedCursor(rows, kind, patterns);
+  }
+
+  private LimitedCursor(Cursor rows, byte kind, List<String> patterns) {
+    this.rows = rows;
+    this.ranges =
+        patterns.stream()
+            .map(pattern -> rangeOf(kind, pattern))
+            .sorted(Comparator.comparing(Range::from, Arrays::compareUnsigned))
+            .toList();
+  }
+
+  private static Range rangeOf(byte kind, String pattern) {
+    byte[] stem = Keys.of(kind, ByteString.copyFromUtf8(BucketPatterns.stem(pattern)));
+    // A bucket's own key, and its objects' keys, sort below its name followed by any character.
+    byte[] last = BucketPatterns.isPrefix(pattern) ? stem : Keys.after(stem);
+    return new Range(stem, Keys.afterPrefix(last, last.length));
+  }
+
+  @Override
+  public boolean next() {
+    return rows.next() && settle();
+  }
+
+  @Override
+  public boolean seek(byte[] target) {
+    return rows.seek(target) && settle();
+  }
+
+  private boolean settle() {
+    while (range < ranges.size()) {
+      Range next = ranges.get(range);
+      if (!isBelow(next.to())) {
+        range++;
+      } else if (!isBelow(next.from())) {
+        return true;
+      } else if (!rows.seek(next.from())) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean isBelow(byte[] key) {
+    return Arrays.compareUnsigned(rows.keyBuffer(), 0, rows.keyLength(), key, 0, key.length) < 0;
+  }
+
+  @Override
+  public byte[] keyBuffer() {
+    return rows.keyBuffer();
+  }
+
+  @Override
+  public int keyLength() {
+    return rows.keyLength();
+  }
+
+  @Override
+  public byte[] valueBuffer() {
+    return rows.valueBuffer();
+  }
+
+  @Override
+  public int valueLength() {
+    return rows.valueLength();
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

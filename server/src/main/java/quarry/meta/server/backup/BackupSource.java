@@ -1,0 +1,35 @@
+package quarry.meta.server.backup;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketRecord;
+
+/** A namespace at one index, from a running node or a stopped one. */
+public interface BackupSource {
+  /** Takes objects of one bucket. */
+  interface Runs {
+    void accept(BucketObjects run) throws IOException;
+  }
+
+  String clusterId();
+
+  long index();
+
+  /** The log's own count. */
+  long loggedObjects();
+
+  /** The log's own digest, unless the node is too old to tell it. */
+  OptionalLong loggedDigest();
+
+  /** The settings that belong to the data, and so to a cluster that is restored from it. */
+  SortedMap<String, ByteString> settings();
+
+  List<BucketRecord> buckets() throws IOException;
+
+  /** Hands on every object, in order. */
+  void scan(Runs runs) throws IOException;
+}

@@ -1,0 +1,80 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.storage.format.Identity;
+import quarry.meta.storage.log.StoppedLog;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.snapshot.StateFolder;
+
+/**
+ * The data folder of a stopped or killed node, open for reading only. No node can start on it
+ * meanwhile. It may be on a read-only file system.
+ */
+public final class StoppedFolder implements AutoCloseable {
+  private final Path root;
+  private final Identity identity;
+  private final @Nullable FileChannel lock;
+
+  public StoppedFolder(Path root) throws IOException {
+    this.root = root;
+    this.identity =
+        DataFolder.identityIn(root)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        root + " is not a node's data folder: it has no readable 'identity'"));
+    Path lockFile = root.resolve(DataFolder.LOCK);
+    this.lock = Files.exists(lockFile) ? share(lockFile) : null;
+  }
+
+  private FileChannel share(Path lockFile) throws IOException {
+    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.READ);
+    if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
+      channel.close();
+      throw new IOException(root + " is in use by a running node; stop it first");
+    }
+    return channel;
+  }
+
+  public String clusterId() {
+    return identity.getClusterId();
+  }
+
+  public String nodeId() {
+    return identity.getNodeId();
+  }
+
+  public boolean isVoter() {
+    return identity.getVoter();
+  }
+
+  /**
+   * Opens the stored rows, whichever engine holds them. The caller only takes views, and closes it.
+   *
+   * @throws DamagedDataException if they are missing or damaged
+   */
+  public OrderedStore openRows() throws IOException {
+    return RocksStore.inspect(StateFolder.liveIn(root.resolve(DataFolder.STATE)));
+  }
+
+  /** See {@link StoppedLog#replay}. */
+  public StoppedLog replayLog(Position from, Consumer<Entry> each) throws IOException {
+    return StoppedLog.replay(root.resolve(DataFolder.LOG), from, each);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock != null) {
+      lock.close();
+    }
+  }
+}
