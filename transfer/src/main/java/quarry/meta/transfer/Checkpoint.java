@@ -23,10 +23,11 @@ record Checkpoint(int version, int input, long rows, ImportReport report) {
 
   /**
    * The name covers everything that gives a position its meaning, so a changed file starts afresh.
+   * So does a cluster that was restored, and may have lost the rows that were done.
    */
-  static Path fileFor(Path folder, String clusterId, List<Input> inputs, ImportOptions options)
+  static Path fileFor(Path folder, String history, List<Input> inputs, ImportOptions options)
       throws IOException {
-    StringBuilder job = new StringBuilder(clusterId).append(options.reading());
+    StringBuilder job = new StringBuilder(history).append(options.reading());
     for (Input input : inputs) {
       Path file = input.file();
       job.append(

@@ -95,7 +95,9 @@ final class CsvRows implements RowReader {
 
   private Row toRow(String[] fields) throws BadRow {
     if (fields.length < namedColumns || !isBlankFrom(fields, namedColumns)) {
-      throw new BadRow("the row has " + fields.length + " fields, and the header " + namedColumns);
+      throw new BadRow(
+          "the row has %d fields, and the header %d, if separated by %s as the header is"
+              .formatted(fields.length, namedColumns, Texts.quote(header.separator())));
     }
     Row row = new Row(dialect);
     for (int i = 0; i < namedColumns; i++) {
@@ -107,16 +109,16 @@ final class CsvRows implements RowReader {
     }
     if (dialect == Row.Dialect.PLAIN && isLineOfTotals(row)) {
       throw new BadRow(
-          Texts.quote(row.text(Column.KEY))
-              + " looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
-              + " give it an etag");
+          "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object, give"
+              + " it an etag");
     }
     return row;
   }
 
-  /** Its size would be billed as an object's. A label in another column leaves no key. */
+  /** Its size would be billed as an object's. */
   private static boolean isLineOfTotals(Row row) {
-    return row.text(Column.ETAG).isEmpty() && TOTALS.matcher(row.text(Column.KEY)).matches();
+    Column label = row.exact(Column.KEY) != null ? Column.KEY : Column.BUCKET;
+    return row.text(Column.ETAG).isEmpty() && TOTALS.matcher(row.text(label)).matches();
   }
 
   private static boolean isBlankFrom(String[] fields, int first) {

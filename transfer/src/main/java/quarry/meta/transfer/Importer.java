@@ -48,7 +48,8 @@ public final class Importer {
    * @param stateFolder where the checkpoint is kept until the import ends
    */
   public ImportReport load(QuarryClient client, Path stateFolder) throws IOException {
-    Path stateFile = Checkpoint.fileFor(stateFolder, client.clusterId(), inputs, options);
+    String history = client.clusterId() + "/" + client.historyId();
+    Path stateFile = Checkpoint.fileFor(stateFolder, history, inputs, options);
     Checkpoint start = Checkpoint.read(stateFile);
     if (!start.equals(Checkpoint.START)) {
       observer.onNotice("Resuming from " + stateFile + "; delete it to start again");

@@ -29,6 +29,9 @@ final class JsonRows implements RowReader {
   private final Map<String, Optional<Column>> columns = new HashMap<>();
   private long line;
 
+  /** Whether every line so far was blank. A program that failed often leaves such a file. */
+  private boolean empty = true;
+
   /** The rows of the export being read, or -1 outside an export. */
   private long exportRows = -1;
 
@@ -46,8 +49,16 @@ final class JsonRows implements RowReader {
       String text = lines.readLine();
       if (text == null) {
         requireNoOpenExport();
+        if (empty) {
+          throw new IOException("the file is empty");
+        }
         return null;
       }
+      if (empty && text.stripLeading().startsWith("[")) {
+        throw new IOException(
+            "the file is a JSON array; write one object a line, as jq -c '.[]' does");
+      }
+      empty &= text.isBlank();
       if (text.contains(ExportFormat.NAME) && acceptMark(text)) {
         continue;
       }

@@ -100,7 +100,7 @@ class ReadingTest {
         """;
     assertThat(read("k.csv", text.getBytes(UTF_8)))
         .containsExactly("logs|total|1|abc||0", "logs|totals.csv|2|||0");
-    assertThat(notices).hasSize(3).first().asString().contains("k.csv:4:", "line of totals");
+    assertThat(notices).hasSize(3).allMatch(notice -> notice.contains("line of totals"));
   }
 
   @Test
@@ -153,6 +153,13 @@ class ReadingTest {
     assertThat(notices)
         .extracting(notice -> notice.replaceAll(".*k.jsonl:([0-9]+):.*", "$1"))
         .containsExactly("3", "4");
+  }
+
+  @Test
+  void aJsonFileThatIsEmptyOrAnArrayIsRefusedWhole() {
+    String array = "[\n{\"bucket\":\"logs\",\"key\":\"a\",\"size\":1}\n]\n";
+    assertThatThrownBy(() -> read("k.json", array.getBytes(UTF_8))).hasMessageContaining("array");
+    assertThatThrownBy(() -> read("k.jsonl", "\n".getBytes(UTF_8))).hasMessageContaining("empty");
   }
 
   @Test
