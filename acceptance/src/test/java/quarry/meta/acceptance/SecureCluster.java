@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -116,6 +118,16 @@ final class SecureCluster implements AutoCloseable {
               .POST(HttpRequest.BodyPublishers.ofString(body))
               .build(),
           HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  /** Sends the listener's S3 port an unsigned request for this host, and returns the reply. */
+  String askS3(String host) throws IOException {
+    try (Socket socket =
+        jdkTls("admin").getSocketFactory().createSocket("127.0.0.1", listenerPort() + 2)) {
+      String request = "GET / HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 

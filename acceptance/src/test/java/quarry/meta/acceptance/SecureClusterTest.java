@@ -120,13 +120,15 @@ class SecureClusterTest {
   void aRenewedCertificateIsServedWithoutARestart() throws Exception {
     try (QuarryClient admin = cluster.client("admin")) {
       admin.readIndex();
-      cluster.credentials("renew", "--days", 500);
+      assertThat(cluster.askS3("photos.meta.test")).contains("--host NAME");
+      cluster.credentials("renew", "--days", 500, "--host", "meta.test");
       Path file = cluster.folder("listener").resolve(CredentialFolder.CERTIFICATE_FILE);
       Files.write(cluster.listenerCopy().resolve(file.getFileName()), Files.readAllBytes(file));
       var session = cluster.post("put", PUT, cluster.token("admin")).sslSession().orElseThrow();
       assertThat(session.getPeerCertificates()[0])
           .isEqualTo(new CredentialFolder(cluster.folder("listener")).certificate());
       assertThat(admin.stat("photos", "posted").exists()).isTrue();
+      assertThat(cluster.askS3("photos.meta.test")).contains("must be signed");
     }
   }
 
