@@ -4,7 +4,15 @@ package quarry.meta.transfer;
 final class BadRow extends Exception {
   private static final long serialVersionUID = 1;
 
-  BadRow(String cause) {
-    super(cause, null, false, false);
+  private final String reason;
+
+  BadRow(String reason) {
+    super(reason, null, false, false);
+    this.reason = reason;
+  }
+
+  @Override
+  public String getMessage() {
+    return reason;
   }
 }

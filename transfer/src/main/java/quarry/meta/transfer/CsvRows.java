@@ -109,8 +109,8 @@ final class CsvRows implements RowReader {
     }
     if (dialect == Row.Dialect.PLAIN && isLineOfTotals(row)) {
       throw new BadRow(
-          "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object, give"
-              + " it an etag");
+          "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
+              + " give it an etag");
     }
     return row;
   }

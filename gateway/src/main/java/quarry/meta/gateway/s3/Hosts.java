@@ -24,8 +24,8 @@ final class Hosts {
   private static final String WILDCARD = "*.";
 
   private static final String HOW =
-      ", with 'quarry-meta credentials renew FOLDER --host NAME', or 'quarry-meta up --host NAME' for"
-          + " a local cluster";
+      ", with 'quarry-meta credentials renew FOLDER --host NAME', or 'quarry-meta up --host NAME'"
+          + " for a local cluster";
 
   private final Set<String> names = new HashSet<>(Set.of("localhost"));
 
