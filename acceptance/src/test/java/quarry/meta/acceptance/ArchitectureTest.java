@@ -19,6 +19,7 @@ class ArchitectureTest {
           .importPackages("quarry.meta");
 
   private static final String[] PURE = {
+    "quarry.meta.protocol.budget..",
     "quarry.meta.consensus..",
     "quarry.meta.namespace..",
     "quarry.meta.requests..",

@@ -4,11 +4,10 @@ import io.netty.channel.ChannelPipeline;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.HttpConnection;
-import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.json.JsonFrontEnd;
 import quarry.meta.gateway.monitoring.Monitoring;
-import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.ConnectionBudget;
 
 /** A node's HTTP port: the JSON API, status, health, metrics and the status page. Thread-safe. */
 public final class JsonApi {
@@ -22,12 +21,7 @@ public final class JsonApi {
   }
 
   /** Serves a new connection. Add TLS to the pipeline first. */
-  public void install(ChannelPipeline pipeline) {
-    HttpConnection.install(pipeline, handler, frontEnd, Limits.REQUEST_BYTES, JsonApi::tooLarge);
-  }
-
-  private static Refusal tooLarge() {
-    return new Refusal(
-        413, "RequestTooLarge", "a body may have " + Limits.REQUEST_BYTES + " bytes");
+  public void install(ChannelPipeline pipeline, ConnectionBudget budget) {
+    HttpConnection.install(pipeline, budget, handler, frontEnd);
   }
 }

@@ -8,12 +8,10 @@ import java.util.function.Supplier;
 import quarry.meta.gateway.http.HttpConnection;
 import quarry.meta.gateway.s3.S3FrontEnd;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.ConnectionBudget;
 
 /** A node's S3 port. Thread-safe. */
 public final class S3Api {
-  /** The largest body is that of DeleteObjects: this fits 1,000 longest keys and their markup. */
-  private static final int MAX_BODY_BYTES = 2 << 20;
-
   /**
    * What the port knows of its node.
    *
@@ -37,8 +35,8 @@ public final class S3Api {
   }
 
   /** Serves a new connection. Add TLS to the pipeline first. */
-  public void install(ChannelPipeline pipeline) {
+  public void install(ChannelPipeline pipeline, ConnectionBudget budget) {
     S3FrontEnd frontEnd = new S3FrontEnd(node, credentials, clock);
-    HttpConnection.install(pipeline, handler, frontEnd, MAX_BODY_BYTES, S3FrontEnd::tooLarge);
+    HttpConnection.install(pipeline, budget, handler, frontEnd);
   }
 }

@@ -75,7 +75,8 @@ delete?ifMatch=e | {'bucket':'b','key':'k'} | not in the URL
   @Test
   void anOversizedBodyIsRefusedBeforeItIsSentIfTheClientAsks() throws IOException {
     String head =
-        "POST /v1/put HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999\r\n\r\n";
+        "POST /v1/put HTTP/1.1\r\nContent-Type: application/json\r\n"
+            + "Expect: 100-continue\r\nContent-Length: 99999999\r\n\r\n";
     assertThat(raw(endpoint, head)).startsWith("HTTP/1.1 413").contains("RequestTooLarge");
   }
 

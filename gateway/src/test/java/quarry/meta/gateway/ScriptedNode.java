@@ -20,10 +20,15 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -33,6 +38,10 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
   static final long INDEX = 42;
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  /** That of a small node. */
+  final Budget budget = new Budget(BudgetLimits.of(256 << 20, 4096));
+
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private volatile Function<Request, Reply> script = request -> Replies.ok(INDEX);
 
@@ -57,7 +66,7 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
     }
   }
 
-  URI listen(Consumer<ChannelPipeline> installer) {
+  URI listen(BiConsumer<ChannelPipeline, ConnectionBudget> installer) {
     Channel server =
         new ServerBootstrap()
             .group(loop)
@@ -66,7 +75,7 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    installer.accept(channel.pipeline());
+                    installer.accept(channel.pipeline(), ChannelBudgets.open(budget, channel));
                   }
                 })
             .bind("127.0.0.1", 0)

@@ -79,7 +79,8 @@ public final class Frames {
     return parser.parseFrom(bytes, 0, size);
   }
 
-  private static byte[] scratch(int size) {
+  /** An array of at least this size, which is good until this thread next uses this class. */
+  public static byte[] scratch(int size) {
     return size <= SCRATCH_BYTES ? SCRATCH.get() : new byte[size];
   }
 }

@@ -46,5 +46,17 @@ public final class Limits {
   /** Holds the largest log entry, with both the old and the new records of a full batch. */
   public static final int FRAME_BYTES = 64 << 20;
 
+  private static final int DEFAULT_SCAN_PAGE_BYTES = 256 << 10;
+
+  /** Bounds how long one page holds a thread and a connection. */
+  private static final int MAX_SCAN_PAGE_BYTES = 4 << 20;
+
   private Limits() {}
+
+  /** The size at which a scan's page ends, given its unsigned {@code max_bytes}. */
+  public static int scanPageBytes(int asked) {
+    return asked == 0
+        ? DEFAULT_SCAN_PAGE_BYTES
+        : (int) Math.min(Integer.toUnsignedLong(asked), MAX_SCAN_PAGE_BYTES);
+  }
 }

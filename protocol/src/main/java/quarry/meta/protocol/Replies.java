@@ -23,4 +23,9 @@ public final class Replies {
   public static Reply unavailable(String message) {
     return error(ErrorCode.UNAVAILABLE, message);
   }
+
+  /** Refuses for load, which a client answers by waiting and not by asking a voter. */
+  public static Reply overloaded(String message) {
+    return unavailable(message).toBuilder().setOverloaded(true).build();
+  }
 }

@@ -37,7 +37,7 @@ public final class ChangeFeed {
 
   static final int MAX_WAITING = 1024;
 
-  private static final Reply OVERLOADED = Replies.unavailable("too many change readers");
+  private static final Reply OVERLOADED = Replies.overloaded("too many change readers");
   private static final Reply AHEAD =
       Replies.error(ErrorCode.CURSOR_AHEAD, "the cursor is beyond the end of the cluster's log");
 

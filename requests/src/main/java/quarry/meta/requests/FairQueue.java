@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import java.util.function.Consumer;
 import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.protocol.budget.BudgetedCall;
 
 /** The way to some workers, by way of each read's {@link FairShare}. Called on the read's loop. */
 public final class FairQueue implements Consumer<Read> {
@@ -17,14 +18,24 @@ public final class FairQueue implements Consumer<Read> {
   public void accept(Read read) {
     FairShare share = read.share();
     if (share == null) {
-      workers.accept(read);
+      pass(read, false);
     } else {
       share.submit(read, this);
     }
   }
 
-  /** A read that was held back may have outlasted the node's lag limit. */
+  /** Many workers build replies at once, so a large one must have its room first. */
   void pass(Read read, boolean wasHeld) {
+    BudgetedCall call = read.call();
+    if (call != null && BudgetedCall.needsRoom(read.request())) {
+      call.reserve(read.request(), () -> start(read, true), read.done());
+    } else {
+      start(read, wasHeld);
+    }
+  }
+
+  /** A read that was held back may have outlasted the node's lag limit. */
+  private void start(Read read, boolean wasHeld) {
     if (wasHeld && !gate.isServing()) {
       read.done().accept(Freshness.LAGGING);
     } else {

@@ -23,7 +23,7 @@ final class ParkedReads {
   private static final Reply INDEX_AHEAD =
       Replies.unavailable("minIndex is beyond the end of this cluster's log");
   private static final Reply OVERLOADED =
-      Replies.unavailable("too many reads are waiting at this node");
+      Replies.overloaded("too many reads are waiting at this node");
 
   private final Loop loop;
   private final ReadGate gate;

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -42,7 +43,8 @@ public final class ReadPath {
   /** Takes a valid read. Its reply may come on any thread. */
   public void read(Request request, Consumer<Reply> done) {
     FairShare share = done instanceof FairShare.Caller caller ? caller.share() : null;
-    parked.admit(new Read(request, done, Freshness.ticketFor(request, gate), share));
+    BudgetedCall call = done instanceof BudgetedCall budgeted ? budgeted : null;
+    parked.admit(new Read(request, done, Freshness.ticketFor(request, gate), share, call));
   }
 
   /** Called on the core thread when the gate has moved. */

@@ -65,7 +65,7 @@ class FairShareTest {
   private void submitLists(int count, Consumer<Read> workers) {
     FairQueue queue = new FairQueue(replica.gate, workers);
     for (int i = 0; i < count; i++) {
-      queue.accept(new Read(Request.getDefaultInstance(), answered::add, 0, share));
+      queue.accept(new Read(Request.getDefaultInstance(), answered::add, 0, share, null));
     }
   }
 }

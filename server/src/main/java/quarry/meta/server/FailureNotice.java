@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.protocol.budget.Budget;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.net.Ports;
 import quarry.meta.server.net.RefusingPort;
@@ -27,8 +28,8 @@ final class FailureNotice {
     shown = new Lifetime();
     try {
       Access access = shown.keep(AccessChoice.of(config));
-      new Ports(config.listen(), shown.loops("notice", 1))
-          .open(Ports.NATIVE, pipeline -> RefusingPort.install(pipeline, access, reason));
+      new Ports(config.listen(), shown.loops("notice", 1), new Budget(new Sizing(config).budget()))
+          .open(Ports.NATIVE, (pipeline, _) -> RefusingPort.install(pipeline, access, reason));
     } catch (IOException e) {
       LOG.warn("Cannot tell callers of the failure: {}", e.toString());
       withdraw();

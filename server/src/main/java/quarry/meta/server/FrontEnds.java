@@ -5,7 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.consensus.Peer;
@@ -13,6 +13,8 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.requests.RequestCounters;
@@ -40,6 +42,7 @@ final class FrontEnds {
   private final ChangeFeed changes;
   private final EventLoopGroup loops;
   private final Dispatcher dispatcher;
+  private final Budget budget;
 
   FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, Lifetime lifetime) {
     this.config = config;
@@ -53,6 +56,8 @@ final class FrontEnds {
     discovery = new Discovery(replica, config.self());
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
+    budget = new Budget(new Sizing(config).budget());
+    metrics.register(budget);
     metrics.registerMemory(
         () -> host.state.namespace().isResident(), () -> host.storage.store().indexShare());
     changes =
@@ -83,7 +88,7 @@ final class FrontEnds {
 
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
-    Ports ports = new Ports(config.listen(), loops);
+    Ports ports = new Ports(config.listen(), loops, budget);
     QuarryClient cluster = lifetime.keep(clientOfLeader(access));
     Forwarder forwarder =
         new Forwarder(
@@ -112,10 +117,11 @@ final class FrontEnds {
         host.replica::formatLevel);
   }
 
-  private static Consumer<ChannelPipeline> http(Access access, Consumer<ChannelPipeline> api) {
-    return pipeline -> {
+  private static BiConsumer<ChannelPipeline, ConnectionBudget> http(
+      Access access, BiConsumer<ChannelPipeline, ConnectionBudget> api) {
+    return (pipeline, budget) -> {
       access.protect(Access.Link.HTTP_IN, pipeline);
-      api.accept(pipeline);
+      api.accept(pipeline, budget);
     };
   }
 

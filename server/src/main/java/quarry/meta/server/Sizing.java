@@ -1,6 +1,7 @@
 package quarry.meta.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.RocksStore;
@@ -23,6 +25,9 @@ final class Sizing {
 
   /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
   private static final long RUNTIME_BYTES = 192 << 20;
+
+  /** A loop builds replies before they are charged to the budget: up to sixteen pages at once. */
+  private static final long HEAP_BYTES_PER_LOOP = 96 << 20;
 
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
@@ -56,7 +61,7 @@ final class Sizing {
   private StoreOptions store() {
     long buffers =
         Math.min(tuning.memoryBytes(), isVoter() ? VOTER_STORE_BYTES : RocksStore.MAX_MEMORY_BYTES);
-    long spare = limitBytes - heapBytes - RUNTIME_BYTES - buffers;
+    long spare = limitBytes - heapBytes - RUNTIME_BYTES - budget().replyBytes() - buffers;
     // A node too small to spare anything by this sum also runs in less than RUNTIME_BYTES.
     long indexes = Math.max(spare, limitBytes / 16);
     return new StoreOptions(buffers, storeBatchBytes(), indexes, !isVoter());
@@ -107,8 +112,17 @@ final class Sizing {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
+  BudgetLimits budget() {
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return BudgetLimits.of(heapBytes, descriptors);
+  }
+
   int requestLoops() {
-    return Math.min(Runtime.getRuntime().availableProcessors(), isVoter() ? 2 : 8);
+    int most = Math.clamp(heapBytes / HEAP_BYTES_PER_LOOP, 1, isVoter() ? 2 : 8);
+    return Math.min(Runtime.getRuntime().availableProcessors(), most);
   }
 
   Duration auditInterval() {

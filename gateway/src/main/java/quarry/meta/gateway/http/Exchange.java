@@ -3,14 +3,23 @@ package quarry.meta.gateway.http;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.gateway.Credentials.Rights;
-import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.Account;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.budget.Costs;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -23,38 +32,37 @@ public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final AsciiString INDEX_HEADER = AsciiString.cached("x-quarry-index");
 
+  /** Its status line and headers, user metadata among them. */
+  private static final int RESPONSE_HEAD_BYTES = 4096;
+
   /** Goes on with the body of a successful reply: responds, calls again, or throws a refusal. */
   public interface Continuation {
     void accept(ByteString replyBody) throws IOException;
   }
 
+  /** Whether the end of this request, and so the start of the next, will be found. */
+  boolean bodyFollows;
+
   private final HttpConnection connection;
   private final Channel channel;
-  private final RequestHandler handler;
-  private final FrontEnd frontEnd;
-  private final Received received;
+  private final ConnectionBudget budget;
+  private final HttpRequest head;
   private Rights rights = request -> false;
   private long index;
+  private @Nullable Upload upload;
+  private boolean isAnonymous = true;
+  private boolean mayHaveWritten;
+  private long charged;
 
-  Exchange(
-      HttpConnection connection,
-      Channel channel,
-      RequestHandler handler,
-      FrontEnd frontEnd,
-      Received received) {
+  Exchange(HttpConnection connection, HttpRequest head) {
     this.connection = connection;
-    this.channel = channel;
-    this.handler = handler;
-    this.frontEnd = frontEnd;
-    this.received = received;
+    this.channel = connection.channel;
+    this.budget = connection.budget;
+    this.head = head;
   }
 
   public HttpRequest head() {
-    return received.head();
-  }
-
-  public byte[] body() {
-    return received.body();
+    return head;
   }
 
   /** The log index of the last reply, or 0 if there was none. */
@@ -77,56 +85,137 @@ public final class Exchange {
     if (!rights.test(request)) {
       throw Refusal.accessDenied("these credentials do not allow the operation");
     }
-    handler.handle(
-        request,
-        reply -> {
-          if (channel.eventLoop().inEventLoop()) {
-            resume(request, reply, then);
-          } else {
-            channel.eventLoop().execute(() -> resume(request, reply, then));
-          }
-        });
+    mayHaveWritten |= request.hasWrite() || request.hasAdmin();
+    connection.handler.handle(request, new Call(request, then));
   }
 
+  /** A response for which there is no room gives way to a refusal, unless it tells of a write. */
   public void respond(FullHttpResponse response) {
     if (index != 0) {
       response.headers().add(INDEX_HEADER, Long.toString(index));
     }
-    connection.send(received.head(), response);
-  }
-
-  void start() {
-    Refusal refusal = received.refusal();
-    if (refusal != null) {
-      fail(refusal);
+    Account account = isAnonymous ? budget.anonymous : budget.replies;
+    long bytes = RESPONSE_HEAD_BYTES + (long) response.content().readableBytes();
+    boolean essential = mayHaveWritten || response.status().codeClass() != HttpStatusClass.SUCCESS;
+    release();
+    if (essential ? account.takeEssential(bytes) : account.take(bytes)) {
+      connection.send(this, response, account, bytes);
       return;
     }
+    response.release();
+    if (essential) {
+      budget.evict();
+    } else {
+      index = 0;
+      fail(ReplyErrors.toRefusal(budget.refusal()));
+    }
+  }
+
+  /** Returns whether the body is wanted. If not, the request has been answered. */
+  boolean admit() {
     try {
-      frontEnd.serve(this);
+      Admission admission = connection.frontEnd.admit(this);
+      String credential = admission.credential();
+      isAnonymous = credential == null;
+      if (credential != null && !budget.admitClient(credential)) {
+        HttpUtil.setKeepAlive(head, false);
+        throw new Refusal(503, "Unavailable", ConnectionBudget.TOO_MANY_CONNECTIONS);
+      }
+      charge(costOfHead());
+      upload = new Upload(this, admission);
+      return true;
+    } catch (RuntimeException e) {
+      fail(e);
+      return false;
+    }
+  }
+
+  void receive(HttpContent piece) {
+    Upload body = Objects.requireNonNull(upload);
+    try {
+      body.add(piece.content());
+      if (piece instanceof LastHttpContent) {
+        upload = null;
+        body.serve(connection.frontEnd);
+      }
     } catch (RuntimeException e) {
       fail(e);
     }
   }
 
-  private void resume(Request request, Reply reply, Continuation then) {
-    index = reply.getIndex();
-    if (reply.getError() != ErrorCode.OK) {
-      fail(ReplyErrors.toRefusal(request, reply));
-      return;
+  /** Takes memory until the response, or throws a refusal. */
+  void charge(long bytes) {
+    if (!account().grow(bytes)) {
+      throw ReplyErrors.toRefusal(budget.refusal(charged + bytes));
     }
-    try {
-      then.accept(reply.getBody());
-    } catch (IOException | RuntimeException e) {
-      fail(e);
-    }
+    charged += bytes;
   }
 
-  private void fail(Exception cause) {
+  void refund(long bytes) {
+    long owed = Math.min(bytes, charged);
+    charged -= owed;
+    account().give(owed);
+  }
+
+  void release() {
+    upload = null;
+    refund(charged);
+  }
+
+  void fail(Exception cause) {
     if (cause instanceof Refusal refusal) {
-      respond(frontEnd.render(refusal, index));
+      respond(connection.frontEnd.render(refusal, index));
     } else {
       LOG.error("An HTTP request failed", cause);
       fail(new Refusal(500, "InternalError", "the node failed; its log says why"));
+    }
+  }
+
+  private Account account() {
+    return isAnonymous ? budget.anonymous : budget.requests;
+  }
+
+  private long costOfHead() {
+    long bytes = Costs.CALL_BYTES + (long) head.uri().length();
+    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      bytes += Costs.PART_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
+
+  private final class Call extends BudgetedCall {
+    private final Request request;
+    private final Continuation then;
+
+    Call(Request request, Continuation then) {
+      super(budget);
+      this.request = request;
+      this.then = then;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      if (channel.eventLoop().inEventLoop()) {
+        finish(reply);
+      } else {
+        channel.eventLoop().execute(() -> finish(reply));
+      }
+    }
+
+    @Override
+    protected void send(Reply reply) {
+      index = reply.getIndex();
+      if (reply.getError() != ErrorCode.OK) {
+        fail(ReplyErrors.toRefusal(request, reply));
+        return;
+      }
+      try {
+        charge(Costs.ofParsing(request, reply.getBody()));
+        then.accept(reply.getBody());
+      } catch (IOException | RuntimeException e) {
+        fail(e);
+      }
     }
   }
 }

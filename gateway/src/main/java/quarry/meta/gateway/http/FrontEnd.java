@@ -2,10 +2,18 @@ package quarry.meta.gateway.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 
-/** One dialect of HTTP. Both methods run on the connection's event loop and must not block. */
+/** One dialect of HTTP. Its methods run on the connection's event loop and must not block. */
 public interface FrontEnd {
-  /** Answers the exchange exactly once, now or later, or throws a {@link Refusal}. */
-  void serve(Exchange exchange);
+  /**
+   * Judges a request by its head, before any of its body is kept, or throws a {@link Refusal}. The
+   * connection's last request has been answered by then.
+   */
+  Admission admit(Exchange exchange);
+
+  /** How many objects parsing this body may make, if the dialect builds a tree of it. */
+  default long countParts(byte[] body) {
+    return 0;
+  }
 
   /** Writes an error in this dialect. The index is the one it reflects, or 0 if there is none. */
   FullHttpResponse render(Refusal refusal, long index);

@@ -1,134 +1,204 @@
 package quarry.meta.gateway.http;
 
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.Account;
+import quarry.meta.protocol.budget.ConnectionBudget;
 
 /**
- * Serves one connection's requests one at a time and in order. The next starts only when the last
- * reply has left, so a client that does not read holds one reply at most. Event loop only.
+ * Serves one connection's requests one at a time and in order. A body is kept only once its head
+ * has been admitted and its memory paid for. Any other is read and dropped, not cut off, because
+ * most clients see a reply only after they have sent everything. Event loop only.
  */
-public final class HttpConnection extends ChannelInboundHandlerAdapter {
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-
-  /** Fits a listing's prefix, cursor and token, each a longest key with every byte escaped. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
-
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
-
-  /**
-   * Reading stops while a request waits, so only those from the last read can pile up. A client
-   * that pipelines more than this is disconnected.
-   */
-  private static final int MAX_WAITING_REQUESTS = 64;
 
   /** Longer than any request waits for its reply, and than SDKs keep an unused connection. */
   private static final int MAX_SECONDS_WITHOUT_REPLY = 300;
 
-  private final Channel channel;
-  private final RequestHandler handler;
-  private final FrontEnd frontEnd;
-  private final Queue<Received> waiting = new ArrayDeque<>();
-  private boolean serving;
+  final Channel channel;
+  final ConnectionBudget budget;
+  final RequestHandler handler;
+  final FrontEnd frontEnd;
+  private final RequestDecoder decoder;
 
-  private HttpConnection(Channel channel, RequestHandler handler, FrontEnd frontEnd) {
+  /** The request whose body is arriving, if that is being kept. */
+  private @Nullable Exchange exchange;
+
+  // The next request is read once both of these are false.
+  private boolean inBody;
+  private boolean owesReply;
+
+  /**
+   * Closing under a caller that is still sending would reset the connection, and lose the reply.
+   */
+  private boolean closeAfterBody;
+
+  /** What has been taken for the decoder's input. */
+  private long inputBytes;
+
+  private HttpConnection(
+      Channel channel, ConnectionBudget budget, RequestHandler handler, FrontEnd frontEnd) {
     this.channel = channel;
+    this.budget = budget;
     this.handler = handler;
     this.frontEnd = frontEnd;
+    this.decoder = new RequestDecoder(channel);
   }
 
   /** Appends the handlers that speak HTTP/1.1 for a front end. */
   public static void install(
       ChannelPipeline pipeline,
+      ConnectionBudget budget,
       RequestHandler handler,
-      FrontEnd frontEnd,
-      int maxBodyBytes,
-      Supplier<Refusal> tooLarge) {
+      FrontEnd frontEnd) {
+    HttpConnection connection = new HttpConnection(pipeline.channel(), budget, handler, frontEnd);
     pipeline.addLast(
         new IdleStateHandler(0, MAX_SECONDS_WITHOUT_REPLY, 0),
-        new HttpServerCodec(
-            new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)),
-        new BodyCollector(maxBodyBytes, tooLarge),
-        new HttpConnection(pipeline.channel(), handler, frontEnd));
+        new HttpResponseEncoder(),
+        connection.decoder,
+        connection);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    Received received =
-        message instanceof FullHttpRequest request ? detach(request) : (Received) message;
-    if (!serving) {
-      serve(received);
-    } else if (waiting.size() < MAX_WAITING_REQUESTS) {
-      waiting.add(received);
-      channel.config().setAutoRead(false);
-    } else {
-      close();
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (!channel.isActive()) {
+      return;
+    }
+    if (message instanceof HttpRequest head) {
+      inBody = true;
+      owesReply = true;
+      exchange = new Exchange(this, head);
+    }
+    Exchange current = exchange;
+    if (message instanceof LastHttpContent) {
+      finishBody();
+    }
+    if (message.decoderResult().isFailure()) {
+      refuseMalformed(current, message);
+    } else if (current != null && message instanceof HttpRequest head) {
+      admit(current, head);
+    } else if (current != null && message instanceof HttpContent piece) {
+      current.receive(piece);
     }
   }
 
-  private static Received detach(FullHttpRequest request) {
-    byte[] body = ByteBufUtil.getBytes(request.content());
-    request.release();
-    if (request.decoderResult().isSuccess()) {
-      return new Received(request, body, null);
+  private void admit(Exchange current, HttpRequest head) {
+    boolean waitsForConsent = HttpUtil.is100ContinueExpected(head);
+    current.bodyFollows = !waitsForConsent;
+    if (!waitsForConsent && head.headers().contains(HttpHeaderNames.EXPECT)) {
+      current.fail(new Refusal(417, "InvalidRequest", "only 100-continue can be expected"));
+    } else if (current.admit()) {
+      current.bodyFollows = true;
+      if (waitsForConsent) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
     }
-    HttpUtil.setKeepAlive(request, false);
-    String detail = "malformed HTTP: " + request.decoderResult().cause().getMessage();
-    return new Received(request, body, new Refusal(400, "InvalidRequest", detail));
   }
 
-  private void serve(Received received) {
-    serving = true;
-    new Exchange(this, channel, handler, frontEnd, received).start();
+  private void finishBody() {
+    inBody = false;
+    exchange = null;
+    budget.setReceiving(false);
+    if (owesReply) {
+      decoder.pause();
+    }
+    if (closeAfterBody) {
+      channel.close();
+    }
   }
 
-  void send(HttpRequest request, FullHttpResponse response) {
-    boolean keepAlive = HttpUtil.isKeepAlive(request);
+  private void refuseMalformed(@Nullable Exchange current, HttpObject message) {
+    if (current == null) {
+      channel.close();
+      return;
+    }
+    current.bodyFollows = false;
+    String detail = "malformed HTTP: " + message.decoderResult().cause().getMessage();
+    current.fail(new Refusal(400, "InvalidRequest", detail));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    budget.setReceiving(inBody || decoder.isAwaitingMore());
+    holdInput(channel.isActive() ? decoder.heldBytes() : 0);
+  }
+
+  private void holdInput(long bytes) {
+    if (bytes <= inputBytes) {
+      budget.anonymous.give(inputBytes - bytes);
+    } else if (!budget.anonymous.grow(bytes - inputBytes)) {
+      budget.evict();
+      return;
+    }
+    inputBytes = bytes;
+  }
+
+  /** Writes a response for which these bytes have been taken from the account. */
+  void send(Exchange answered, FullHttpResponse response, Account account, long bytes) {
+    exchange = null;
+    HttpRequest request = answered.head();
+    boolean bodyFollows = answered.bodyFollows;
+    boolean keepAlive = bodyFollows && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
-    ChannelFuture written = channel.writeAndFlush(response);
-    written.addListener(
-        done -> {
-          if (keepAlive && done.isSuccess()) {
-            serveNext();
-          } else {
-            close();
-          }
-        });
+    budget.beginSending();
+    channel
+        .writeAndFlush(request.method().equals(HttpMethod.HEAD) ? withoutBody(response) : response)
+        .addListener(
+            written -> {
+              budget.finishSending(account, bytes);
+              if (keepAlive && written.isSuccess()) {
+                owesReply = false;
+                decoder.resume();
+              } else if (inBody && bodyFollows && written.isSuccess()) {
+                closeAfterBody = true;
+              } else {
+                channel.close();
+              }
+            });
   }
 
-  private void serveNext() {
-    Received next = waiting.poll();
-    if (next == null) {
-      serving = false;
-      channel.config().setAutoRead(true);
-    } else {
-      serve(next);
+  private static FullHttpResponse withoutBody(FullHttpResponse response) {
+    FullHttpResponse empty = response.replace(Unpooled.EMPTY_BUFFER);
+    response.release();
+    return empty;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    holdInput(0);
+    if (exchange != null) {
+      exchange.release();
+      exchange = null;
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
-      close();
+      channel.close();
     } else {
       context.fireUserEventTriggered(event);
     }
@@ -137,11 +207,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
-    close();
-  }
-
-  private void close() {
-    waiting.clear();
     channel.close();
   }
 }

@@ -10,6 +10,11 @@ import quarry.meta.protocol.wire.Request;
 final class ReplyErrors {
   private ReplyErrors() {}
 
+  /** For a reply that the port made up before any request was passed on. */
+  static Refusal toRefusal(Reply reply) {
+    return toRefusal(Request.getDefaultInstance(), reply);
+  }
+
   static Refusal toRefusal(Request request, Reply reply) {
     Refusal plain = describe(reply.getError(), request.hasWrite());
     String message = reply.getMessage().isEmpty() ? plain.getMessage() : reply.getMessage();

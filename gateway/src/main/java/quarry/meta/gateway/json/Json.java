@@ -59,6 +59,21 @@ public final class Json {
     }
   }
 
+  /** How many names and values a body can become, at most. */
+  static long countParts(byte[] body) {
+    long parts = 0;
+    boolean quoted = false;
+    for (int i = 0; i < body.length; i++) {
+      switch (body[i]) {
+        case '\\' -> i++;
+        case '"' -> quoted = !quoted;
+        case '{', '[', ',', ':' -> parts += quoted ? 0 : 1;
+        default -> {}
+      }
+    }
+    return parts;
+  }
+
   /** Returns a response that is one JSON object on one line. */
   public static FullHttpResponse response(HttpResponseStatus status, Content content) {
     ByteArrayBuilder bytes = new ByteArrayBuilder();

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.meta.gateway.Credentials;
+import quarry.meta.gateway.http.Admission;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Request;
 
 /** Serves {@code POST /v1/<operation>}, and hands GETs to their pages. Thread-safe. */
@@ -32,15 +34,14 @@ public final class JsonFrontEnd implements FrontEnd {
   }
 
   @Override
-  public void serve(Exchange exchange) {
+  public Admission admit(Exchange exchange) {
     HttpMethod method = exchange.head().method();
     QueryStringDecoder uri = new QueryStringDecoder(exchange.head().uri());
     String path = uri.rawPath();
     Consumer<Exchange> page = pages.get(path);
     if (page != null) {
       require(method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD), "GET");
-      page.accept(exchange);
-      return;
+      return new Admission(null, 0, () -> tooLarge(0), body -> page.accept(exchange));
     }
     Function<Fields, Request> reader =
         Operations.reader(path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : "");
@@ -50,7 +51,22 @@ public final class JsonFrontEnd implements FrontEnd {
     }
     exchange.grant(BearerAuth.rights(exchange, credentials));
     requireJson(exchange.head());
-    call(exchange, Fields.read(Json.parse(exchange.body()), reader));
+    // The token tells callers apart, but is not kept.
+    String token = exchange.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return new Admission(
+        Integer.toString(token.hashCode()),
+        Limits.REQUEST_BYTES,
+        () -> tooLarge(Limits.REQUEST_BYTES),
+        body -> call(exchange, Fields.read(Json.parse(body), reader)));
+  }
+
+  @Override
+  public long countParts(byte[] body) {
+    return Json.countParts(body);
+  }
+
+  private static Refusal tooLarge(int maxBytes) {
+    return new Refusal(413, "RequestTooLarge", "a body may have " + maxBytes + " bytes");
   }
 
   private static void call(Exchange exchange, Request request) {

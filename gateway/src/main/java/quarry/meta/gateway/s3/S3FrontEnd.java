@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.Map;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.S3Api;
+import quarry.meta.gateway.http.Admission;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
@@ -14,6 +15,9 @@ import quarry.meta.protocol.Limits;
 
 /** Authenticates one connection's S3 requests and picks their operations. Event loop only. */
 public final class S3FrontEnd implements FrontEnd {
+  /** The largest body is that of DeleteObjects: this fits 1,000 longest keys and their markup. */
+  private static final int MAX_BODY_BYTES = 2 << 20;
+
   /** The errors that S3 clients know under another name. */
   private static final Map<String, String> S3_CODES =
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
@@ -31,16 +35,21 @@ public final class S3FrontEnd implements FrontEnd {
   }
 
   @Override
-  public void serve(Exchange exchange) {
+  public Admission admit(Exchange exchange) {
     HttpRequest head = exchange.head();
     String hostBucket = hosts.bucketIn(head.headers().get(HttpHeaderNames.HOST, ""));
     Target target = Target.parse(head.uri(), hostBucket);
     Signature signature = Signature.of(head.headers(), target);
     exchange.grant(checker.check(head, target, signature));
     S3Request request = new S3Request(head, target);
-    run(
-        new Call(exchange, request, commonHeaders),
-        Payload.open(request, exchange.body(), signature, checker));
+    return new Admission(
+        signature.accessKey(),
+        MAX_BODY_BYTES,
+        S3FrontEnd::tooLarge,
+        body ->
+            run(
+                new Call(exchange, request, commonHeaders),
+                Payload.open(request, body, signature, checker)));
   }
 
   private void run(Call call, Payload payload) {

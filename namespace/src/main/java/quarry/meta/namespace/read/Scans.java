@@ -22,11 +22,6 @@ import quarry.meta.protocol.wire.ScanPage;
  * a key.
  */
 final class Scans {
-  private static final int DEFAULT_PAGE_BYTES = 256 << 10;
-
-  /** Bounds how long one page holds a thread and a connection. */
-  private static final int MAX_PAGE_BYTES = 4 << 20;
-
   /** Room for the record that takes a page over its size. */
   private static final int PAGE_SLACK_BYTES = 4 << 10;
 
@@ -55,8 +50,7 @@ final class Scans {
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
   static ByteString objects(View view, Scan request, List<String> patterns) {
-    long asked = Integer.toUnsignedLong(request.getMaxBytes());
-    int limit = asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
+    int limit = Limits.scanPageBytes(request.getMaxBytes());
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());

@@ -7,12 +7,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.protocol.Frames;
-import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -21,44 +22,58 @@ import quarry.meta.server.loop.NettyLoop;
 
 /**
  * A client's connection to the native port. It stops reading while the client has too much in
- * flight or is not reading its replies, so that one client cannot fill the node's queues or memory.
+ * flight or is not reading its replies, so that a client that sends too fast is slowed before it
+ * has to be refused.
  */
-final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements RequestReader.Sink {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   private static final int MAX_IN_FLIGHT = 8192;
-
-  /** A request counts once more for each this many bytes, so that those in flight fit in 32 MiB. */
-  private static final int BYTES_PER_WEIGHT = 4096;
 
   private static final WriteBufferWaterMark UNREAD_REPLIES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private final Channel channel;
+  private final ConnectionBudget budget;
   private final RequestHandler requests;
+  private final RequestReader reader;
   private final ReplyWriter replies;
   private final FairShare share;
   private int inFlight;
+  private boolean paused;
+  private boolean broken;
 
-  ClientConnection(Channel channel, RequestHandler requests) {
+  ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests) {
     this.channel = channel;
+    this.budget = budget;
     this.requests = requests;
-    this.replies = new ReplyWriter(channel);
-    this.share = new FairShare(new NettyLoop(channel.eventLoop()), channel::isWritable);
+    this.reader = new RequestReader(budget, this);
+    this.replies = new ReplyWriter(channel, budget);
+    // The reads that a closed connection left behind must finish, to give back their memory.
+    this.share =
+        new FairShare(
+            new NettyLoop(channel.eventLoop()), () -> channel.isWritable() || !channel.isActive());
     channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
-      throws InvalidProtocolBufferException {
-    Request request = Frames.parse(frame, Request.parser());
-    Call call = new Call(request.getId(), 1 + frame.readableBytes() / BYTES_PER_WEIGHT);
-    addInFlight(call.weight);
-    if (frame.readableBytes() > Limits.REQUEST_BYTES) {
-      call.accept(invalid("a request is limited to " + Limits.REQUEST_BYTES + " bytes"));
-    } else {
-      requests.handle(request, call);
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
+    if (!broken) {
+      reader.read(input);
+      throttle();
     }
+  }
+
+  @Override
+  public void onRequest(Request request, long cost) {
+    inFlight++;
+    requests.handle(request, new Call(request, cost));
+  }
+
+  @Override
+  public void onRefused(long id, Reply refusal) {
+    replies.writeEssential(id, refusal);
   }
 
   @Override
@@ -69,40 +84,46 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    broken = true;
+    reader.close();
+    share.resume();
+  }
+
   /** A bad frame has no id to answer, and the stream cannot be trusted after it. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    broken = true;
     if (cause instanceof DecoderException || cause instanceof InvalidProtocolBufferException) {
-      replies.write(0, invalid("malformed frame: " + cause.getMessage()));
+      String message = "malformed frame: " + cause.getMessage();
+      replies.writeEssential(0, Replies.error(ErrorCode.INVALID_ARGUMENT, message));
       replies.flush();
     }
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     context.close();
   }
 
-  private void addInFlight(int weight) {
-    boolean wasFull = inFlight >= MAX_IN_FLIGHT;
-    inFlight += weight;
-    if (wasFull != (inFlight >= MAX_IN_FLIGHT)) {
-      throttle();
-    }
-  }
-
+  /** With nothing in flight, all that the connection holds is a frame that has yet to be read. */
   private void throttle() {
-    channel.config().setAutoRead(inFlight < MAX_IN_FLIGHT && channel.isWritable());
+    boolean full = inFlight >= MAX_IN_FLIGHT || (inFlight > 0 && budget.requests.isFull());
+    if (paused != (full || !channel.isWritable())) {
+      paused = !paused;
+      channel.config().setAutoRead(!paused);
+    }
+    budget.setReceiving(!paused && reader.isInFrame());
   }
 
-  private static Reply invalid(String message) {
-    return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
-  }
-
-  private final class Call implements FairShare.Caller {
+  private final class Call extends BudgetedCall implements FairShare.Caller {
     private final long id;
-    private final int weight;
+    private final boolean isChange;
+    private final long cost;
 
-    Call(long id, int weight) {
-      this.id = id;
-      this.weight = weight;
+    Call(Request request, long cost) {
+      super(budget);
+      this.id = request.getId();
+      this.isChange = request.hasWrite() || request.hasAdmin();
+      this.cost = cost;
     }
 
     @Override
@@ -116,8 +137,21 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.eventLoop().execute(() -> accept(reply));
         return;
       }
-      replies.write(id, reply);
-      addInFlight(-weight);
+      finish(reply);
+      budget.requests.give(cost);
+      inFlight--;
+      if (paused) {
+        throttle();
+      }
+    }
+
+    @Override
+    protected void send(Reply reply) {
+      if (isChange) {
+        replies.writeEssential(id, reply);
+      } else if (!replies.write(id, reply)) {
+        replies.writeEssential(id, budget.refusal());
+      }
     }
   }
 }

@@ -6,12 +6,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport.Lane;
@@ -20,6 +25,7 @@ import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
@@ -31,6 +37,9 @@ public final class NativePort {
   static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.STREAM, Lane.BULK);
 
   static final int HELLO_TIMEOUT_SECONDS = 10;
+
+  /** Room for the longest ids and address. Nothing longer is read from a caller that is unknown. */
+  static final int HELLO_BYTES = 2048;
 
   private final Welcome welcome;
   private final RequestHandler requests;
@@ -52,9 +61,10 @@ public final class NativePort {
     this.access = access;
   }
 
-  public void install(ChannelPipeline pipeline) {
+  public void install(ChannelPipeline pipeline, ConnectionBudget budget) {
     access.protect(Access.Link.NATIVE_IN, pipeline);
-    pipeline.addLast(Frames.decoder(Limits.FRAME_BYTES), new Greeter());
+    ChannelHandler decoder = Frames.decoder(HELLO_BYTES);
+    pipeline.addLast(decoder, new Greeter(decoder, budget));
   }
 
   static ChannelFuture sendFrame(Channel channel, MessageLite message) {
@@ -105,15 +115,41 @@ public final class NativePort {
     };
   }
 
+  private static String credentialOf(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null ? "" : tls.engine().getSession().getPeerPrincipal().getName();
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("a caller was admitted without a certificate", e);
+    }
+  }
+
   private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+    private final ChannelHandler decoder;
+    private final ConnectionBudget budget;
+    private @Nullable Future<?> deadline;
     private boolean answered;
+
+    Greeter(ChannelHandler decoder, ConnectionBudget budget) {
+      this.decoder = decoder;
+      this.budget = budget;
+    }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-      context
-          .executor()
-          .schedule(
-              () -> refuse(context, "no Hello arrived"), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      deadline =
+          context
+              .executor()
+              .schedule(
+                  () -> refuse(context, "no Hello arrived"),
+                  HELLO_TIMEOUT_SECONDS,
+                  TimeUnit.SECONDS);
+    }
+
+    /** Left waiting, the task would keep a closed connection's memory. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      Objects.requireNonNull(deadline).cancel(false);
     }
 
     @Override
@@ -128,6 +164,9 @@ public final class NativePort {
         String nodeId = hello.hasPeer() ? hello.getPeer().getNodeId() : null;
         objection = access.admit(context.channel(), nodeId);
       }
+      if (objection == null && !findRoom(context.channel(), hello)) {
+        objection = ConnectionBudget.TOO_MANY_CONNECTIONS;
+      }
       if (objection != null) {
         refuse(context, objection);
         return;
@@ -138,6 +177,7 @@ public final class NativePort {
       channel.pipeline().remove(this);
       if (hello.hasPeer()) {
         PeerHello peer = hello.getPeer();
+        channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         peers.adopt(
             channel,
             new Peer(peer.getNodeId(), peer.getAddress()),
@@ -145,8 +185,19 @@ public final class NativePort {
             FormatLevel.of(hello.getNewestLevel()),
             LANES.get(peer.getLane()));
       } else {
-        channel.pipeline().addLast(new ClientConnection(channel, handlerFor(channel, hello)));
+        channel
+            .pipeline()
+            .addLast(new ClientConnection(channel, budget, handlerFor(channel, hello)));
       }
+      // This passes on whatever followed the Hello.
+      channel.pipeline().remove(decoder);
+    }
+
+    /** A node forwards writes as a client, and must not lose its place to one. */
+    private boolean findRoom(Channel channel, Hello hello) {
+      return hello.hasPeer() || access.isNode(channel)
+          ? budget.admitPeer()
+          : budget.admitClient(credentialOf(channel));
     }
 
     @Override

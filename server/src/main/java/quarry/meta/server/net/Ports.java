@@ -10,9 +10,11 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.ChannelBudgets;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.ConnectionBudget;
 
 /** A node's listening sockets, on consecutive ports. They close with their event loops. */
 public final class Ports {
@@ -20,25 +22,24 @@ public final class Ports {
   public static final int HTTP = 1;
   public static final int S3 = 2;
 
-  /** On all ports together. Later ones are closed at once, so that the caller tries elsewhere. */
-  private static final int MAX_CONNECTIONS = 32_768;
-
   private static final int ACCEPT_BACKLOG = 4096;
 
   private final InetAddress host;
   private final int firstPort;
   private final EventLoopGroup loops;
-  private final Semaphore connections = new Semaphore(MAX_CONNECTIONS);
+  private final Budget budget;
 
-  public Ports(String listen, EventLoopGroup loops) throws IOException {
+  public Ports(String listen, EventLoopGroup loops, Budget budget) throws IOException {
     InetSocketAddress address = Addresses.parse(listen);
     this.host = InetAddress.getByName(address.getHostString());
     this.firstPort = address.getPort();
     this.loops = loops;
+    this.budget = budget;
   }
 
   /** Binds one of the ports. The installer is called on the loop of each new connection. */
-  public void open(int offset, Consumer<ChannelPipeline> installer) throws IOException {
+  public void open(int offset, BiConsumer<ChannelPipeline, ConnectionBudget> installer)
+      throws IOException {
     InetSocketAddress address = new InetSocketAddress(host, firstPort + offset);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -51,7 +52,7 @@ public final class Ports {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, installer);
+                    installer.accept(channel.pipeline(), ChannelBudgets.open(budget, channel));
                   }
                 })
             .bind(address)
@@ -61,15 +62,6 @@ public final class Ports {
           "cannot listen on %s:%d: %s"
               .formatted(host.getHostAddress(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
-    }
-  }
-
-  private void accept(Channel channel, Consumer<ChannelPipeline> installer) {
-    if (connections.tryAcquire()) {
-      channel.closeFuture().addListener(closed -> connections.release());
-      installer.accept(channel.pipeline());
-    } else {
-      channel.close();
     }
   }
 }

@@ -9,7 +9,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.Objects;
 import quarry.meta.protocol.Frames;
-import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.server.access.Access;
@@ -28,7 +27,7 @@ public final class RefusingPort extends SimpleChannelInboundHandler<ByteBuf> {
     access.protect(Access.Link.NATIVE_IN, pipeline);
     pipeline.addLast(
         new ReadTimeoutHandler(NativePort.HELLO_TIMEOUT_SECONDS),
-        Frames.decoder(Limits.FRAME_BYTES),
+        Frames.decoder(NativePort.HELLO_BYTES),
         new RefusingPort(access, reason));
   }
 

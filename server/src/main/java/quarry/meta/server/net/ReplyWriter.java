@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.Reply;
 
 /**
@@ -12,40 +14,84 @@ import quarry.meta.protocol.wire.Reply;
  */
 final class ReplyWriter {
   /** Past this, a buffer is handed to the channel instead of being grown. */
-  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int BUFFER_BYTES = BudgetLimits.ALLOWANCE_BYTES;
 
   private final Channel channel;
+  private final ConnectionBudget budget;
   private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf buffer;
+  private boolean flushPending;
 
-  ReplyWriter(Channel channel) {
+  ReplyWriter(Channel channel, ConnectionBudget budget) {
     this.channel = channel;
+    this.budget = budget;
   }
 
-  void write(long id, Reply reply) {
-    Frames.writeWithId(room(Frames.MAX_OVERHEAD_BYTES + reply.getSerializedSize()), reply, id);
+  /** Returns false, having written nothing, if there is no room. */
+  boolean write(long id, Reply reply) {
+    return write(id, reply, false);
+  }
+
+  /** For a reply that cannot give way to a refusal. Without room, the connection is closed. */
+  void writeEssential(long id, Reply reply) {
+    if (!write(id, reply, true)) {
+      budget.evict();
+    }
   }
 
   void flush() {
-    if (buffer != null) {
-      ByteBuf full = buffer;
-      buffer = null;
-      channel.writeAndFlush(full, channel.voidPromise());
-    }
+    flushPending = false;
+    handOver();
+    channel.flush();
   }
 
-  private ByteBuf room(int bytes) {
-    ByteBuf current = buffer;
-    if (current != null && current.writableBytes() >= bytes) {
-      return current;
+  private boolean write(long id, Reply reply, boolean essential) {
+    int bytes = Frames.MAX_OVERHEAD_BYTES + reply.getSerializedSize();
+    ByteBuf out = buffer;
+    if (out == null || out.writableBytes() < bytes) {
+      if (!channel.isActive()) {
+        return true;
+      }
+      out = newBuffer(Math.max(bytes, BUFFER_BYTES), essential);
+      if (out == null) {
+        return false;
+      }
     }
-    ByteBuf fresh = channel.alloc().ioBuffer(Math.max(bytes, BUFFER_BYTES));
-    buffer = fresh;
-    if (current == null) {
-      channel.eventLoop().execute(flushTask);
+    if (bytes <= BUFFER_BYTES) {
+      Frames.writeWithId(out, reply, id);
     } else {
-      channel.write(current, channel.voidPromise());
+      Frames.write(out, reply.toBuilder().setId(id).build());
     }
-    return fresh;
+    return true;
+  }
+
+  /** Handing a buffer over can finish other calls, and so come back here. */
+  private @Nullable ByteBuf newBuffer(int bytes, boolean essential) {
+    if (!take(bytes, essential)) {
+      flush();
+      if (!take(bytes, essential)) {
+        return null;
+      }
+    }
+    handOver();
+    if (!flushPending) {
+      flushPending = true;
+      channel.eventLoop().execute(flushTask);
+    }
+    buffer = channel.alloc().ioBuffer(bytes, bytes);
+    return buffer;
+  }
+
+  private boolean take(int bytes, boolean essential) {
+    return essential ? budget.replies.takeEssential(bytes) : budget.replies.take(bytes);
+  }
+
+  private void handOver() {
+    for (ByteBuf full = buffer; full != null; full = buffer) {
+      buffer = null;
+      int bytes = full.maxCapacity();
+      budget.beginSending();
+      channel.write(full).addListener(sent -> budget.finishSending(budget.replies, bytes));
+    }
   }
 }

@@ -18,7 +18,7 @@ import quarry.meta.requests.RequestCounters;
  * worker, and of waking the loop again. Called on the loop.
  */
 final class ReadBatcher {
-  private static final Reply OVERLOADED = Replies.unavailable("this node's readers are overloaded");
+  private static final Reply OVERLOADED = Replies.overloaded("this node's readers are overloaded");
 
   private final EventExecutor loop;
   private final Executor workers;

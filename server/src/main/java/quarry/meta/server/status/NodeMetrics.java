@@ -10,6 +10,8 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.requests.RequestCounters;
 
 /** The metrics that are not part of the node's status. A scrape never waits for the core thread. */
@@ -57,6 +59,16 @@ public final class NodeMetrics {
   public void registerMemory(BooleanSupplier resident, DoubleSupplier indexShare) {
     gauge("index_memory_ratio", "Indexes and filters against their room", indexShare);
     gauge("resident", "1 if all records are in memory", () -> resident.getAsBoolean() ? 1 : 0);
+  }
+
+  public void register(Budget budget) {
+    BudgetLimits limits = budget.limits();
+    gauge("budget_bytes", "Memory for requests and replies", limits::bytes);
+    gauge("budget_used_bytes", "The part of it in use", budget::usedBytes);
+    gauge("connections", "Accepted connections", budget::connections);
+    gauge("max_connections", "The most that are kept", limits::connections);
+    counter("budget_refusals", "Requests and connections refused for room", budget::refusals);
+    counter("budget_evictions", "Connections closed as slow, or for room", budget::evictions);
   }
 
   private void registerTraffic() {

@@ -1,0 +1,96 @@
+package quarry.meta.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.util.List;
+
+/**
+ * Netty's decoder, made to stop between requests. What a caller pipelines then stays as the bytes
+ * of one read, instead of becoming thousands of objects. Event loop only.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+  /** Fits a listing's prefix, cursor and token, each a longest key with every byte escaped. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
+
+  private static final int MAX_HEADER_BYTES = 16 * 1024;
+
+  /** A header of four bytes becomes three objects. */
+  private static final int HEADER_GROWTH = 32;
+
+  private final Channel channel;
+  private boolean paused;
+
+  /** Consumed since the last head or piece of a body was passed on. */
+  private int headerBytes;
+
+  RequestDecoder(Channel channel) {
+    super(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES));
+    this.channel = channel;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    if (actualReadableBytes() > 0) {
+      channel.eventLoop().execute(this::decodeWaiting);
+    } else {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  /** Whether the caller has begun something that it has yet to finish. */
+  boolean isAwaitingMore() {
+    return !paused && heldBytes() > 0;
+  }
+
+  /** The memory taken by input that has not been passed on. */
+  long heldBytes() {
+    return (long) HEADER_GROWTH * headerBytes + actualReadableBytes();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws Exception {
+    if (paused) {
+      channel.config().setAutoRead(false);
+      return;
+    }
+    int before = in.readableBytes();
+    super.decode(context, in, out);
+    headerBytes = out.isEmpty() ? headerBytes + before - in.readableBytes() : 0;
+  }
+
+  /** Netty would ask for more input, since the last read gave no message. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (paused) {
+      context.fireChannelReadComplete();
+    } else {
+      super.channelReadComplete(context);
+    }
+  }
+
+  private void decodeWaiting() {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    if (context == null || paused) {
+      return;
+    }
+    channel.config().setAutoRead(true);
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+      channelReadComplete(context);
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package quarry.meta.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.ChannelBudgets;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.wire.Reply;
+
+/** What callers of a small node's HTTP port can make it hold. Time and bytes move when told to. */
+class HttpBudgetTest {
+  private static final String STAT = "{\"bucket\":\"logs\",\"key\":\"k\"}";
+  private static final int LARGE = 16_000_000;
+
+  private final Budget budget = new Budget(BudgetLimits.of(256 << 20, 64));
+  private final ArrayDeque<Consumer<Reply>> unanswered = new ArrayDeque<>();
+  private final JsonApi api =
+      new JsonApi(
+          (request, done) -> unanswered.add(done), new TestCredentials(), new PrometheusRegistry());
+
+  @Test
+  void aCallerWithoutACredentialIsRefusedAtItsHeadAndItsBodyIsNotKept() {
+    EmbeddedChannel caller = connect();
+    assertThat(send(caller, head("stat", "wrong", LARGE))).startsWith("HTTP/1.1 401");
+    assertThat(send(caller, " ".repeat(LARGE - 1))).isEmpty();
+    assertThat(budget.usedBytes()).isZero();
+
+    send(caller, " " + post("stat", STAT));
+    assertThat(unanswered).hasSize(1);
+  }
+
+  @Test
+  void aStalledUploadMakesWayForAnotherAfterASecond() {
+    EmbeddedChannel stalled = connect();
+    assertThat(send(stalled, head("batch", "writer", LARGE) + "{")).isEmpty();
+    pass(stalled, 1);
+    assertThat(stalled.isOpen()).isTrue();
+
+    String second = head("batch", "writer", LARGE);
+    assertThat(send(connect(), second)).startsWith("HTTP/1.1 503").contains("Unavailable");
+    send(connect(), post("stat", STAT));
+    assertThat(unanswered).hasSize(1);
+
+    pass(stalled, 1);
+    assertThat(stalled.isOpen()).isFalse();
+    assertThat(budget.usedBytes()).isZero();
+    assertThat(send(connect(), second)).isEmpty();
+  }
+
+  @Test
+  void aShortBodyThatWouldParseIntoTooMuchIsRefusedUnparsed() {
+    String body = "{\"bucket\":\"logs\",\"ops\":[" + "{},".repeat(400_000) + "{}]}";
+    assertThat(send(connect(), post("batch", body)))
+        .startsWith("HTTP/1.1 400")
+        .contains("MiB of memory");
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void unfinishedHeadsHaveAPoolOfTheirOwnAndAMinute() {
+    String unfinished = "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(3000);
+    int kept = 0;
+    for (EmbeddedChannel next = connect(); send(next, unfinished).isEmpty() && next.isOpen(); ) {
+      kept++;
+      next = connect();
+    }
+    assertThat(kept).isEqualTo(7);
+    send(connect(), post("stat", STAT + " ".repeat(1_000_000)));
+    assertThat(unanswered).hasSize(1);
+
+    EmbeddedChannel slow = connect();
+    send(slow, "GET /hea");
+    pass(slow, 60);
+    assertThat(slow.isOpen()).isTrue();
+    pass(slow, 1);
+    assertThat(slow.isOpen()).isFalse();
+  }
+
+  @Test
+  void pipelinedRequestsWaitAsBytesAndAreAllAnswered() {
+    EmbeddedChannel caller = connect();
+    send(caller, post("stat", STAT).repeat(300));
+    assertThat(caller.config().isAutoRead()).isFalse();
+    for (int i = 1; i <= 300; i++) {
+      assertThat(unanswered).hasSize(1);
+      unanswered.remove().accept(Replies.ok(i));
+      assertThat(send(caller, "")).startsWith("HTTP/1.1 200").contains("{\"index\":" + i + ",");
+    }
+    assertThat(caller.config().isAutoRead()).isTrue();
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aCallerWithTooManyConnectionsIsToldSo() {
+    for (int i = 0; i < budget.limits().clientConnections(); i++) {
+      assertThat(send(connect(), post("stat", STAT))).isEmpty();
+    }
+    EmbeddedChannel extra = connect();
+    assertThat(send(extra, post("stat", STAT)))
+        .startsWith("HTTP/1.1 503")
+        .contains("too many connections");
+    assertThat(extra.isOpen()).isFalse();
+  }
+
+  private EmbeddedChannel connect() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel.freezeTime();
+    api.install(channel.pipeline(), ChannelBudgets.open(budget, channel));
+    return channel;
+  }
+
+  private static String post(String operation, String body) {
+    return head(operation, "writer", body.length()) + body;
+  }
+
+  private static String head(String operation, String token, int length) {
+    return "POST /v1/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n".formatted(operation, token)
+        + "Content-Type: application/json\r\nContent-Length: %d\r\n\r\n".formatted(length);
+  }
+
+  /** Returns what the node has written since the last call. */
+  private static String send(EmbeddedChannel channel, String bytes) {
+    channel.writeInbound(Unpooled.wrappedBuffer(bytes.getBytes(ISO_8859_1)));
+    StringBuilder written = new StringBuilder();
+    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+      written.append(part.toString(ISO_8859_1));
+      part.release();
+    }
+    return written.toString();
+  }
+
+  private static void pass(EmbeddedChannel channel, int seconds) {
+    for (long ms = 0; ms < seconds * 1000L; ms += BudgetLimits.TICK_MS) {
+      channel.advanceTimeBy(BudgetLimits.TICK_MS, TimeUnit.MILLISECONDS);
+      channel.runScheduledPendingTasks();
+      channel.runPendingTasks();
+    }
+  }
+}

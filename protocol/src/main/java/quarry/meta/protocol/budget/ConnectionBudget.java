@@ -1,0 +1,173 @@
+package quarry.meta.protocol.budget;
+
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * One connection's part of the {@link Budget}. For the connection's thread. Whatever was taken must
+ * be given back when it is freed, even after {@link #onClosed}.
+ */
+public final class ConnectionBudget {
+  public static final String TOO_MANY_CONNECTIONS = "this node has too many connections";
+
+  private static final Reply NO_ROOM =
+      Replies.overloaded("this node's memory for requests and replies is in use");
+
+  /** The connection's surroundings. No method may call back before it has returned. */
+  public interface Host {
+    /** Runs a task on the connection's thread. Called on any thread. */
+    void execute(Runnable task);
+
+    /** Runs a task on the connection's thread after {@link BudgetLimits#TICK_MS}. */
+    void afterTick(Runnable task);
+
+    /** Closes the connection. Called on any thread. */
+    void close();
+  }
+
+  public final Account requests;
+  public final Account replies;
+  public final Account anonymous;
+
+  private final Budget node;
+  private final String address;
+  private final Host host;
+  private final Reservations reservations;
+  private final Transfers incoming = new Transfers();
+  private final Transfers outgoing = new Transfers();
+  private boolean isClient;
+  private boolean ticking;
+  private boolean closed;
+
+  ConnectionBudget(Budget node, String address, Host host) {
+    this.node = node;
+    this.address = address;
+    this.host = host;
+    this.requests = new Account(node.requests);
+    this.replies = new Account(node.replies);
+    this.anonymous = new Account(node.anonymous);
+    this.reservations = new Reservations(node.replies, replies, () -> host.execute(this::grant));
+  }
+
+  /** The caller has shown a credential. Returns false if it must be refused, and closed. */
+  public boolean admitClient(String credential) {
+    isClient = isClient || counted(node.table.promoteToClient(this, credential + '@' + address));
+    return isClient;
+  }
+
+  /** The caller has shown that it is a node. Its messages are bounded by their senders' windows. */
+  public boolean admitPeer() {
+    return counted(node.table.promoteToPeer(this));
+  }
+
+  /** Whether part of a request is here, and the rest is awaited. Say no after each whole one. */
+  public void setReceiving(boolean receiving) {
+    if (receiving && incoming.isIdle()) {
+      incoming.begin();
+      keepTicking();
+    } else if (!receiving && !incoming.isIdle()) {
+      incoming.finish();
+    }
+  }
+
+  /** Bytes that were taken from an account have been handed to the socket. */
+  public void beginSending() {
+    outgoing.begin();
+    keepTicking();
+  }
+
+  /** The socket has taken or dropped them. */
+  public void finishSending(Account account, long bytes) {
+    outgoing.finish();
+    account.give(bytes);
+    reservations.grant();
+  }
+
+  /** Counts a refusal for want of memory, and returns its reply. */
+  public Reply refusal() {
+    node.refusals.increment();
+    return NO_ROOM;
+  }
+
+  /** As {@link #refusal()}, for a request that asked for these bytes. It says if they never fit. */
+  public Reply refusal(long bytes) {
+    Reply busy = refusal();
+    if (!requests.couldNeverTake(bytes)) {
+      return busy;
+    }
+    String message =
+        "this would take %d MiB of memory, and this node has %d MiB for one request; split it up"
+            .formatted(bytes >> 20, node.requests.ceiling(Pool.Priority.LARGE) >> 20);
+    return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  /** Closes the connection for being slow, or for want of room. Any thread may call it. */
+  public void evict() {
+    node.evictions.increment();
+    host.close();
+  }
+
+  public void onClosed() {
+    closed = true;
+    node.table.remove(this);
+    reservations.refuseAll();
+  }
+
+  long limitReservation(long bytes) {
+    return reservations.limit(bytes);
+  }
+
+  /** Runs one of the two tasks, now or within a bounded time. */
+  void reserve(long bytes, Runnable onGranted, Runnable onRefused) {
+    if (closed) {
+      onRefused.run();
+      return;
+    }
+    reservations.add(bytes, onGranted, onRefused);
+    if (!reservations.isEmpty()) {
+      keepTicking();
+    }
+  }
+
+  void useReservation(long bytes, Runnable send) {
+    reservations.finish(bytes, send);
+  }
+
+  private void grant() {
+    reservations.grant();
+  }
+
+  private boolean counted(boolean admitted) {
+    if (!admitted) {
+      node.refusals.increment();
+    }
+    return admitted;
+  }
+
+  /** Only a connection with something unfinished is ticked, so idle ones cost nothing. */
+  private void keepTicking() {
+    if (!ticking && !closed) {
+      ticking = true;
+      host.afterTick(this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    if (closed) {
+      return;
+    }
+    boolean isInTheWay = requests.isInTheWay() || replies.isInTheWay() || anonymous.isInTheWay();
+    if (incoming.tick(isInTheWay) || outgoing.tick(isInTheWay)) {
+      evict();
+    } else {
+      if (reservations.tick()) {
+        reservations.refuseAll();
+      }
+      if (!incoming.isIdle() || !outgoing.isIdle() || !reservations.isEmpty()) {
+        keepTicking();
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package quarry.meta.protocol.budget;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Map;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.StatResults;
+
+/** How much memory requests and replies are taken to need. Each figure errs on the high side. */
+public final class Costs {
+  /** The objects that follow a request through a node: its call, its ticket and its tasks. */
+  public static final int CALL_BYTES = 256;
+
+  /**
+   * A parsed field or JSON value, apart from its content: object headers, and its parent's slot.
+   */
+  public static final int PART_BYTES = 96;
+
+  /** Room for a record's numbers and tags. */
+  private static final int RECORD_EXTRA_BYTES = 128;
+
+  private static final int LISTED_RECORD_BYTES =
+      Limits.KEY_BYTES + Limits.ETAG_BYTES + Limits.STORAGE_CLASS_BYTES + RECORD_EXTRA_BYTES;
+
+  private static final int FULL_RECORD_BYTES =
+      LISTED_RECORD_BYTES
+          + Limits.CONTENT_TYPE_BYTES
+          + Limits.LOCATION_BYTES
+          + Limits.USER_METADATA_BYTES
+          + Limits.INLINE_BODY_BYTES;
+
+  private static final int BUCKET_RECORD_BYTES = 256;
+
+  /** A reply is built in an array that doubles. */
+  private static final int GROWTH = 2;
+
+  /** A shorter page is parsed without being weighed: it cannot grow past a few megabytes. */
+  private static final int SHORT_PAGE_BYTES = 64 << 10;
+
+  private static final Map<Request.OperationCase, Shape> PAGES =
+      Map.of(
+          Request.OperationCase.STAT_MANY, Shape.of(StatResults.getDescriptor()),
+          Request.OperationCase.LIST_OBJECTS, Shape.of(ObjectPage.getDescriptor()),
+          Request.OperationCase.SCAN, Shape.of(ScanPage.getDescriptor()),
+          Request.OperationCase.READ_CHANGES, Shape.of(ChangePage.getDescriptor()));
+
+  private Costs() {}
+
+  /** The parsed form of a read's reply, for a front end that must translate it. */
+  public static long ofParsing(Request request, ByteString body) throws IOException {
+    Shape page = body.size() > SHORT_PAGE_BYTES ? PAGES.get(request.getOperationCase()) : null;
+    return page == null ? 0 : body.size() + page.cost(body.newCodedInput());
+  }
+
+  /** A message as it arrived, and the content of its parsed form. Add {@link Shape#cost}. */
+  public static long ofFrame(long length) {
+    return CALL_BYTES + 2 * length;
+  }
+
+  /** An HTTP body, its parsed text, and the request made of that. Add its parts. */
+  public static long ofBody(long length) {
+    return 3 * length;
+  }
+
+  /**
+   * Zero where a reservation would cost more than it saves. A stat's reply is small, and a read of
+   * changes mostly waits; few threads build those pages.
+   */
+  static long ofLargestReply(Request request) {
+    long bytes =
+        switch (request.getOperationCase()) {
+          case STAT_MANY -> (long) request.getStatMany().getKeysCount() * FULL_RECORD_BYTES;
+          case LIST_OBJECTS -> ofPage(request.getListObjects());
+          case LIST_BUCKETS -> (long) Limits.PAGE_BUCKETS * BUCKET_RECORD_BYTES;
+          case SCAN -> Limits.scanPageBytes(request.getScan().getMaxBytes()) + FULL_RECORD_BYTES;
+          default -> 0;
+        };
+    return GROWTH * bytes;
+  }
+
+  private static long ofPage(ListObjects list) {
+    long asked = list.hasMaxKeys() ? Integer.toUnsignedLong(list.getMaxKeys()) : Limits.PAGE_KEYS;
+    return Math.min(asked, Limits.PAGE_KEYS) * LISTED_RECORD_BYTES;
+  }
+}

@@ -1,0 +1,105 @@
+package quarry.meta.protocol.budget;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Bytes that all connections draw on. Large holders are stopped first, so that some room is always
+ * left for small ones. Thread-safe.
+ */
+final class Pool {
+  /** How full a claim may leave the pool, in sixteenths. */
+  enum Priority {
+    LARGE(13),
+    SMALL(15),
+    /** A refusal, or the outcome of a write. The alternative is to close the connection. */
+    ESSENTIAL(16);
+
+    private final int sixteenths;
+
+    Priority(int sixteenths) {
+      this.sixteenths = sixteenths;
+    }
+  }
+
+  private final long capacity;
+
+  /** Who waits for how many bytes, the longest wait first. */
+  private final Map<Runnable, Long> line = new LinkedHashMap<>();
+
+  private long used;
+  private long denials;
+
+  Pool(long capacity) {
+    this.capacity = capacity;
+  }
+
+  long ceiling(Priority priority) {
+    return capacity / 16 * priority.sixteenths;
+  }
+
+  /** A connection that holds more than this is a large holder. */
+  long smallBytes() {
+    return capacity / 16;
+  }
+
+  /** A connection that holds more than this gets no more. */
+  long shareBytes() {
+    return capacity / 4;
+  }
+
+  synchronized boolean take(long bytes, Priority priority) {
+    boolean fits = used + bytes <= ceiling(priority);
+    used += fits ? bytes : 0;
+    denials += fits ? 0 : 1;
+    return fits;
+  }
+
+  /**
+   * Takes bytes in turn with others who wait. If this returns false the waiter is in line, until it
+   * succeeds or leaves, and is run whenever it should ask again.
+   */
+  synchronized boolean takeInTurn(long bytes, Runnable waiter) {
+    boolean isTurn = line.isEmpty() || line.keySet().iterator().next().equals(waiter);
+    if (isTurn && take(bytes, Priority.LARGE)) {
+      leaveLine(waiter);
+      return true;
+    }
+    line.put(waiter, bytes);
+    return false;
+  }
+
+  synchronized void leaveLine(Runnable waiter) {
+    if (line.remove(waiter) != null) {
+      wakeFirst();
+    }
+  }
+
+  synchronized void give(long bytes) {
+    used -= bytes;
+    if (used < 0) {
+      throw new IllegalStateException("more was given back than was taken");
+    }
+    wakeFirst();
+  }
+
+  synchronized long used() {
+    return used;
+  }
+
+  /** Differs from its last value if anybody has gone short since, or is waiting now. */
+  synchronized long shortages() {
+    return line.isEmpty() ? denials : ++denials;
+  }
+
+  private void wakeFirst() {
+    Iterator<Map.Entry<Runnable, Long>> waiters = line.entrySet().iterator();
+    if (waiters.hasNext()) {
+      Map.Entry<Runnable, Long> first = waiters.next();
+      if (used + first.getValue() <= ceiling(Priority.LARGE)) {
+        first.getKey().run();
+      }
+    }
+  }
+}

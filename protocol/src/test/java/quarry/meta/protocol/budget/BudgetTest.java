@@ -1,0 +1,297 @@
+package quarry.meta.protocol.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatMany;
+
+/** A small node's budget among callers that do as a test says, in virtual time. */
+class BudgetTest {
+  private static final int MIB = 1 << 20;
+  private static final BudgetLimits LIMITS = BudgetLimits.of(256 * MIB, 64);
+
+  /** Only one such reply has room at a time. */
+  private static final Request LARGE_READ =
+      Request.newBuilder()
+          .setStatMany(
+              StatMany.newBuilder()
+                  .addAllKeys(Collections.nCopies(1000, ByteString.copyFromUtf8("k"))))
+          .build();
+
+  private final Budget budget = new Budget(LIMITS);
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> atNextTick = new ArrayList<>();
+
+  /** The reads that have their room, and are with the workers. */
+  private final ArrayDeque<Caller.Read> building = new ArrayDeque<>();
+
+  @Test
+  void aGreedyConnectionGetsAQuarterAndLeavesRoomForOthers() {
+    Account greedy = new Caller("a").connection.requests;
+    int taken = 0;
+    while (greedy.take(MIB)) {
+      taken++;
+    }
+    assertThat(taken).isEqualTo(17);
+    assertThat(new Caller("b").connection.requests.take(32 * MIB)).isTrue();
+  }
+
+  @Test
+  void largeHoldersLeaveRoomForSmallOnesAndAllKeepTheirAllowance() {
+    while (new Caller("a").connection.requests.take(5 * MIB)) {}
+    assertThat(new Caller("b").connection.requests.take(MIB)).isTrue();
+
+    Account rest = new Caller("a").connection.requests;
+    while (rest.takeEssential(1024)) {}
+    Account modest = new Caller("b").connection.requests;
+    assertThat(modest.take(BudgetLimits.ALLOWANCE_BYTES)).isTrue();
+    assertThat(modest.take(1)).isFalse();
+    assertThat(budget.usedBytes()).isBetween(63L * MIB, LIMITS.requestBytes());
+  }
+
+  @Test
+  void aRefusalSaysWhetherWaitingCanHelp() {
+    ConnectionBudget connection = new Caller("a").connection;
+    assertThat(connection.refusal(52L * MIB).getOverloaded()).isTrue();
+    assertThat(connection.refusal(53L * MIB))
+        .returns(ErrorCode.INVALID_ARGUMENT, Reply::getError)
+        .extracting(Reply::getMessage)
+        .asString()
+        .contains("53 MiB", "52 MiB");
+    assertThat(budget.refusals()).isEqualTo(2);
+  }
+
+  @Test
+  void aSlowSenderHasAMinuteButOnlyASecondOnceOthersGoShort() {
+    Caller patient = uploading(40 * MIB);
+    runTicks(240);
+    assertThat(patient.closed).isFalse();
+    runTicks(1);
+    assertThat(patient.closed).isTrue();
+    patient.connection.requests.give(40 * MIB);
+
+    Caller inTheWay = uploading(40 * MIB);
+    Caller withinAllowance = uploading(1000);
+    runTicks(4);
+    assertThat(new Caller("b").connection.requests.take(20 * MIB)).isFalse();
+    assertThat(inTheWay.closed).isFalse();
+    runTicks(1);
+    assertThat(inTheWay.closed).isTrue();
+    assertThat(withinAllowance.closed).isFalse();
+  }
+
+  @Test
+  void aReaderThatTricklesIsClosedAndOneThatKeepsUpIsNot() {
+    Caller trickling = new Caller("a");
+    Caller steady = new Caller("b");
+    for (int i = 0; i < 1000; i++) {
+      trickling.connection.beginSending();
+    }
+    steady.connection.beginSending();
+    for (int tick = 0; tick <= 240; tick++) {
+      steady.connection.beginSending();
+      for (Caller caller : List.of(trickling, steady)) {
+        caller.connection.finishSending(caller.connection.replies, 0);
+      }
+      runTicks(1);
+    }
+    assertThat(trickling.closed).isTrue();
+    assertThat(steady.closed).isFalse();
+  }
+
+  @Test
+  void connectionsTakeTurnsAtLargeRepliesHoweverManyEachAsksFor() {
+    Caller greedy = new Caller("a");
+    Caller modest = new Caller("b");
+    for (int i = 0; i < 100; i++) {
+      greedy.read();
+    }
+    modest.read();
+    for (int i = 0; i < 2; i++) {
+      assertThat(building).hasSize(1);
+      building.remove().answer();
+      runTasks();
+    }
+    assertThat(modest.replies).containsExactly(Replies.ok(1));
+    assertThat(greedy.replies).hasSize(1);
+  }
+
+  @Test
+  void aReadThatFindsNoRoomForTwoSecondsIsRefused() {
+    new Caller("a").read();
+    Caller late = new Caller("b");
+    late.read();
+    late.read();
+    runTicks(8);
+    assertThat(late.replies).isEmpty();
+    runTicks(1);
+    assertThat(late.replies).hasSize(2).allMatch(Reply::getOverloaded);
+  }
+
+  @Test
+  void strangersPushOutTheirOwnOldestAndNeverAClient() {
+    Caller client = new Caller("a");
+    assertThat(client.connection.admitClient("job")).isTrue();
+    Caller shakingHands = new Caller("b");
+    List<Caller> flood = Stream.generate(() -> new Caller("a")).limit(100).toList();
+    runTasks();
+    assertThat(budget.connections()).isEqualTo(32);
+    assertThat(List.of(client, shakingHands)).noneMatch(caller -> caller.closed);
+    assertThat(flood.subList(0, 70)).allMatch(caller -> caller.closed);
+    assertThat(flood.subList(70, 100)).noneMatch(caller -> caller.closed);
+  }
+
+  @Test
+  void aCallerWithEveryConnectionMakesWayForOtherCallersAndForNodes() {
+    List<Caller> hog = new ArrayList<>();
+    for (Caller next = new Caller("a"); next.connection.admitClient("hog"); ) {
+      hog.add(next);
+      next = new Caller("a");
+    }
+    assertThat(hog).hasSize(28);
+    assertThat(new Caller("a").connection.admitClient("other")).isTrue();
+    for (int i = 0; i < 3; i++) {
+      assertThat(new Caller("c").connection.admitPeer()).isTrue();
+    }
+    runTasks();
+    assertThat(hog.stream().filter(caller -> caller.closed))
+        .containsExactly(hog.get(0), hog.get(1));
+  }
+
+  @Test
+  void randomCallersNeverExceedItAndGiveEverythingBack() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<Caller> callers = Stream.generate(() -> new Caller("a")).limit(8).toList();
+      List<Runnable> undo = new ArrayList<>();
+      for (int step = 0; step < 300; step++) {
+        act(callers.get(random.nextInt(callers.size())), random, undo);
+        assertThat(budget.usedBytes()).as("seed %d", seed).isBetween(0L, LIMITS.bytes());
+      }
+      undo.forEach(Runnable::run);
+      for (runTasks(); !building.isEmpty(); runTasks()) {
+        building.remove().answer();
+      }
+      assertThat(callers).as("seed %d", seed).allMatch(each -> each.replies.size() == each.asked);
+      callers.forEach(Caller::close);
+      runTasks();
+      assertThat(budget.usedBytes()).as("seed %d", seed).isZero();
+      assertThat(budget.connections()).isZero();
+    }
+  }
+
+  private void act(Caller caller, SplittableRandom random, List<Runnable> undo) {
+    long bytes = 1L << random.nextInt(25);
+    ConnectionBudget connection = caller.connection;
+    switch (random.nextInt(8)) {
+      case 0 -> caller.read();
+      case 1 -> runTicks(1);
+      case 2 -> {
+        if (connection.requests.take(bytes)) {
+          undo.add(() -> connection.requests.give(bytes));
+        }
+      }
+      case 3 -> {
+        if (connection.replies.take(bytes)) {
+          connection.beginSending();
+          undo.add(() -> connection.finishSending(connection.replies, bytes));
+        }
+      }
+      case 4 -> {
+        if (!building.isEmpty()) {
+          building.remove().answer();
+        }
+      }
+      default -> {
+        if (!undo.isEmpty()) {
+          undo.remove(random.nextInt(undo.size())).run();
+        }
+      }
+    }
+  }
+
+  private Caller uploading(int bytes) {
+    Caller caller = new Caller("a");
+    assertThat(caller.connection.requests.take(bytes)).isTrue();
+    caller.connection.setReceiving(true);
+    return caller;
+  }
+
+  private void runTicks(int count) {
+    for (int i = 0; i < count; i++) {
+      tasks.addAll(atNextTick);
+      atNextTick.clear();
+      runTasks();
+    }
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private final class Caller implements ConnectionBudget.Host {
+    final ConnectionBudget connection;
+    final List<Reply> replies = new ArrayList<>();
+    int asked;
+    boolean closed;
+
+    Caller(String address) {
+      connection = budget.open(address, this);
+    }
+
+    void read() {
+      asked++;
+      Read read = new Read();
+      read.reserve(LARGE_READ, () -> building.add(read), read);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void afterTick(Runnable task) {
+      atNextTick.add(task);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      tasks.add(() -> connection.onClosed());
+    }
+
+    final class Read extends BudgetedCall {
+      Read() {
+        super(connection);
+      }
+
+      void answer() {
+        accept(Replies.ok(1));
+      }
+
+      @Override
+      public void accept(Reply reply) {
+        finish(reply);
+      }
+
+      @Override
+      protected void send(Reply reply) {
+        replies.add(reply);
+      }
+    }
+  }
+}

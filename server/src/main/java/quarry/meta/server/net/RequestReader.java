@@ -1,0 +1,162 @@
+package quarry.meta.server.net;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.budget.Costs;
+import quarry.meta.protocol.budget.Shape;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Cuts a client's stream into requests, and pays for each before it is kept or parsed. One that
+ * cannot be paid for is read past and refused. Used on the connection's loop.
+ */
+final class RequestReader {
+  private static final Shape REQUEST = Shape.of(Request.getDescriptor());
+
+  private static final Reply TOO_LONG =
+      Replies.error(
+          ErrorCode.INVALID_ARGUMENT, "a request is limited to " + Limits.REQUEST_BYTES + " bytes");
+
+  /** Where frames end up. */
+  interface Sink {
+    /** The sink gives the cost back to {@link ConnectionBudget#requests}. */
+    void onRequest(Request request, long cost);
+
+    void onRefused(long id, Reply refusal);
+  }
+
+  private record Skipped(IdFinder id, Reply refusal) {}
+
+  private final ConnectionBudget budget;
+  private final Sink sink;
+  private int length;
+  private int lengthBytesSeen;
+
+  // While a frame spans reads, one of the two is set.
+  private byte @Nullable [] gathered;
+  private @Nullable Skipped skipped;
+  private int missing;
+
+  RequestReader(ConnectionBudget budget, Sink sink) {
+    this.budget = budget;
+    this.sink = sink;
+  }
+
+  /** Consumes all of the input. After an exception the stream cannot be trusted. */
+  void read(ByteBuf in) throws IOException {
+    while (in.isReadable()) {
+      if (missing > 0) {
+        continueFrame(in);
+      } else if (readLength(in)) {
+        beginFrame(in);
+      }
+    }
+  }
+
+  boolean isInFrame() {
+    return missing > 0;
+  }
+
+  void close() {
+    if (gathered != null) {
+      budget.requests.give(Costs.ofFrame(gathered.length));
+      gathered = null;
+    }
+  }
+
+  private boolean readLength(ByteBuf in) {
+    if (lengthBytesSeen == 0 && in.readableBytes() >= Integer.BYTES) {
+      length = in.readInt();
+      return true;
+    }
+    length = length << Byte.SIZE | in.readUnsignedByte();
+    lengthBytesSeen = (lengthBytesSeen + 1) % Integer.BYTES;
+    return lengthBytesSeen == 0;
+  }
+
+  private void beginFrame(ByteBuf in) throws IOException {
+    if (length < 0 || length > Limits.FRAME_BYTES) {
+      throw new InvalidProtocolBufferException(
+          "it is longer than " + Limits.FRAME_BYTES + " bytes");
+    }
+    if (length > Limits.REQUEST_BYTES) {
+      skipped = new Skipped(new IdFinder(), TOO_LONG);
+    } else if (length <= in.readableBytes()) {
+      byte[] bytes = Frames.scratch(length);
+      in.readBytes(bytes, 0, length);
+      long cost = Costs.ofFrame(length) + costOfParts(bytes);
+      finishFrame(bytes, budget.requests.take(cost), cost);
+      return;
+    } else if (budget.requests.take(Costs.ofFrame(length))) {
+      gathered = new byte[length];
+    } else {
+      skipped = new Skipped(new IdFinder(), budget.refusal(Costs.ofFrame(length)));
+    }
+    missing = length;
+  }
+
+  private void continueFrame(ByteBuf in) throws IOException {
+    ByteBuf piece = in.readSlice(Math.min(missing, in.readableBytes()));
+    int offset = length - missing;
+    missing -= piece.readableBytes();
+    if (missing == 0) {
+      budget.setReceiving(false);
+    }
+    Skipped dropped = skipped;
+    byte[] bytes = gathered;
+    if (dropped != null) {
+      dropped.id.scan(piece);
+      if (missing == 0) {
+        skipped = null;
+        sink.onRefused(dropped.id.found(), dropped.refusal);
+      }
+    } else if (bytes != null) {
+      piece.readBytes(bytes, offset, piece.readableBytes());
+      if (missing == 0) {
+        finishGathered(bytes);
+      }
+    }
+  }
+
+  private void finishGathered(byte[] bytes) throws IOException {
+    long parts = costOfParts(bytes);
+    boolean paid = budget.requests.grow(parts);
+    if (paid) {
+      gathered = null;
+    } else {
+      close();
+    }
+    finishFrame(bytes, paid, Costs.ofFrame(length) + parts);
+  }
+
+  private long costOfParts(byte[] bytes) throws IOException {
+    return REQUEST.cost(CodedInputStream.newInstance(bytes, 0, length));
+  }
+
+  private void finishFrame(byte[] bytes, boolean paid, long cost) throws IOException {
+    if (!paid) {
+      IdFinder id = new IdFinder();
+      id.scan(Unpooled.wrappedBuffer(bytes, 0, length));
+      sink.onRefused(id.found(), budget.refusal(cost));
+      return;
+    }
+    Request request;
+    try {
+      request = Request.parser().parseFrom(bytes, 0, length);
+    } catch (InvalidProtocolBufferException e) {
+      budget.requests.give(cost);
+      throw e;
+    }
+    sink.onRequest(request, cost);
+  }
+}
