@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: One more voter failure stops writes. Restart or replace the missing voters.
 
+      - alert: QuarryMetaWrongClock
+        expr: quarry_meta_clock_problem == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A voter's clock disagrees with the others, or the log's time is ahead of them. The status command says which.
+
       - alert: QuarryMetaRefusingReads
         expr: sum(rate(quarry_meta_refused_reads_total[2m])) > 0.01 * sum(rate(quarry_meta_reads_total[2m]))
         for: 5m

@@ -54,6 +54,9 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     if (!listeners().isEmpty() && listeners().stream().noneMatch(Survey.Node::isReady)) {
       advice.add("No listener is ready, so the voters may have to answer every read.");
     }
+    if (!authority.getClockProblem().isEmpty()) {
+      advice.add(authority.getClockProblem());
+    }
     for (Survey.Node node : nodes) {
       if (node.status() == null) {
         advice.add(node.id() + " does not answer (" + node.problem() + ")." + remedy(node));

@@ -56,6 +56,8 @@ public final class Main {
     // Operating
     commands.put("status", StatusCommand.class);
     commands.put("voter", VoterCommand.class);
+    commands.put("storage-class", StorageClassCommand.class);
+    commands.put("reset-time", ResetTimeCommand.class);
     commands.put("upgrade", UpgradeCommand.class);
     commands.put("credentials", CredentialsCommand.class);
     commands.put("backup", BackupCommand.class);

@@ -1,14 +1,19 @@
 package quarry.meta.client;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.Discover;
 import quarry.meta.protocol.wire.GetStatus;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.ResetTime;
 
 /**
  * An operator's calls. Thread-safe. A change returns once it has committed. If its time is up
@@ -85,11 +90,43 @@ public final class ClusterAdmin {
     send(Admin.newBuilder().setRevocations(signedList).build());
   }
 
+  /** Returns the storage classes that puts may name, in order. */
+  public SortedSet<String> storageClasses() {
+    String leader = directory().getLeader().getAddress();
+    if (leader.isEmpty()) {
+      throw new UnavailableException("The cluster has no leader").withCallersStack();
+    }
+    SortedSet<String> classes = new TreeSet<>(StorageClasses.OF_S3);
+    // Once this read is answered, the leader has applied every change that was acknowledged.
+    new Session(scope.at(leader)).readIndex();
+    classes.addAll(status(leader).getStorageClassesList());
+    return classes;
+  }
+
+  /** Lets puts name this storage class. Succeeds if they already may. */
+  public void addStorageClass(String name) {
+    send(Admin.newBuilder().setAddStorageClass(Utf8.checked(name)).build());
+  }
+
+  /** Refuses later puts that name this class, which is not one of S3's. Objects keep it. */
+  public void removeStorageClass(String name) {
+    send(Admin.newBuilder().setRemoveStorageClass(Utf8.checked(name)).build());
+  }
+
+  /**
+   * Sets the log's time back to the voters' clocks, if it is ahead of them, and says what was done.
+   * Records keep the times that they have.
+   */
+  public String resetTime() {
+    return send(Admin.newBuilder().setResetTime(ResetTime.getDefaultInstance()).build())
+        .getMessage();
+  }
+
   private void change(Admin.Builder action, Predicate<NodeStatus> isShown) {
     new AdminChange(scope, action, isShown).run();
   }
 
-  void send(Admin action) {
-    scope.await(() -> scope.call(scope.request().setAdmin(action), (reply, from) -> reply));
+  Reply send(Admin action) {
+    return scope.await(() -> scope.call(scope.request().setAdmin(action), (reply, from) -> reply));
   }
 }

@@ -40,6 +40,7 @@ public final class VoterReplica extends AbstractReplica {
   private final Proposals proposals;
   private final ReplicaParts parts;
   private final StallWatch stalls;
+  private final VoterClocks clocks;
   private BooleanSupplier writesWaiting = () -> false;
 
   /** Present while the voter takes part in Raft. */
@@ -60,6 +61,7 @@ public final class VoterReplica extends AbstractReplica {
     this.options = options;
     this.applier = new Applier(settings, host);
     this.stalls = new StallWatch(options, host.clock());
+    this.clocks = new VoterClocks(options.self().id(), host.clock());
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::testify);
@@ -74,6 +76,10 @@ public final class VoterReplica extends AbstractReplica {
    */
   public boolean propose(long epoch, ByteString payload, LongConsumer onCommitted) {
     return raft != null && proposals.propose(raft, epoch, payload, onCommitted);
+  }
+
+  public VoterClocks clocks() {
+    return clocks;
   }
 
   /** Says how to tell that the proposer holds writes that it has not been able to propose yet. */
@@ -126,6 +132,7 @@ public final class VoterReplica extends AbstractReplica {
     }
     if (raft != null && fromVoter) {
       if (message.hasRaft()) {
+        clocks.onMessage(from, message);
         raft.onMessage(from, message.getRaft());
       } else if (message.getCatchUp().hasRequest()) {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.
@@ -205,6 +212,7 @@ public final class VoterReplica extends AbstractReplica {
       published = view;
       String leaderId = view.leader() == null ? "" : view.leader().id();
       voters.learn(view.term(), leaderId, view.membership(), view.logTerm());
+      clocks.setVoters(view.membership());
       parts.tree().reportSoon();
     }
   }
@@ -214,7 +222,14 @@ public final class VoterReplica extends AbstractReplica {
     Basis basis = applier.applied();
     if (suspended == null) {
       raft =
-          new Raft(options, host.clock(), host.random(), parts.fence(), host.log(), store, basis);
+          new Raft(
+              options,
+              host.clock(),
+              host.random(),
+              clocks.stamping(parts.fence()),
+              host.log(),
+              store,
+              basis);
     } else {
       suspended.resume(basis);
       raft = suspended;

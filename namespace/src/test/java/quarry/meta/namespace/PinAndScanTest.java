@@ -15,6 +15,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.UsageReader;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -112,6 +113,7 @@ class PinAndScanTest {
   @Test
   void aScanOfUsageAgreesWithAScanOfRecords() {
     List<String> classes = List.of("", "GLACIER", "TAPE", "STANDARD");
+    node.edit(KnownClasses.add("TAPE"));
     List<String> etags = List.of("e", "abcd", "0".repeat(32));
     for (String bucket : List.of("buck", "bucket-2")) {
       node.write(Requests.createBucket().setBucket(bucket));

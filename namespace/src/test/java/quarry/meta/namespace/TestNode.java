@@ -8,8 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
@@ -31,9 +34,11 @@ final class TestNode implements PipelineHost {
   private record Proposal(ByteString payload, LongConsumer onCommitted) {}
 
   final List<Runnable> reads = new ArrayList<>();
+  final List<Runnable> scans = new ArrayList<>();
   final List<Runnable> completions = new ArrayList<>();
   final List<LoggedPayload> log = new ArrayList<>();
   int formatLevel = FormatLevel.NEWEST;
+  boolean clocksAgree = true;
   long nanos;
   long wallMillis = 1_000;
   MemoryStore store = new MemoryStore();
@@ -88,8 +93,12 @@ final class TestNode implements PipelineHost {
   }
 
   Reply edit(SettingsEdit edit) {
+    return attempt(done -> new Attempt(edit, done));
+  }
+
+  Reply attempt(Function<Consumer<Reply>, Attempt> maker) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    pipeline.submit(new Attempt(edit, reply::complete));
+    pipeline.submit(maker.apply(reply::complete));
     settle();
     assertThat(reply).isDone();
     return reply.join();
@@ -122,7 +131,7 @@ final class TestNode implements PipelineHost {
   void settle() {
     do {
       finishReads();
-    } while (commitOne());
+    } while (commitOne() || !reads.isEmpty());
     apply(log.size());
   }
 
@@ -203,6 +212,21 @@ final class TestNode implements PipelineHost {
   @Override
   public int formatLevel() {
     return formatLevel;
+  }
+
+  @Override
+  public void runScan(Runnable task) {
+    scans.add(task);
+  }
+
+  @Override
+  public long logMillis(long lastMillis) {
+    return wallMillis;
+  }
+
+  @Override
+  public OptionalLong majorityMillis() {
+    return clocksAgree ? OptionalLong.of(wallMillis) : OptionalLong.empty();
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -237,6 +238,22 @@ class WritePipelineTest {
     assertThat(node.stat("now").getModifiedMs()).isEqualTo(1_000);
     assertThat(node.stat("old").getModifiedMs()).isEqualTo(-7);
     assertThat(Requests.body(reply, WriteResult.parser()).getModifiedMs()).isEqualTo(-7);
+  }
+
+  @Test
+  void onlyAResetThatAMajorityOfClocksBacksTakesTheTimeBack() {
+    node.wallMillis = 5;
+    node.clocksAgree = false;
+    assertThat(node.attempt(Attempt::resetTime).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(node.namespace.totals().timeMs()).isEqualTo(1_000);
+
+    node.clocksAgree = true;
+    node.pipeline.submit(request(Requests.createBucket().setBucket("before")), _ -> {});
+    assertThat(node.attempt(Attempt::resetTime).getMessage())
+        .contains("to 1970-01-01T00:00:00.005Z");
+    node.flushAndRestart();
+    node.write(put("k", "e"));
+    assertThat(node.stat("k").getModifiedMs()).isEqualTo(5);
   }
 
   @Test

@@ -21,6 +21,10 @@ public final class Limits {
   public static final int ETAG_BYTES = 128;
 
   public static final int STORAGE_CLASS_BYTES = 64;
+
+  /** Besides S3's. Each is a line on some bill. */
+  public static final int STORAGE_CLASSES = 1000;
+
   public static final int LOCATION_BYTES = 1024;
 
   /** Room for the longest type and subtype that RFC 6838 allows, and as much for parameters. */

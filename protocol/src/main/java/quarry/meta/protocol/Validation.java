@@ -124,10 +124,18 @@ public final class Validation {
       case REMOVE_VOTER -> nodeId(admin.getRemoveVoter());
       case TRANSFER_LEADER ->
           FieldRules.label("The voter's id", admin.getTransferLeader(), Limits.ID_BYTES);
+      case ADD_STORAGE_CLASS -> storageClass(admin.getAddStorageClass());
+      case REMOVE_STORAGE_CLASS -> storageClass(admin.getRemoveStorageClass());
+      case RESET_TIME -> known(admin.getResetTime());
       case UPGRADE -> require(admin.getUpgrade() > 0, "The format level must be at least 1");
       case ACTION_NOT_SET -> throw new InvalidRequest("The request names no known admin action");
       default -> {}
     }
+  }
+
+  private static void storageClass(String name) throws InvalidRequest {
+    require(!name.isEmpty(), "The storage class is empty");
+    FieldRules.label("The storage class", name, Limits.STORAGE_CLASS_BYTES);
   }
 
   private static void nodeId(String id) throws InvalidRequest {

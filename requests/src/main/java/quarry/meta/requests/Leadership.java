@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
 import java.util.function.LongConsumer;
+import quarry.meta.consensus.VoterClocks;
 import quarry.meta.consensus.VoterReplica;
 
 /** What the {@link WritePath} needs from the voter that leads. */
@@ -11,6 +12,8 @@ public interface Leadership {
 
   /** As of the last entry applied. Any thread. */
   int formatLevel();
+
+  VoterClocks clocks();
 
   static Leadership of(VoterReplica voter) {
     return new Leadership() {
@@ -22,6 +25,11 @@ public interface Leadership {
       @Override
       public int formatLevel() {
         return voter.formatLevel();
+      }
+
+      @Override
+      public VoterClocks clocks() {
+        return voter.clocks();
       }
     };
   }

@@ -3,6 +3,7 @@ package quarry.meta.requests;
 import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -38,6 +40,11 @@ public final class WritePath {
 
   /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
   private static final int WRITES_PER_POLL = 1024;
+
+  /** The pipeline has work to do after a raise of the format level, even if nobody writes. */
+  private static final long UPGRADE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long IDLE_POLL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private static final Reply OVERLOADED = Replies.unavailable("too many writes are waiting");
 
@@ -66,6 +73,7 @@ public final class WritePath {
 
   // These belong to the deciding thread.
   private @Nullable WritePipeline pipeline;
+  private @Nullable Leadership leadership;
   private final BulkPace bulk;
   private long pauseEndNanos;
 
@@ -85,6 +93,7 @@ public final class WritePath {
     threads.decide(
         () -> {
           endEpoch();
+          this.leadership = leadership;
           pipeline = new WritePipeline(namespace.get(), new Host(leadership), limits);
           pipeline.lead(epoch);
         });
@@ -115,17 +124,20 @@ public final class WritePath {
     }
   }
 
+  /** As {@link #write}, to set the log's time back to the voters' clocks. */
+  public void resetTime(Consumer<Reply> done) {
+    offer(Attempt.resetTime(done));
+  }
+
   /** As {@link #write}, for the cluster's settings. Answers once the change is committed. */
   public void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
-    if (leading) {
-      offer(new Attempt(edit, done));
-    } else {
-      done.accept(NOT_LEADER);
-    }
+    offer(new Attempt(edit, done));
   }
 
   private void offer(Attempt attempt) {
-    if (!inbox.offer(attempt)) {
+    if (!leading) {
+      attempt.done().accept(NOT_LEADER);
+    } else if (!inbox.offer(attempt)) {
       attempt.done().accept(OVERLOADED);
     }
   }
@@ -152,8 +164,10 @@ public final class WritePath {
       batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
       submit(batch);
     }
+    // Read before the poll, so that no raise falls between the two unseen.
+    boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
     pollPipeline();
-    return bulk.deadlineOr(now, now + TimeUnit.HOURS.toNanos(1));
+    return bulk.deadlineOr(now, now + (awaitsUpgrade ? UPGRADE_POLL_NANOS : IDLE_POLL_NANOS));
   }
 
   private void admit(Attempt attempt, long nowNanos) {
@@ -185,6 +199,7 @@ public final class WritePath {
     if (pipeline != null) {
       pipeline.stepDown();
       pipeline = null;
+      leadership = null;
     }
     bulk.drain(
         batch -> {
@@ -231,6 +246,21 @@ public final class WritePath {
     @Override
     public int formatLevel() {
       return leadership.formatLevel();
+    }
+
+    @Override
+    public void runScan(Runnable task) {
+      threads.read(task);
+    }
+
+    @Override
+    public long logMillis(long lastMillis) {
+      return leadership.clocks().logMillis(lastMillis);
+    }
+
+    @Override
+    public OptionalLong majorityMillis() {
+      return leadership.clocks().majorityMillis();
     }
 
     @Override

@@ -29,6 +29,7 @@ import quarry.meta.server.state.Auditor;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 import quarry.meta.server.status.Discovery;
+import quarry.meta.server.status.LoggedAdmin;
 import quarry.meta.server.status.NodeMetrics;
 import quarry.meta.server.status.StatusReporter;
 
@@ -78,7 +79,13 @@ final class FrontEnds {
             workers,
             changes,
             host.writes,
-            new ControlRequests(host.core, reporter, discovery, level, host.voter),
+            new ControlRequests(
+                host.core,
+                reporter,
+                discovery,
+                level,
+                new LoggedAdmin(host.writes, host.state, host.voter),
+                host.voter),
             level,
             counters);
     dispatcher = new Dispatcher(config.clusterId(), parts, loops);

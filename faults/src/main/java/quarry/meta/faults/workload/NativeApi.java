@@ -31,7 +31,7 @@ final class NativeApi implements Api {
    * Objects of this class get metadata that the history leaves out. It compresses well, so it fills
    * write buffers but not the log.
    */
-  static final String PADDED_CLASS = "PADDED";
+  static final String PADDED_CLASS = "SNOW";
 
   /** A third of the padded records are then too long for a page of a listener's copy. */
   private static final int MAX_PADDING_BYTES = 1400;

@@ -1,6 +1,7 @@
 package quarry.meta.gateway.http;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.Reply;
@@ -16,7 +17,10 @@ final class ReplyErrors {
   }
 
   static Refusal toRefusal(Request request, Reply reply) {
-    Refusal plain = describe(reply.getError(), request.hasWrite());
+    Refusal plain =
+        reply.getCause() == Cause.UNKNOWN_STORAGE_CLASS
+            ? new Refusal(400, "InvalidStorageClass", "the storage class is not known")
+            : describe(reply.getError(), request.hasWrite());
     String message = reply.getMessage().isEmpty() ? plain.getMessage() : reply.getMessage();
     if (reply.getError() == ErrorCode.NOT_LEADER) {
       message += leaderHint(reply);

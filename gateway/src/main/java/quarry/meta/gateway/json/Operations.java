@@ -12,6 +12,7 @@ import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ResetTime;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.Write;
 
@@ -45,6 +46,9 @@ final class Operations {
         (in, out) ->
             out.setAddVoter(
                 NodeAddress.newBuilder().setId(in.text("id")).setAddress(in.text("address"))));
+    admin("add-storage-class", (in, out) -> out.setAddStorageClass(in.text("name")));
+    admin("remove-storage-class", (in, out) -> out.setRemoveStorageClass(in.text("name")));
+    admin("reset-time", (in, out) -> out.setResetTime(ResetTime.getDefaultInstance()));
     admin("remove-voter", (in, out) -> out.setRemoveVoter(in.text("id")));
     admin("transfer-leader", (in, out) -> out.setTransferLeader(in.textOrEmpty("id")));
   }

@@ -42,6 +42,8 @@ final class StatusGauges {
       long sound = members.stream().filter(v -> v.getReachable() && v.getVerified()).count();
       long spare = Math.max(0, sound - (members.size() / 2 + 1));
       gauge("spare_voters", "How many more voters may fail before writes stop", spare);
+      boolean badClock = !status.getClockProblem().isEmpty();
+      flag("clock_problem", "1 if a voter's clock or the log's time is wrong", badClock);
     }
   }
 

@@ -55,6 +55,7 @@ function spareVoters(status) {
 function findings(status, listeners) {
   const found = [];
   if (!status.leader?.id) found.push(["bad", "No leader is known: writes and default reads are refused."]);
+  if (status.clockProblem) found.push(["bad", status.clockProblem]);
   if (!status.ready) found.push(["bad", `${status.id} is not ready. ${status.problem ?? ""}`]);
   if (status.catchUp) {
     const {source, copiedBytes, totalBytes} = status.catchUp;

@@ -118,12 +118,16 @@ public final class Records {
     int flags = in.u8();
     in.varint();
     in.varint();
-    long size = in.varint();
-    in.skip(etagLength(flags, in));
-    int number = flags >>> CLASS_SHIFT;
-    String name =
-        number < CLASSES.size() ? CLASSES.get(number) : new String(className(number, in), UTF_8);
-    out.add(key, from, to, size, name);
+    out.add(key, from, to, in.varint(), classAfterSize(flags, in));
+  }
+
+  public static String storageClass(byte[] stored, int length) {
+    ByteReader in = new ByteReader(stored, length);
+    int flags = in.u8();
+    in.varint();
+    in.varint();
+    in.varint();
+    return classAfterSize(flags, in);
   }
 
   /** Returns the protobuf form of the whole record, without a key. */
@@ -178,6 +182,12 @@ public final class Records {
   public static BucketRecord decodeBucket(ByteString name, byte[] stored, int length) {
     long createdMs = new ByteReader(stored, length).varint();
     return BucketRecord.newBuilder().setNameBytes(name).setCreatedMs(createdMs).build();
+  }
+
+  private static String classAfterSize(int flags, ByteReader in) {
+    in.skip(etagLength(flags, in));
+    int number = flags >>> CLASS_SHIFT;
+    return number < CLASSES.size() ? CLASSES.get(number) : new String(className(number, in), UTF_8);
   }
 
   private static int etagLength(int flags, ByteReader in) {

@@ -14,9 +14,13 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.Cursor;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ResetTime;
 import quarry.meta.protocol.wire.Write;
 
 /**
@@ -32,6 +36,9 @@ public final class Attempt {
 
   /** If present, the request is empty and this is what is decided. */
   final @Nullable SettingsEdit edit;
+
+  /** The storage classes that it names, other than S3's. */
+  final List<String> otherClasses = new ArrayList<>(0);
 
   private final int bytes;
   private final Write.KindCase kind;
@@ -54,6 +61,12 @@ public final class Attempt {
   /** Takes a validated write. */
   public Attempt(Request request, Consumer<Reply> done) {
     this(request, null, done);
+  }
+
+  /** Sets the log's time back to the voters' clocks. Its reply says what was done. */
+  public static Attempt resetTime(Consumer<Reply> done) {
+    Admin.Builder reset = Admin.newBuilder().setResetTime(ResetTime.getDefaultInstance());
+    return new Attempt(Request.newBuilder().setAdmin(reset).build(), done);
   }
 
   /** Takes a change of settings. Its reply has no body. */
@@ -96,6 +109,10 @@ public final class Attempt {
   /** Returns whether it puts, deletes or renames one object, outside a batch. */
   public boolean isSingle() {
     return keys.length > 1 && kind != Write.KindCase.BATCH;
+  }
+
+  boolean resetsTime() {
+    return request.getAdmin().hasResetTime();
   }
 
   Write.KindCase kind() {
@@ -169,16 +186,23 @@ public final class Attempt {
     return resolved[0];
   }
 
-  private static byte[] @Nullable [] recordsOf(Write write, int keyCount) {
+  private byte[] @Nullable [] recordsOf(Write write, int keyCount) {
     byte[] @Nullable [] records = new byte[keyCount][];
     if (write.hasPut()) {
-      records[1] = Records.encode(write.getPut().getRecord(), 0, 0);
+      records[1] = encode(write.getPut().getRecord());
     }
     for (int i = 0; i < write.getBatch().getOpsCount(); i++) {
       BatchOp op = write.getBatch().getOps(i);
-      records[1 + i] = op.hasPut() ? Records.encode(op.getPut().getRecord(), 0, 0) : null;
+      records[1 + i] = op.hasPut() ? encode(op.getPut().getRecord()) : null;
     }
     return records;
+  }
+
+  private byte[] encode(ObjectRecord record) {
+    if (!StorageClasses.OF_S3.contains(StorageClasses.of(record))) {
+      otherClasses.add(record.getStorageClass());
+    }
+    return Records.encode(record, 0, 0);
   }
 
   private static RowKey[] keysOf(Write write) {

@@ -1,21 +1,18 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.Answer;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
 /** Settles each attempt of one epoch in turn: as a retry, as a refusal, or as a new write. */
 final class Decider {
-  private static final Draft.Result NEEDS_SECOND_LEVEL =
-      WriteReplies.of(
-          Replies.error(
-              ErrorCode.UPGRADE_REQUIRED, "this needs format level 2; run 'quarry-meta upgrade'"));
 
   private static final Draft.Result TOO_LATE =
       WriteReplies.of(
@@ -28,6 +25,7 @@ final class Decider {
   private final PendingRows pending;
   private final LeaderSessions sessions;
   private final LeaderSettings settings;
+  private final ClassRules classes;
 
   Decider(
       long epoch,
@@ -40,6 +38,16 @@ final class Decider {
     this.pending = pending;
     this.sessions = new LeaderSessions(start.sessions(), limits, host.nanoTime());
     this.settings = new LeaderSettings(start.settings());
+    this.classes = new ClassRules(settings);
+  }
+
+  boolean needsSurvey() {
+    return host.formatLevel() >= FormatLevel.SECOND && classes.needsSurvey();
+  }
+
+  /** Changes the settings along with whatever else the draft does. */
+  void set(String name, ByteString value, Draft draft) {
+    settings.set(settings.decided().with(name, value), draft);
   }
 
   void startEntry(Draft draft) {
@@ -57,9 +65,8 @@ final class Decider {
   private Draft.Result decide(Attempt attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
     if (attempt.edit != null) {
-      return isSecondLevel
-          ? WriteReplies.of(settings.edit(attempt.edit, draft))
-          : NEEDS_SECOND_LEVEL;
+      return WriteReplies.of(
+          isSecondLevel ? settings.edit(attempt.edit, draft) : WriteReplies.NEEDS_SECOND_LEVEL);
     }
     if (request.getWrite().hasOpenSession() || request.getWrite().hasCloseSession()) {
       Outcome outcome = openOrClose(request, draft, isSecondLevel);
@@ -74,7 +81,10 @@ final class Decider {
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
       return TOO_LATE;
     }
-    return decideNew(attempt, draft, isSecondLevel);
+    Reply unknownClass = isSecondLevel ? classes.refusalOf(attempt, draft) : null;
+    return unknownClass != null
+        ? WriteReplies.of(unknownClass)
+        : decideNew(attempt, draft, isSecondLevel);
   }
 
   private Outcome openOrClose(Request request, Draft draft, boolean isSecondLevel) {
@@ -89,7 +99,11 @@ final class Decider {
 
   private Draft.Result decideNew(Attempt attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
+    int firstEffect = draft.effects().size();
     Outcome outcome = new Decision(attempt, pending, draft).decide();
+    if (isSecondLevel) {
+      classes.onWritten(draft.effects().subList(firstEffect, draft.effects().size()), draft);
+    }
     Answer answer = new Answer(request.getWriteId().getSequence(), outcome, 0);
     if (request.hasWriteId()) {
       sessions.claim(request.getWriteId().getSession(), request.getSender(), draft, isSecondLevel);

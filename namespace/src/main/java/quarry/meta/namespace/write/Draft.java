@@ -39,9 +39,9 @@ final class Draft {
   private long heldBytes;
   private long index;
 
-  Draft(Totals previous, long wallMillis) {
+  Draft(Totals previous, long timeMs) {
     number = previous.payloads() + 1;
-    timeMs = Math.max(previous.timeMs(), wallMillis);
+    this.timeMs = timeMs;
     serial = previous.serial();
     objects = previous.objects();
     digest = previous.digest();
@@ -49,6 +49,10 @@ final class Draft {
 
   long timeMs() {
     return timeMs;
+  }
+
+  long objects() {
+    return objects;
   }
 
   long nextSerial() {

@@ -1,24 +1,35 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 
 /**
  * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
  * {@link Rounds}, proposed, committed, and retired once applied. Nothing here outlives the epoch.
  */
 public final class Epoch {
+  /** The setting that records the last reset of the log's time: the times before and after. */
+  private static final String TIME_RESET = "time-reset";
+
   private final long number;
   private final AppliedState state;
   private final PipelineHost host;
   private final WriteLimits limits;
   private final Decider decider;
+  private final ClassSurvey survey;
   private final PendingRows pending = new PendingRows();
 
   private final Rounds rounds = new Rounds();
@@ -44,6 +55,7 @@ public final class Epoch {
     AppliedState.Handover handover = state.handover();
     this.totals = handover.totals();
     this.decider = new Decider(number, handover, pending, host, limits);
+    this.survey = new ClassSurvey(state, handover.settings(), host, this::submit);
   }
 
   public void submit(Attempt attempt) {
@@ -68,6 +80,9 @@ public final class Epoch {
   }
 
   public void poll() {
+    if (totals.objects() > 0 && decider.needsSurvey()) {
+      survey.poll();
+    }
     startGathered();
     for (Round round = rounds.takeReady(); round != null; round = rounds.takeReady()) {
       for (Attempt attempt : round.attempts) {
@@ -111,11 +126,32 @@ public final class Epoch {
   }
 
   private void decide(Attempt attempt) {
+    Draft.Result result =
+        attempt.resetsTime() ? WriteReplies.of(resetTime()) : decider.decide(attempt, openDraft());
     Draft draft = openDraft();
-    draft.answerOnCommit(attempt, decider.decide(attempt, draft));
+    draft.answerOnCommit(attempt, result);
     if (draft.bytes() >= limits.entryBytes()) {
       proposeOpen();
     }
+  }
+
+  /** Starts an entry whose time is lower than the last one's. */
+  private Reply resetTime() {
+    OptionalLong agreed = host.majorityMillis();
+    if (host.formatLevel() < FormatLevel.SECOND) {
+      return WriteReplies.NEEDS_SECOND_LEVEL;
+    } else if (agreed.isEmpty()) {
+      return Replies.error(
+          ErrorCode.INVALID_ARGUMENT, "no majority of voters agrees on the time; set their clocks");
+    }
+    proposeOpen();
+    Instant from = Instant.ofEpochMilli(totals.timeMs());
+    Instant to = Instant.ofEpochMilli(agreed.getAsLong());
+    if (!from.isAfter(to)) {
+      return Reply.newBuilder().setMessage("The log's time is not ahead; nothing changed").build();
+    }
+    decider.set(TIME_RESET, ByteString.copyFromUtf8(from + " " + to), begin(to.toEpochMilli()));
+    return Reply.newBuilder().setMessage("Set the log's time from " + from + " to " + to).build();
   }
 
   private void refuseUnread(Attempt attempt) {
@@ -125,11 +161,14 @@ public final class Epoch {
   }
 
   private Draft openDraft() {
-    if (open == null) {
-      open = new Draft(totals, host.wallMillis());
-      decider.startEntry(open);
-    }
-    return open;
+    return open != null ? open : begin(Math.max(totals.timeMs(), host.logMillis(totals.timeMs())));
+  }
+
+  private Draft begin(long timeMs) {
+    Draft draft = new Draft(totals, timeMs);
+    open = draft;
+    decider.startEntry(draft);
+    return draft;
   }
 
   private void proposeOpen() {

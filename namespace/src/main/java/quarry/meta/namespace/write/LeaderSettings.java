@@ -30,8 +30,12 @@ final class LeaderSettings {
           ErrorCode.INVALID_ARGUMENT,
           "the cluster's settings would exceed " + (Settings.MAX_BYTES >> 20) + " MiB");
     }
+    set(next, draft);
+    return Reply.getDefaultInstance();
+  }
+
+  void set(Settings next, Draft draft) {
     decided.changesTo(next).forEach(draft::add);
     decided = next;
-    return Reply.getDefaultInstance();
   }
 }

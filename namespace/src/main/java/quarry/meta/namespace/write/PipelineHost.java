@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import quarry.meta.namespace.codec.Payload;
 
@@ -7,6 +8,9 @@ import quarry.meta.namespace.codec.Payload;
 public interface PipelineHost {
   /** Runs a task that may wait for the disk. The pipeline bounds their number; none is refused. */
   void runRead(Runnable task);
+
+  /** As {@link #runRead}, for a task that no write waits for. There is one at a time. */
+  void runScan(Runnable task);
 
   /** Runs a task on the pipeline's thread, and polls the pipeline afterwards. From any thread. */
   void runOnPipeline(Runnable task);
@@ -23,9 +27,15 @@ public interface PipelineHost {
   /** The cluster's format level, as of the last entry applied. */
   int formatLevel();
 
-  /** Stamps records. Nothing else depends on it. */
+  /** The time for the next entry, which no one voter's clock decides. It may be below the last. */
+  long logMillis(long lastMillis);
+
+  /** The time now, if the clocks of a majority of voters agree on it. */
+  OptionalLong majorityMillis();
+
+  /** This machine's own wall clock. Only its jumps matter. */
   long wallMillis();
 
-  /** Monotonic. Times how long sessions are idle. */
+  /** Monotonic. Times idle sessions and the bounds on writes. */
   long nanoTime();
 }

@@ -16,6 +16,9 @@ public final class WriteReplies {
       Replies.error(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed");
   static final Reply OVERLOADED =
       Replies.unavailable("the leader has too many writes in progress; retry shortly");
+  static final Reply NEEDS_SECOND_LEVEL =
+      Replies.error(
+          ErrorCode.UPGRADE_REQUIRED, "this needs format level 2; run 'quarry-meta upgrade'");
   static final Reply UNREADABLE = Replies.unavailable("the leader could not read its data");
 
   private WriteReplies() {}

@@ -56,6 +56,7 @@ public final class LeadersView implements RequestHandler {
                     ? Replies.ok(
                         own.getIndex(),
                         status.toBuilder()
+                            .setClockProblem(leader.getClockProblem())
                             .clearVoters()
                             .addAllVoters(leader.getVotersList())
                             .build())

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -176,6 +177,19 @@ public final class Rehearsal implements AutoCloseable {
     @Override
     public int formatLevel() {
       return FormatLevel.NEWEST;
+    }
+
+    @Override
+    public void runScan(Runnable task) {}
+
+    @Override
+    public long logMillis(long lastMillis) {
+      return wallMillis();
+    }
+
+    @Override
+    public OptionalLong majorityMillis() {
+      return OptionalLong.empty();
     }
 
     @Override

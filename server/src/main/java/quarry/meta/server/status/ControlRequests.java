@@ -37,6 +37,7 @@ public final class ControlRequests implements RequestHandler {
   private final StatusReporter reporter;
   private final Discovery discovery;
   private final ClusterLevel level;
+  private final LoggedAdmin logged;
   private final @Nullable VoterReplica voter;
   private final AtomicInteger queued = new AtomicInteger();
 
@@ -45,8 +46,10 @@ public final class ControlRequests implements RequestHandler {
       StatusReporter reporter,
       Discovery discovery,
       ClusterLevel level,
+      LoggedAdmin logged,
       @Nullable VoterReplica voter) {
     this.level = level;
+    this.logged = logged;
     this.core = core;
     this.reporter = reporter;
     this.discovery = discovery;
@@ -55,6 +58,9 @@ public final class ControlRequests implements RequestHandler {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
+    if (request.hasAdmin() && logged.start(request.getAdmin(), naming(done))) {
+      return;
+    }
     if (request.getDiscover().getPing()) {
       done.accept(PONG);
     } else if (queued.incrementAndGet() > MAX_QUEUED) {
@@ -75,6 +81,10 @@ public final class ControlRequests implements RequestHandler {
   /** A refusal that names the leader, if one is known. */
   public Reply notLeader() {
     return discovery.notLeader();
+  }
+
+  private Consumer<Reply> naming(Consumer<Reply> done) {
+    return reply -> done.accept(reply.getError() == ErrorCode.NOT_LEADER ? notLeader() : reply);
   }
 
   private void answer(Request request, Consumer<Reply> done) {
@@ -106,7 +116,7 @@ public final class ControlRequests implements RequestHandler {
   }
 
   private NodeStatus status(boolean withTree) {
-    NodeStatus status = reporter.status(withTree);
+    NodeStatus status = logged.describe(reporter.status(withTree));
     return withTree
         ? status.toBuilder().addAllMissingListeners(discovery.missingListeners()).build()
         : status;
@@ -123,7 +133,8 @@ public final class ControlRequests implements RequestHandler {
       case UPGRADE -> level.raise(voter, admin.getUpgrade());
       case REVOCATIONS, ROTATE_SECRET ->
           new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
-      case ACTION_NOT_SET -> new Verdict(Verdict.Outcome.REFUSED, "no action was given");
+      case ADD_STORAGE_CLASS, REMOVE_STORAGE_CLASS, RESET_TIME, ACTION_NOT_SET ->
+          new Verdict(Verdict.Outcome.REFUSED, "no action was given");
     };
   }
 

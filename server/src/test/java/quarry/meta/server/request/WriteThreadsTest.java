@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import quarry.meta.consensus.VoterClocks;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
@@ -94,6 +95,11 @@ class WriteThreadsTest {
     @Override
     public int formatLevel() {
       return FormatLevel.NEWEST;
+    }
+
+    @Override
+    public VoterClocks clocks() {
+      return new VoterClocks("only", new SystemClock());
     }
   }
 

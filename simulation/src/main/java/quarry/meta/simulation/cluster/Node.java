@@ -24,6 +24,7 @@ import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.WritePath;
 import quarry.meta.simulation.check.NoRelayLoop;
 import quarry.meta.simulation.disk.Drive;
 import quarry.meta.simulation.disk.SimLog;
@@ -146,6 +147,10 @@ public final class Node {
   public boolean isVerified() {
     RaftStatus status = raftStatus();
     return status != null && status.verified();
+  }
+
+  public WritePath writePath() {
+    return writes.path();
   }
 
   /** Whether it is deciding writes. */

@@ -3,6 +3,7 @@ package quarry.meta.simulation.cluster;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import quarry.meta.consensus.VoterClocks;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -56,6 +57,10 @@ final class WritePort implements WritePath.Threads, Leadership {
 
   void stepDown() {
     path.stepDown();
+  }
+
+  WritePath path() {
+    return path;
   }
 
   void submit(Request request, Consumer<Reply> done) {
@@ -136,6 +141,11 @@ final class WritePort implements WritePath.Threads, Leadership {
   @Override
   public int formatLevel() {
     return node.voter().formatLevel();
+  }
+
+  @Override
+  public VoterClocks clocks() {
+    return node.voter().clocks();
   }
 
   private long readDelay() {

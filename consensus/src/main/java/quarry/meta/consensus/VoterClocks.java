@@ -1,0 +1,176 @@
+package quarry.meta.consensus;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.PeerMessage;
+
+/**
+ * The voters' wall clocks as the leader hears them, and the time that follows for the log. No one
+ * clock decides it, not even the leader's, unless there is only one voter.
+ *
+ * <p>Each ack carries its sender's clock. So a leader that has committed anything has heard a
+ * majority, and a late ack can only make a clock seem behind, which holds the log's time and never
+ * advances it. Safe on any thread.
+ */
+public final class VoterClocks {
+  /** The leader uses its own clock while it is this near the others: it has no network jitter. */
+  private static final long NEAR_MILLIS = 1000;
+
+  /** Clocks further apart than this disagree. A pause or a slow link stays below it. */
+  private static final long TOLERANCE_MILLIS = 5000;
+
+  /** The monotonic clock is one voter's too, so nothing is carried further on it than this. */
+  private static final long MAX_AGE_NANOS = SECONDS.toNanos(10);
+
+  /** Empty from a voter of release 0.1.0. */
+  private record Reading(OptionalLong wallMillis, long heardAt) {}
+
+  private final String self;
+  private final Clock clock;
+  private final Map<String, Reading> readings = new TreeMap<>();
+  private Set<String> others = Set.of();
+
+  /** The last time that was beyond dispute, carried forward on the monotonic clock. */
+  private long expectedMillis;
+
+  private long expectedAt;
+
+  public VoterClocks(String self, Clock clock) {
+    this.self = self;
+    this.clock = clock;
+    this.expectedAt = clock.nanos();
+  }
+
+  /** Returns a transport that adds this voter's clock to its acks. */
+  Transport stamping(Transport transport) {
+    return new Transport() {
+      @Override
+      public void send(Peer to, Lane lane, PeerMessage message) {
+        boolean isAck = message.getRaft().hasAck();
+        transport.send(
+            to, lane, isAck ? message.toBuilder().setWallMs(clock.wallMillis()).build() : message);
+      }
+
+      @Override
+      public int requiredLevel() {
+        return transport.requiredLevel();
+      }
+    };
+  }
+
+  synchronized void setVoters(Membership membership) {
+    others =
+        Members.voters(membership).stream()
+            .map(Member::getId)
+            .filter(id -> !id.equals(self))
+            .collect(Collectors.toSet());
+    readings.keySet().retainAll(others);
+  }
+
+  synchronized void onMessage(Peer from, PeerMessage message) {
+    if (message.getRaft().hasAck() && others.contains(from.id())) {
+      OptionalLong wall =
+          message.hasWallMs() ? OptionalLong.of(message.getWallMs()) : OptionalLong.empty();
+      long now = clock.nanos();
+      readings.put(from.id(), new Reading(wall, now));
+      // Keeps the expected time current while nobody writes.
+      if (now - expectedAt > SECONDS.toNanos(1)) {
+        logMillis(0);
+      }
+    }
+  }
+
+  /** Returns the time for a new entry. The caller keeps it from falling below the last one's. */
+  public synchronized long logMillis(long lastMillis) {
+    long elapsed = NANOSECONDS.toMillis(clock.nanos() - expectedAt);
+    expectedAt += Duration.ofMillis(elapsed).toNanos();
+    expectedMillis += Math.min(elapsed, NANOSECONDS.toMillis(MAX_AGE_NANOS));
+    long own = clock.wallMillis();
+    long[] clocks = sortedClocks(own);
+    if (clocks.length == 1) {
+      // Any readings that are left come from voters that do not tell the time.
+      return others.isEmpty() || !readings.isEmpty() ? own : lastMillis;
+    }
+    if (clocks.length == 2 && clocks[1] - clocks[0] > TOLERANCE_MILLIS) {
+      // Nothing expected lies in the future, so this never picks a clock that is far ahead.
+      long expected = Math.max(expectedMillis, lastMillis);
+      return clocks[1] - expected < expected - clocks[0] ? clocks[1] : clocks[0];
+    }
+    long median = clocks[(clocks.length - 1) / 2];
+    expectedMillis = Math.abs(own - median) <= NEAR_MILLIS ? own : median;
+    return expectedMillis;
+  }
+
+  /** Returns the time now, if a majority of all voters agrees on it. */
+  public synchronized OptionalLong majorityMillis() {
+    long now = logMillis(0);
+    long agreeing =
+        LongStream.of(sortedClocks(clock.wallMillis())).filter(each -> agree(each, now)).count();
+    return 2 * agreeing > others.size() + 1 ? OptionalLong.of(now) : OptionalLong.empty();
+  }
+
+  /** Says what is wrong with the clocks or the log's time, and what to do; empty if nothing. */
+  public synchronized String problem(long lastMillis) {
+    OptionalLong agreed = majorityMillis();
+    long now = agreed.orElseGet(() -> logMillis(lastMillis));
+    Map<String, Long> byVoter = othersClocks();
+    byVoter.put(self, clock.wallMillis());
+    List<String> wrong =
+        byVoter.entrySet().stream()
+            .filter(voter -> !agree(voter.getValue(), now))
+            .map(voter -> voter.getKey() + " reads " + Instant.ofEpochMilli(voter.getValue()))
+            .toList();
+    String problem = "";
+    if (!wrong.isEmpty() && byVoter.size() > 1) {
+      problem =
+          "The voters' clocks disagree: %s, but the log goes by %s. Set the wrong clocks. "
+              .formatted(String.join(", ", wrong), Instant.ofEpochMilli(now));
+    }
+    if (agreed.isPresent() && lastMillis - now > TOLERANCE_MILLIS) {
+      problem +=
+          ("The log's time is stuck at %s, ahead of the voters' clocks, and dates every write."
+                  + " If their clocks are right, run 'quarry-meta reset-time'.")
+              .formatted(Instant.ofEpochMilli(lastMillis));
+    }
+    return problem.strip();
+  }
+
+  private long[] sortedClocks(long own) {
+    long[] clocks =
+        LongStream.concat(
+                LongStream.of(own), othersClocks().values().stream().mapToLong(Long::longValue))
+            .toArray();
+    Arrays.sort(clocks);
+    return clocks;
+  }
+
+  /** Forgets old readings, and carries the rest forward to now. */
+  private Map<String, Long> othersClocks() {
+    long now = clock.nanos();
+    readings.values().removeIf(reading -> now - reading.heardAt > MAX_AGE_NANOS);
+    Map<String, Long> clocks = new TreeMap<>();
+    readings.forEach(
+        (id, reading) ->
+            reading.wallMillis.ifPresent(
+                wall -> clocks.put(id, wall + NANOSECONDS.toMillis(now - reading.heardAt))));
+    return clocks;
+  }
+
+  private static boolean agree(long millis, long otherMillis) {
+    return Math.abs(millis - otherMillis) <= TOLERANCE_MILLIS;
+  }
+}

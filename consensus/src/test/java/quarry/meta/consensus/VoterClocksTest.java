@@ -1,0 +1,101 @@
+package quarry.meta.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.wire.Ack;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.RaftMessage;
+
+/** The leader is "a", of three voters and one that is joining. */
+class VoterClocksTest implements Clock {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final long DAY = 86_400_000;
+
+  private final VoterClocks clocks = new VoterClocks("a", this);
+  private long monotonicMillis;
+  private long wallMillis = NOW;
+
+  VoterClocksTest() {
+    Membership.Builder members = Membership.newBuilder();
+    for (String id : new String[] {"a", "b", "c", "joining"}) {
+      members.addMembers(Member.newBuilder().setId(id).setJoining(id.length() > 1));
+    }
+    clocks.setVoters(members.build());
+  }
+
+  @Test
+  void theLeaderKeepsItsOwnClockWhileItIsNearTheMedian() {
+    hear("b", NOW - 900);
+    hear("c", NOW - 950);
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW);
+
+    wallMillis += 200;
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW - 900);
+  }
+
+  @Test
+  void aJumpOfBothOfTheLeadersClocksHoldsTheTimeUntilOthersAreHeard() {
+    hear("b", NOW);
+    hear("c", NOW);
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW);
+    wallMillis += DAY;
+    monotonicMillis += DAY;
+
+    assertThat(clocks.logMillis(NOW)).isEqualTo(NOW);
+    hear("b", NOW + 50);
+    assertThat(clocks.logMillis(NOW)).isEqualTo(NOW + 50);
+  }
+
+  @Test
+  void aClockThatCreepsAheadIsDroppedThoughOnlyOneOtherIsLeft() {
+    long last = 0;
+    for (int second = 0; second <= 100; second++) {
+      monotonicMillis = 1000L * second;
+      wallMillis = NOW + 1500L * second;
+      hear("b", NOW + 1000L * second);
+      last = Math.max(last, clocks.logMillis(last));
+    }
+
+    assertThat(last).isEqualTo(NOW + 100_000);
+    assertThat(clocks.majorityMillis()).isEmpty();
+  }
+
+  @Test
+  void aJoiningMemberHasNoSay() {
+    wallMillis += DAY;
+    hear("joining", NOW + DAY);
+    hear("b", NOW);
+
+    assertThat(clocks.logMillis(NOW)).isEqualTo(NOW);
+  }
+
+  @Test
+  void amongVotersThatDoNotTellTheTimeTheLeadersClockCounts() {
+    clocks.onMessage(new Peer("b", "b"), ack().build());
+
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW);
+    assertThat(clocks.problem(NOW)).isEmpty();
+  }
+
+  private void hear(String id, long millis) {
+    clocks.onMessage(new Peer(id, id), ack().setWallMs(millis).build());
+  }
+
+  private static PeerMessage.Builder ack() {
+    return PeerMessage.newBuilder()
+        .setRaft(RaftMessage.newBuilder().setAck(Ack.getDefaultInstance()));
+  }
+
+  @Override
+  public long nanos() {
+    return monotonicMillis * 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return wallMillis;
+  }
+}

@@ -1,0 +1,98 @@
+package quarry.meta.namespace.write;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Finds the storage classes of the objects that were stored before format level 2, in one pass on
+ * the leader. It logs its progress, so that the next leader goes on from there.
+ *
+ * <p>It needs no snapshot. Until it ends, the {@link Decider} makes the class of every record that
+ * it writes known, so an object that moves behind the survey is not missed.
+ */
+final class ClassSurvey {
+  /** Some milliseconds of work, so that no view is held for long. */
+  private static final int ROWS_PER_STEP = 4096;
+
+  /** About a million rows. */
+  private static final int STEPS_PER_ENTRY = 256;
+
+  private final AppliedState state;
+  private final PipelineHost host;
+  private final Consumer<Attempt> submit;
+
+  // A step's reading thread has these to itself while `busy`.
+  private final Set<String> found = new TreeSet<>();
+  private ByteString next;
+  private int unloggedSteps;
+
+  private boolean busy;
+
+  ClassSurvey(AppliedState state, Settings settings, PipelineHost host, Consumer<Attempt> submit) {
+    this.next = KnownClasses.surveyedBelow(settings);
+    this.state = state;
+    this.host = host;
+    this.submit = submit;
+  }
+
+  /** Starts the next step, or logs those so far, unless one of the two is under way. */
+  void poll() {
+    if (busy) {
+      return;
+    }
+    busy = true;
+    if (next.isEmpty() || unloggedSteps >= STEPS_PER_ENTRY) {
+      log(next);
+    } else {
+      host.runScan(
+          () -> {
+            step();
+            host.runOnPipeline(() -> busy = false);
+          });
+    }
+  }
+
+  private void log(ByteString position) {
+    submit.accept(
+        new Attempt(
+            settings -> KnownClasses.withSurveyAt(KnownClasses.with(settings, found), position),
+            reply -> {
+              if (reply.getError() == ErrorCode.OK) {
+                found.clear();
+                unloggedSteps = 0;
+              }
+              busy = false;
+            }));
+  }
+
+  private void step() {
+    try (View view = state.views().acquire()) {
+      if (view != null) {
+        next = scan(view, next);
+        unloggedSteps++;
+      }
+    }
+  }
+
+  /** Returns where to go on, or nothing at the end. */
+  private ByteString scan(View view, ByteString from) {
+    try (Cursor cursor = view.stored().cursor(from.toByteArray(), Keys.end(Keys.OBJECT))) {
+      for (int rows = 0; cursor.next(); rows++) {
+        if (rows == ROWS_PER_STEP) {
+          return ByteString.copyFrom(cursor.copyKey());
+        }
+        found.add(Records.storageClass(cursor.valueBuffer(), cursor.valueLength()));
+      }
+    }
+    return ByteString.EMPTY;
+  }
+}

@@ -1,0 +1,79 @@
+package quarry.meta.namespace.write;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.Set;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Texts;
+
+/**
+ * The storage classes that puts may name: S3's, those that an admin added, and those that a {@link
+ * ClassSurvey} found stored. They are kept in the cluster's settings.
+ */
+public final class KnownClasses {
+  private static final String PREFIX = "storage-class/";
+
+  /** The stored key at which the survey goes on; empty once it has ended. */
+  private static final String SURVEY = "storage-class-survey";
+
+  private KnownClasses() {}
+
+  /** Returns those that are not S3's, in order. */
+  public static Set<String> added(Settings settings) {
+    return settings.under(PREFIX).keySet();
+  }
+
+  public static SettingsEdit add(String name) {
+    return settings -> {
+      Settings next = with(settings, Set.of(name));
+      if (!has(next, name)) {
+        throw new SettingsEdit.Refusal(
+            "the cluster already has " + Limits.STORAGE_CLASSES + " storage classes of its own");
+      }
+      return next;
+    };
+  }
+
+  /** Objects keep the class, and can be renamed. */
+  public static SettingsEdit remove(String name) {
+    return settings -> {
+      if (StorageClasses.OF_S3.contains(name)) {
+        throw new SettingsEdit.Refusal(Texts.quote(name) + " is one of S3's classes, which stay");
+      }
+      return settings.without(PREFIX + name);
+    };
+  }
+
+  static boolean has(Settings settings, String name) {
+    return StorageClasses.OF_S3.contains(name) || settings.get(PREFIX + name) != null;
+  }
+
+  /** Adds as many as there is room for. */
+  static Settings with(Settings settings, Collection<String> names) {
+    for (String name : names) {
+      if (!has(settings, name) && added(settings).size() < Limits.STORAGE_CLASSES) {
+        settings = settings.with(PREFIX + name, ByteString.EMPTY);
+      }
+    }
+    return settings;
+  }
+
+  /** Until it has, a class may be stored without being known, so none is refused. */
+  static boolean hasSurveyEnded(Settings settings) {
+    return ByteString.EMPTY.equals(settings.get(SURVEY));
+  }
+
+  static ByteString surveyedBelow(Settings settings) {
+    return requireNonNullElse(settings.get(SURVEY), ByteString.copyFrom(Keys.first(Keys.OBJECT)));
+  }
+
+  /** Records progress; with an empty key, the end. An ended survey stays so. */
+  static Settings withSurveyAt(Settings settings, ByteString next) {
+    return hasSurveyEnded(settings) ? settings : settings.with(SURVEY, next);
+  }
+}

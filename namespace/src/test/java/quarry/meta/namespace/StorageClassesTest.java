@@ -1,0 +1,114 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.putOf;
+import static quarry.meta.namespace.Requests.utf8;
+import static quarry.meta.namespace.Requests.write;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.namespace.write.KnownClasses;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
+
+class StorageClassesTest {
+  private final TestNode node = new TestNode(WriteLimits.DEFAULT, 1 << 20);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"standard", "GLACEIR", "STANDARD "})
+  void aNewClusterRefusesAnUnknownClassAndTheWholeBatchWithIt(String name) {
+    node.write(Requests.createBucket());
+    Batch.Builder batch =
+        Batch.newBuilder()
+            .addOps(BatchOp.newBuilder().setPut(of("a", "GLACIER")))
+            .addOps(BatchOp.newBuilder().setPut(of("b", name)));
+
+    Reply reply = node.write(write().setBatch(batch));
+
+    assertThat(reply.getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(reply.getCause()).isEqualTo(Cause.UNKNOWN_STORAGE_CLASS);
+    assertThat(reply.getMessage()).contains("'" + name + "'");
+    assertThat(node.namespace.totals().objects()).isZero();
+    assertThat(put("a", "EXPRESS_ONEZONE")).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void anAdminAddsAndRemovesClassesButNotS3s() {
+    node.write(Requests.createBucket());
+    node.edit(KnownClasses.add("COLD"));
+    node.flushAndRestart();
+    assertThat(put("a", "COLD")).isEqualTo(ErrorCode.OK);
+
+    node.edit(KnownClasses.remove("COLD"));
+    assertThat(put("b", "COLD")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(rename("a", "b")).isEqualTo(ErrorCode.OK);
+    assertThat(node.edit(KnownClasses.remove("GLACIER")).getError())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void anUpgradedClusterKnowsEveryStoredClassEvenOfAnObjectThatMovesBehindTheSurvey() {
+    node.formatLevel = FormatLevel.FIRST;
+    node.write(Requests.createBucket());
+    put("a", "FIRST");
+    for (int i = 0; i < 5; i++) {
+      Batch.Builder batch = Batch.newBuilder();
+      for (int j = 0; j < 1000; j++) {
+        batch.addOps(BatchOp.newBuilder().setPut(of("m" + i + "/" + j, "")));
+      }
+      node.write(write().setBatch(batch));
+    }
+    put("y", "MOVING");
+    put("z", "LAST");
+    assertThat(node.scans).isEmpty();
+
+    node.formatLevel = FormatLevel.SECOND;
+    node.settle();
+    node.scans.removeFirst().run();
+    assertThat(rename("y", "b")).isEqualTo(ErrorCode.OK);
+    assertThat(put("c", "LAST")).as("not refused before it is found").isEqualTo(ErrorCode.OK);
+    node.write(Requests.delete("c"));
+    finishSurvey();
+
+    assertThat(known()).containsExactly("FIRST", "LAST", "MOVING");
+    assertThat(put("d", "GLACEIR")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    node.flushAndRestart();
+    node.settle();
+    assertThat(node.scans).isEmpty();
+  }
+
+  private void finishSurvey() {
+    while (!node.scans.isEmpty()) {
+      node.scans.removeFirst().run();
+      node.settle();
+    }
+  }
+
+  private Set<String> known() {
+    return KnownClasses.added(node.namespace.settings());
+  }
+
+  private ErrorCode put(String key, String storageClass) {
+    return node.write(write().setPut(of(key, storageClass))).getError();
+  }
+
+  private ErrorCode rename(String key, String to) {
+    return node.write(write().setRename(Rename.newBuilder().setKey(utf8(key)).setTo(utf8(to))))
+        .getError();
+  }
+
+  private static Put.Builder of(String key, String storageClass) {
+    Put.Builder put = putOf(key, "e");
+    put.getRecordBuilder().setStorageClass(storageClass);
+    return put;
+  }
+}

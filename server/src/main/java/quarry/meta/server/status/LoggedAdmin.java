@@ -1,0 +1,52 @@
+package quarry.meta.server.status;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.write.KnownClasses;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.requests.WritePath;
+import quarry.meta.server.state.LiveState;
+
+/** Operators' requests that go through the write path: storage classes and the log's time. */
+public final class LoggedAdmin {
+  private final WritePath writes;
+  private final LiveState state;
+  private final @Nullable VoterReplica voter;
+
+  public LoggedAdmin(WritePath writes, LiveState state, @Nullable VoterReplica voter) {
+    this.writes = writes;
+    this.state = state;
+    this.voter = voter;
+  }
+
+  /** Returns false for any other action. A NOT_LEADER reply has no body yet. */
+  boolean start(Admin admin, Consumer<Reply> done) {
+    switch (admin.getActionCase()) {
+      case ADD_STORAGE_CLASS ->
+          writes.changeSettings(KnownClasses.add(admin.getAddStorageClass()), done);
+      case REMOVE_STORAGE_CLASS ->
+          writes.changeSettings(KnownClasses.remove(admin.getRemoveStorageClass()), done);
+      case RESET_TIME -> writes.resetTime(done);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds to a status what those requests change. */
+  NodeStatus describe(NodeStatus status) {
+    Namespace namespace = state.namespace();
+    long logTimeMs = namespace.totals().timeMs();
+    return status.toBuilder()
+        .setLogTimeMs(logTimeMs)
+        .addAllStorageClasses(KnownClasses.added(namespace.settings()))
+        .setClockProblem(
+            voter != null && writes.isLeading() ? voter.clocks().problem(logTimeMs) : "")
+        .build();
+  }
+}
