@@ -1,5 +1,8 @@
 package quarry.meta.acceptance;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import quarry.meta.client.QuarryClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +25,8 @@ class OperatorCommandsTest {
       Cli cli = new Cli(dir);
       awaitStatus(cli, status -> status.path("failureTolerance").asInt() == 1);
       assertThat(cli.run("status").out()).containsPattern("\n  listener-1 ");
+
+      assertADeadListenerIsReported(cluster, cli);
 
       cli.ok("voter", "lead", "voter-2");
       assertThat(cli.run("status", "--json").json().path("leader").asText()).isEqualTo("voter-2");
@@ -54,6 +59,27 @@ class OperatorCommandsTest {
     } finally {
       cluster.discard();
     }
+  }
+
+  private static void assertADeadListenerIsReported(LocalCluster cluster, Cli cli)
+      throws Exception {
+    QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build();
+    String voter = cluster.describe().voters().getFirst().address();
+    try (client) {
+      awaitTree(client, voter, 1);
+      cluster.process("listener-1").kill();
+      awaitTree(client, voter, 0);
+    }
+    assertThat(cli.run("status").out())
+        .contains("0 of 1 ready", "No listener is ready", "listener-1 does not answer");
+    cluster.process("listener-1").restart();
+  }
+
+  private static void awaitTree(QuarryClient client, String voter, int listeners) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> client.admin().statusAsync(voter, true).join().getListenersCount() == listeners);
   }
 
   private static JsonNode awaitStatus(Cli cli, Predicate<JsonNode> wanted)

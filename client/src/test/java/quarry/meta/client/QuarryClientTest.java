@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import quarry.meta.protocol.wire.ReadIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,53 @@ class QuarryClientTest {
     assertThat(seen).extracting(Request::getMinIndex).containsExactly(0L, 40L, 50L, 0L);
     assertThat(seen.get(2).getClusterId()).isEqualTo(StubNode.CLUSTER);
     assertThat(seen.get(2).hasMaxStalenessMs()).isTrue();
+  }
+
+  @Test
+  void aSessionHasSeenWhatItsChangeStreamHas() {
+    node.script = request -> Replies.ok(30, ChangePage.newBuilder().setLastIndex(30).build());
+    Session session = client.newSession();
+
+    session.changesAfter(new Cursor(StubNode.CLUSTER, 7)).next(Duration.ZERO);
+
+    assertThat(session.index()).isEqualTo(30);
+  }
+
+  @Test
+  void aClientKeepsToTheFirstHistoryThatItIsToldOf() {
+    List<Long> named = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          named.add(request.hasHistoryId() ? request.getHistoryId() : -1);
+          return Reply.newBuilder().setIndex(5).setHistoryId(6 + named.size()).build();
+        };
+
+    client.readIndex();
+    client.newSession().delete("bucket", "key");
+    client.send(Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance()).build()).join();
+    client.resume(new Cursor(StubNode.CLUSTER, 99, 1, 0)).readIndex();
+
+    assertThat(named).containsExactly(0L, 7L, 7L, 99L);
+    assertThat(client.cursor()).isEqualTo(new Cursor(StubNode.CLUSTER, 7, 5, 0));
+  }
+
+  @Test
+  void withoutAHistoryIdAnAnswerBehindTheSessionIsStillRefused() {
+    node.script = request -> Replies.ok(5);
+
+    assertThatThrownBy(() -> client.resume(new Cursor(StubNode.CLUSTER, 6)).readIndex())
+        .hasMessageContaining("another history");
+    assertThat(client.resume(new Cursor(StubNode.CLUSTER, 5)).readIndex()).isEqualTo(5);
+  }
+
+  @Test
+  void cursorsOfBothVersionsAreReadAndWritten() {
+    Cursor whole = new Cursor("a:b", -2, 17, 255);
+
+    assertThat(whole.token()).isEqualTo("v2:a:b:fffffffffffffffe:00000000000000ff:17");
+    assertThat(Cursor.parse(whole.token())).isEqualTo(whole);
+    assertThat(Cursor.parse("v1:a:b:17")).isEqualTo(new Cursor("a:b", 17));
+    assertThat(new Cursor("a:b", 17).token()).isEqualTo("v1:a:b:17");
   }
 
   @Test

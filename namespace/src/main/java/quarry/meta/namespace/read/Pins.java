@@ -65,12 +65,12 @@ public final class Pins {
   /** Pins a view that the caller holds. Returns the pin's id, or 0 if there is no room. */
   public synchronized long open(View view, long leaseMs) {
     expire();
+    long id = random.getAsLong();
     if (closed || pins.size() >= MAX_PINS || !view.retain()) {
       return 0;
     }
     long grantedMs =
         leaseMs == 0 ? DEFAULT_LEASE.toMillis() : Math.min(leaseMs, MAX_LEASE.toMillis());
-    long id = random.getAsLong();
     while (id == 0 || pins.containsKey(id)) {
       id++;
     }

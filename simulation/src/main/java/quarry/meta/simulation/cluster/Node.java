@@ -191,6 +191,11 @@ public final class Node {
     writes.stallReads(nanos);
   }
 
+  /** Starts to make what is applied durable. */
+  public void flush() {
+    state.requestFlush();
+  }
+
   public void stallApply(long nanos) {
     state.stall(nanos);
   }

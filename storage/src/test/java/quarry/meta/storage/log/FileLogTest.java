@@ -44,6 +44,36 @@ class FileLogTest {
   }
 
   @Test
+  void aStalledDiskHoldsUpNoAppendAndShowsAsABacklog() throws IOException {
+    CompletableFuture<Boolean> diskIsBack = new CompletableFuture<>();
+    Disk stalling =
+        new Disk() {
+          @Override
+          public void sync(Path file, FileChannel channel) {
+            if (Thread.currentThread().getName().startsWith("log-writer")) {
+              diskIsBack.join();
+            }
+          }
+        };
+    FileLog.create(CrashDisk.withoutSyncs(), folder);
+    try (FileLog log =
+        Logs.open(folder, new LogOptions(16 << 20, 0, false), stalling, failure::complete)) {
+      try {
+        log.sync(() -> {});
+        assertThat(log.isBackedUp()).isFalse();
+        for (int i = 0; i < 50; i++) {
+          log.append(Logs.after(log.last(), 1 << 20, random));
+        }
+        assertThat(log.isBackedUp()).isTrue();
+      } finally {
+        diskIsBack.complete(true);
+      }
+      Calls.finish(log::sync);
+      assertThat(log.isBackedUp()).isFalse();
+    }
+  }
+
+  @Test
   void bytesAreCountedAcrossSegmentsUpToAnyIndex() throws IOException {
     try (FileLog log = Logs.create(folder)) {
       for (int i = 0; i < 50; i++) {

@@ -1,0 +1,35 @@
+package quarry.meta.server.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.server.status.MissingListeners.REMEMBERED_NANOS;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.wire.NodeAddress;
+
+class MissingListenersTest {
+  private final MissingListeners listeners = new MissingListeners();
+
+  @Test
+  void aListenerIsMissingUntilItReturnsOrHasLongBeenGone() {
+    assertThat(missingAt(0, "a", "b", "c")).isEmpty();
+    assertThat(missingAt(1, "a")).containsExactly("b", "c");
+    assertThat(missingAt(2, "a", "b")).containsExactly("c");
+    assertThat(missingAt(REMEMBERED_NANOS + 1, "a", "b")).isEmpty();
+  }
+
+  @Test
+  void whileAllAreGoneNoneIsForgotten() {
+    missingAt(0, "a", "b");
+    assertThat(missingAt(100 * REMEMBERED_NANOS)).containsExactly("a", "b");
+  }
+
+  private List<String> missingAt(long nanos, String... present) {
+    listeners.look(
+        Stream.of(present).map(id -> NodeInfo.newBuilder().setId(id).setAddress(id).build()).toList(),
+        nanos);
+    return listeners.missing().stream().map(NodeAddress::getId).toList();
+  }
+}

@@ -1,0 +1,137 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.load.Requests;
+
+/** A listener keeps its disk while the voters are created again under the same cluster id. */
+class TwoHistoriesTest {
+  private static final long WHOLE_LOG = 1 << 20;
+  private static final long SHORT_LOG = 200;
+
+  private record Survivor(DiskImage disk, long index) {}
+
+  /** The listener is ahead of the new log, within it, or behind all that is left of it. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 2, 60, 5, false",
+    "2, 2, 10, 40, false",
+    "2, 2, 10, 200, true",
+    "1, 2, 60, 5, false",
+    "1, 2, 10, 200, true",
+    "2, 1, 60, 5, false",
+    "1, 1, 60, 5, false",
+    "1, 1, 10, 40, false"
+  })
+  void itServesNothingAndKeepsItsData(
+      int oldLevel, int newLevel, int oldWrites, int newWrites, boolean compacted) {
+    Survivor survivor = survivorOf(new Story(1, setup(WHOLE_LOG), oldLevel), oldWrites);
+    Story story = new Story(2, setup(compacted ? SHORT_LOG : WHOLE_LOG), newLevel);
+    write(story, newWrites);
+
+    assertRefusesAndKeepsItsData(story, survivor);
+  }
+
+  @Test
+  void withoutAnIdItStillKeepsItsDataOnceTheNewLogHasPassedIt() {
+    Survivor survivor = survivorOf(new Story(1, setup(WHOLE_LOG), FormatLevel.FIRST), 60);
+
+    assertRefusesAndKeepsItsData(new Story(2, setup(SHORT_LOG), FormatLevel.FIRST), survivor);
+  }
+
+  @Test
+  void withoutAnIdALaterTermThanTheVotersShowsAnotherHistory() {
+    Story old = new Story(1, setup(WHOLE_LOG), FormatLevel.FIRST);
+    for (int election = 0; election < 3; election++) {
+      Machine leader = old.leader();
+      leader.kill();
+      old.write();
+      leader.start();
+    }
+    Survivor survivor = survivorOf(old, 1);
+    Story story = new Story(2, setup(SHORT_LOG), FormatLevel.FIRST);
+    write(story, 200);
+
+    assertRefusesAndKeepsItsData(story, survivor);
+  }
+
+  @Test
+  void aListenerThatMissedTheUpgradeIsOfTheSameHistory() {
+    Story story = new Story(1, setup(SHORT_LOG), FormatLevel.FIRST);
+    Machine listener = story.cluster.machine("l1");
+    write(story, 10);
+    node(listener).flush();
+    story.world.runFor(SECONDS);
+    listener.kill();
+    story.cluster.upgrade();
+    write(story, 200);
+
+    listener.start();
+    story.read(listener);
+
+    assertThat(node(listener).replica().gate().historyId())
+        .isNotZero()
+        .isEqualTo(node(story.leader()).replica().gate().historyId());
+  }
+
+  private static void assertRefusesAndKeepsItsData(Story story, Survivor survivor) {
+    Machine listener = story.cluster.machine("l1");
+    listener.kill();
+    listener.disk().restore(survivor.disk());
+    listener.start();
+    story.await(() -> node(listener).replica().holdsOtherHistory());
+    // A new listener must not be fed by it, and the checkers would see that.
+    Machine newcomer = story.cluster.machine("l2");
+    newcomer.kill();
+    newcomer.disk().wipe();
+    newcomer.start();
+    write(story, 200);
+    story.read(newcomer);
+
+    List<Reply> replies = new ArrayList<>();
+    node(listener).handle(Requests.list(), replies::add);
+    node(listener).handle(Requests.list().toBuilder().setMaxStalenessMs(-1).build(), replies::add);
+    story.world.runFor(5 * SECONDS);
+    assertThat(replies)
+        .extracting(Reply::getError)
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+    assertThat(node(listener).namespace().appliedIndex()).isEqualTo(survivor.index());
+    assertThat(node(listener).replica().status().commitIndex()).isEqualTo(survivor.index());
+  }
+
+  private static Survivor survivorOf(Story old, int writes) {
+    Machine listener = old.cluster.machine("l1");
+    write(old, writes);
+    old.read(listener);
+    // So that it applies nothing at its next start, which the checkers would take for a fork.
+    node(listener).flush();
+    old.world.runFor(SECONDS);
+    long index = node(listener).namespace().appliedIndex();
+    listener.kill();
+    return new Survivor(listener.disk().copy(), index);
+  }
+
+  private static Setup setup(long retentionBytes) {
+    return Setup.plain(3, 2).withCatchUp(retentionBytes, 4_000, 1_000_000);
+  }
+
+  private static void write(Story story, int count) {
+    long goal = story.committed() + count;
+    while (story.committed() < goal) {
+      story.write();
+    }
+  }
+}
