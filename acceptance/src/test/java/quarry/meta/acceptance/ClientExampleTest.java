@@ -1,13 +1,12 @@
 package quarry.meta.acceptance;
 
-import java.io.IOException;
-import java.io.BufferedReader;
-import com.google.protobuf.ByteString;
-import quarry.meta.client.PutOp;
-import static org.assertj.core.api.Assertions.contentOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import com.google.protobuf.ByteString;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.PutOp;
 
 @ExtendWith(SharedCluster.Extension.class)
 class ClientExampleTest {

@@ -1,16 +1,16 @@
 package quarry.meta.acceptance;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import quarry.meta.client.QuarryClient;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.Ports;

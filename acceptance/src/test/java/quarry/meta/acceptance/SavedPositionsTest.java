@@ -61,7 +61,8 @@ class SavedPositionsTest {
     String[] arguments = line.formatted(bucket, client.readIndex(), cluster.dir()).split(" ");
     StringWriter out = new StringWriter();
     PrintWriter unread = new PrintWriter(new StringWriter());
-    var watch = CompletableFuture.supplyAsync(() -> Main.run(new PrintWriter(out), unread, arguments));
+    var watch =
+        CompletableFuture.supplyAsync(() -> Main.run(new PrintWriter(out), unread, arguments));
     long elsewhere = client.put(busy, put("a")).index();
 
     await().atMost(Duration.ofMinutes(1)).until(() -> out.toString().endsWith("\n"));

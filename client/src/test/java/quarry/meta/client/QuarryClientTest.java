@@ -1,6 +1,5 @@
 package quarry.meta.client;
 
-import quarry.meta.protocol.wire.ReadIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 

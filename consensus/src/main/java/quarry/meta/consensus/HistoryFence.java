@@ -25,7 +25,7 @@ final class HistoryFence implements Transport {
     this.applied = applied;
   }
 
-  /** Whether the last voter to name its history named another. */
+  /** Whether the latest word from a voter was that it has another history. */
   boolean isFencedOut() {
     return fencedOut;
   }
@@ -33,6 +33,8 @@ final class HistoryFence implements Transport {
   /** Whether the replica may act on a message. */
   boolean admits(Peer from, boolean fromVoter, PeerMessage message) {
     if (!message.hasHistory()) {
+      // A voter whose history has no id can only answer with the empty message.
+      fencedOut |= fromVoter && message.equals(PeerMessage.getDefaultInstance());
       return true;
     }
     Basis own = applied.get();

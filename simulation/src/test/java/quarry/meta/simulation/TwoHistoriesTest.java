@@ -115,6 +115,7 @@ class TwoHistoriesTest {
   private static Survivor survivorOf(Story old, int writes) {
     Machine listener = old.cluster.machine("l1");
     write(old, writes);
+    old.world.runFor(SECONDS); // Lets the spare attempts at the last write finish.
     old.read(listener);
     // So that it applies nothing at its next start, which the checkers would take for a fork.
     node(listener).flush();

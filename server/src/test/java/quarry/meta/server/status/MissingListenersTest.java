@@ -28,7 +28,9 @@ class MissingListenersTest {
 
   private List<String> missingAt(long nanos, String... present) {
     listeners.look(
-        Stream.of(present).map(id -> NodeInfo.newBuilder().setId(id).setAddress(id).build()).toList(),
+        Stream.of(present)
+            .map(id -> NodeInfo.newBuilder().setId(id).setAddress(id).build())
+            .toList(),
         nanos);
     return listeners.missing().stream().map(NodeAddress::getId).toList();
   }
