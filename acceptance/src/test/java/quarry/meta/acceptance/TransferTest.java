@@ -123,6 +123,33 @@ class TransferTest {
   }
 
   @Test
+  void anUnknownClassIsABadRowUnlessAnExportHasIt() throws IOException {
+    String rows =
+        """
+        {"key":"a","size":1,"storageClass":"GLACIER"}
+        {"key":"b","size":1,"storageClass":"IMPORTED_TAPE"}
+        """;
+    Path typed = Files.writeString(dir.resolve("keys.jsonl"), rows);
+    Cli.Run run = cli.run("import", typed, "--bucket", bucket);
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.err()).contains("keys.jsonl:2: ", "'IMPORTED_TAPE'", "storage-class add");
+    assertThat(records()).extracting(ObjectRecord::getStorageClass).containsExactly("GLACIER");
+    assertThat(cli.run("import", typed, "--bucket", bucket, "--max-bad-rows", 0).err())
+        .contains("--max-bad-rows");
+
+    String export =
+        """
+        {"format":"quarry-meta-export","version":1}
+        %s{"end":"quarry-meta-export","rows":2}
+        """
+            .formatted(rows);
+    cli.ok("import", Files.writeString(dir.resolve("all.jsonl"), export), "--bucket", bucket);
+    assertThat(records())
+        .extracting(ObjectRecord::getStorageClass)
+        .containsExactly("GLACIER", "IMPORTED_TAPE");
+  }
+
+  @Test
   void onlyANewerDeleteMarkerRemovesAnObject() throws IOException {
     for (String key : List.of("gone", "kept")) {
       client.put(bucket, PutOp.of(key, 1, "e").modified(Instant.ofEpochMilli(5000)));

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.QuarryException;
@@ -24,6 +26,13 @@ final class BatchWriter {
   /** Ten halvings leave single rows, and each then has ten more tries. */
   private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
 
+  /**
+   * Rows that the cluster refused as invalid. Every other rule was checked as they were read, so one
+   * of them has a storage class that it does not know.
+   */
+  record Refused(String bucket, List<Chunk.Entry> rows, Throwable cause) {}
+
+  private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
   private final AsyncSession cluster;
   private final boolean overwrite;
   private final Consumer<Tally> counted;
@@ -37,9 +46,16 @@ final class BatchWriter {
     this.counted = counted;
   }
 
-  /** Ends once every row is durable, or has been left out, and is counted. */
+  /** Ends once every row is durable, or has been left out, or is set aside as refused. */
   CompletableFuture<Void> store(String bucket, List<Chunk.Entry> rows) {
     return attempt(bucket, rows, 1);
+  }
+
+  /** Hands over what was set aside. Call it while no batch is under way. */
+  List<Refused> takeRefused() {
+    List<Refused> taken = List.copyOf(refused);
+    refused.clear();
+    return taken;
   }
 
   private CompletableFuture<Void> attempt(String bucket, List<Chunk.Entry> rows, int round) {
@@ -77,8 +93,11 @@ final class BatchWriter {
 
   private CompletableFuture<Void> recover(
       Throwable thrown, String bucket, List<Chunk.Entry> rows, int round) {
-    ErrorCode code = thrown instanceof QuarryException refused ? refused.code() : null;
-    if (code == ErrorCode.UPGRADE_REQUIRED) {
+    ErrorCode code = thrown instanceof QuarryException failure ? failure.code() : null;
+    if (code == ErrorCode.INVALID_ARGUMENT) {
+      refused.add(new Refused(bucket, rows, thrown));
+      return completedFuture(null);
+    } else if (code == ErrorCode.UPGRADE_REQUIRED) {
       firstLevel = true;
     } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
       return failedFuture(thrown);

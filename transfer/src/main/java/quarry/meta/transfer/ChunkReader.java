@@ -92,10 +92,7 @@ final class ChunkReader implements Closeable {
 
   private void report(String badRow) {
     observer.onNotice(badRow);
-    if (++badRows > options.maxBadRows()) {
-      throw new IllegalArgumentException(
-          "Stopped at bad row number " + badRows + ". Correct the file, or raise --max-bad-rows");
-    }
+    options.requireTolerable(++badRows);
   }
 
   private Chunk emptyChunk() {

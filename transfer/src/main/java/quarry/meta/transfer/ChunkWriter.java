@@ -2,15 +2,18 @@ package quarry.meta.transfer;
 
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.AsyncSession;
+import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
@@ -27,13 +30,17 @@ final class ChunkWriter {
   private static final int MIN_REQUEST_COST = 8;
 
   private final AsyncSession cluster;
+  private final ClusterAdmin admin;
+  private final Consumer<String> onNotice;
   private final BatchWriter batches;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
   private final Set<String> knownBuckets = new HashSet<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private Tally tally = new Tally();
 
-  ChunkWriter(QuarryClient client, boolean overwrite) {
+  ChunkWriter(QuarryClient client, boolean overwrite, Consumer<String> onNotice) {
+    this.admin = client.admin();
+    this.onNotice = onNotice;
     this.cluster = client.async();
     this.batches = new BatchWriter(cluster, overwrite, this::count);
   }
@@ -52,7 +59,30 @@ final class ChunkWriter {
                 .gather(Gatherers.windowFixed(Math.clamp(keys.size(), 1, Limits.BATCH_KEYS)))
                 .forEach(rows -> start(rows.size(), () -> batches.store(bucket, rows))));
     awaitAll();
+    retryRefused();
     return takeTally();
+  }
+
+  /** The cluster is asked only now, since before an upgrade it takes classes that it cannot list. */
+  private void retryRefused() {
+    List<BatchWriter.Refused> refused = batches.takeRefused();
+    if (refused.isEmpty()) {
+      return;
+    }
+    ClassAdmission classes = new ClassAdmission(admin, onNotice);
+    Tally leftOut = new Tally();
+    for (BatchWriter.Refused batch : refused) {
+      List<Chunk.Entry> rows = classes.admit(batch.rows(), leftOut);
+      if (!rows.isEmpty()) {
+        start(rows.size(), () -> batches.store(batch.bucket(), rows));
+      }
+    }
+    awaitAll();
+    count(leftOut);
+    List<BatchWriter.Refused> again = batches.takeRefused();
+    if (!again.isEmpty()) {
+      throw new CompletionException(again.getFirst().cause());
+    }
   }
 
   private synchronized void count(Tally more) {

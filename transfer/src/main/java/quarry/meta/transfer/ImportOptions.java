@@ -29,6 +29,14 @@ public record ImportOptions(
   public static final ImportOptions DEFAULTS =
       new ImportOptions(null, null, UTF_8, null, false, DEFAULT_MAX_BAD_ROWS);
 
+  /** Stops an import that has met this many bad rows, if that is too many. */
+  void requireTolerable(long badRows) {
+    if (badRows > maxBadRows) {
+      throw new IllegalArgumentException(
+          "Stopped at bad row number " + badRows + ". Correct the file, or raise --max-bad-rows");
+    }
+  }
+
   /** The options that decide what is stored, as text. */
   String reading() {
     return new ImportOptions(format, bucket, encoding, timeZone, overwrite, 0).toString();

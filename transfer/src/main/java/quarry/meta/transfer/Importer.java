@@ -17,6 +17,9 @@ import quarry.meta.client.QuarryClient;
  * follows each.
  */
 public final class Importer {
+  /** Enough to show why a chunk had too many bad rows. They are all met again on resuming. */
+  private static final int NOTICES_AT_STOP = 1000;
+
   private final List<Input> inputs = new ArrayList<>();
   private final ImportOptions options;
   private final Observer observer;
@@ -54,7 +57,7 @@ public final class Importer {
     if (!start.equals(Checkpoint.START)) {
       observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
     }
-    ChunkWriter writer = new ChunkWriter(client, options.overwrite());
+    ChunkWriter writer = new ChunkWriter(client, options.overwrite(), observer::onNotice);
     CompletableFuture<Checkpoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor();
         ChunkReader reader = new ChunkReader(inputs, start, options, observer)) {
@@ -73,9 +76,13 @@ public final class Importer {
 
   private Checkpoint store(ChunkWriter writer, Chunk chunk, Checkpoint reached, Path stateFile) {
     Tally tally = writer.write(chunk);
-    // Before the checkpoint, since a resumed import does not meet these rows again.
-    tally.notices().forEach(observer::onNotice);
     Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
+    long bad = done.report().bad();
+    // Before the checkpoint, since a resumed import does not meet these rows again.
+    tally.notices().stream()
+        .limit(bad > options.maxBadRows() ? NOTICES_AT_STOP : Long.MAX_VALUE)
+        .forEach(observer::onNotice);
+    options.requireTolerable(bad);
     try {
       if (done.input() < inputs.size()) {
         done.write(stateFile);

@@ -1,0 +1,69 @@
+package quarry.meta.transfer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * Sorts out rows whose batch the cluster refused for a storage class. A class in an export was
+ * known to a cluster, so it is added. Anywhere else it may be a slip, and would become a line on a
+ * bill. Blocks, so never for an event loop.
+ */
+final class ClassAdmission {
+  private static final String REMEDY = "have an admin add it with 'quarry-meta storage-class add'";
+
+  private final ClusterAdmin admin;
+  private final Set<String> known;
+  private final Consumer<String> onAdded;
+
+  /** Asks the cluster which classes it knows now. */
+  ClassAdmission(ClusterAdmin admin, Consumer<String> onAdded) {
+    this.admin = admin;
+    this.known = admin.storageClasses();
+    this.onAdded = onAdded;
+  }
+
+  /** Returns the rows that the cluster will now take, and counts the others as bad. */
+  List<Chunk.Entry> admit(List<Chunk.Entry> rows, Tally tally) {
+    List<Chunk.Entry> admitted = new ArrayList<>();
+    for (Chunk.Entry row : rows) {
+      String name = StorageClasses.of(row.state().record());
+      if (row.exported() && !known.contains(name)) {
+        add(name, row.place());
+      }
+      if (known.contains(name)) {
+        admitted.add(row);
+      } else {
+        tally.bad(row.place(), unknown(name) + ". Correct it, or " + REMEDY);
+      }
+    }
+    return admitted;
+  }
+
+  /** Stops the import if it may not: without these rows, the export would not be whole. */
+  private void add(String name, Place place) {
+    try {
+      admin.addStorageClass(name);
+    } catch (QuarryException refused) {
+      if (refused.code() != ErrorCode.ACCESS_DENIED) {
+        throw refused;
+      }
+      String message = unknown(name) + ". Import with an admin's credentials, or " + REMEDY;
+      throw QuarryException.of(
+          Reply.newBuilder().setError(refused.code()).setMessage(place.say(message)).build());
+    }
+    known.add(name);
+    onAdded.accept(place.say("added the storage class " + Texts.quote(name) + " to the cluster"));
+  }
+
+  private static String unknown(String name) {
+    return "the cluster knows no storage class " + Texts.quote(name);
+  }
+}
