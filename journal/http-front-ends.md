@@ -10,7 +10,7 @@ signatures on, and must never alter a key or accept something that it does not k
   holds one reply. S3 clients do not pipeline.
 - **Allow-lists for parameters and write headers.** In S3 either can select another operation. An ignored
   `?tagging` turns DeleteObjectTagging into DeleteObject, and an ignored `x-amz-copy-source` turns a copy into
-  an empty put.
+  an empty put. They were not enough: see [s3-requests.md](s3-requests.md).
 - **An oversized body is read and dropped.** Most clients look at the reply only after sending, so closing
   early would show them a broken pipe instead of `EntityTooLarge`.
 - **ListBuckets without a page size returns every bucket.** An older client would take the first 10,000 of

@@ -5,10 +5,31 @@
 An inventory is a day old when it arrives, and has no locations. Plain puts would roll live objects back and wipe their
 locations, so they are only behind `--overwrite`. Reading every key first would cost a stat for each row. Instead a batch
 is sent with `ifAbsent` on every put, which costs the leader nothing since it reads the old record anyway. Only if that
-fails does the batch stat its keys and replace what is older.
+fails, or the batch has a delete marker, does it stat its keys and replace what is older.
 
 That also makes storing a row twice harmless, so resuming needs only a row count, saved after each 100,000 rows. Chunks
 are stored one after another, so a key that repeats is settled the same way in every run.
+
+## What 0.1.0 got wrong
+
+It guarded the second write with the etag. A data mover keeps the etag, so the import wrote back the location that it had
+read: 13 of 259 moves that raced an import of 20,000 rows were lost. With `ifVersion` the same script lost 0 of 268. It also
+took a row with no time for the newest, a tie for a win, and a delete marker for nothing. The common fault was to have
+only two outcomes. There is now a third, *unsettled*, which changes nothing and sets the exit code.
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| The same object at another location | Unsettled, even if the row is newer, and its class is not applied | Taking the class alone. A move to cold storage changes both, so an old export would bill the old class for the new place |
+| The same object, which has no location yet | The same, to keep one rule | Filling it in, as 0.1.0 did. Nothing shows that the row's location still holds the data |
+| A row's 10:00:00 against a stored 10:00:00.500 | The same time | Older. S3 drops the milliseconds, so the row may well be the newer |
+| One key changes under a batch of 1,000 | Plan again, then halve the batch; a key that never rests is unsettled | 20 whole retries and then failure, as before. Versions conflict on every write, and etags did not |
+| A key is deleted between two rounds | The row is superseded | Putting it back, which undoes a delete that the import has seen happen |
+| Format level 1, with no `ifVersion` | Add keys with `ifAbsent`; changes and content types are unsettled | The etag again, which loses writes. Refusing the whole import, which would stop first loads that are safe |
+| An unknown storage class | Let the cluster refuse the batch, and only then ask what it knows | Asking first. Until the upgrade and its survey have ended, a cluster takes classes that it cannot list |
+| A line of totals | A label such as `Total`, with no etag | A size that equals the sum above it. Sizes 1, 1, 2 are an honest file |
+
+Two things cannot be settled from what is stored: a key deleted before the import began, and a class changed with the time
+kept. Both would need a time of the last write that outlives the record. The docs say so.
 
 ## Reading
 
@@ -18,6 +39,10 @@ would store the rest of the file as a key, or lose it as one bad row.
 Files saved in about a hundred other ways showed one silent misreading: with a space behind each comma, keys gained a
 leading space. A key may really begin with one, so the space now belongs to the separator only if the header has it
 too. Sizes such as `1.000` and `1E+10`, and times with no zone, are refused rather than guessed.
+
+A second pass, over 154 variants of three files, found no silent misreading. Keys in another Unicode normal form stay other keys, as in S3.
+It did find an empty JSON Lines file passing as an import of nothing, and a JSON array whose errors did not name their
+cause. Both are now refused whole.
 
 ## Speed
 

@@ -27,8 +27,8 @@ final class BatchWriter {
   private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
 
   /**
-   * Rows that the cluster refused as invalid. Every other rule was checked as they were read, so one
-   * of them has a storage class that it does not know.
+   * Rows that the cluster refused as invalid. Every other rule was checked as they were read, so
+   * one of them has a storage class that it does not know.
    */
   record Refused(String bucket, List<Chunk.Entry> rows, Throwable cause) {}
 

@@ -63,7 +63,9 @@ final class ChunkWriter {
     return takeTally();
   }
 
-  /** The cluster is asked only now, since before an upgrade it takes classes that it cannot list. */
+  /**
+   * The cluster is asked only now, since before an upgrade it takes classes that it cannot list.
+   */
   private void retryRefused() {
     List<BatchWriter.Refused> refused = batches.takeRefused();
     if (refused.isEmpty()) {

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.Limits;
 
 /** The S3 operations that are served, and what selects each. {@link Member} has what they take. */
 enum Operation {
@@ -28,6 +29,12 @@ enum Operation {
     BUCKET,
     OBJECT
   }
+
+  /** Fits 1,000 longest keys and their markup. */
+  private static final int MAX_DELETE_LIST_BYTES = 2 << 20;
+
+  /** Fits an inline body in signed chunks as small as eight bytes. */
+  private static final int MAX_OTHER_BYTES = 16 * Limits.INLINE_BODY_BYTES;
 
   private static final List<Operation> ALL = List.of(values());
 
@@ -65,6 +72,27 @@ enum Operation {
 
   boolean takesBody() {
     return this == PUT_OBJECT || this == DELETE_OBJECTS || this == CREATE_BUCKET;
+  }
+
+  /** The most that is read of a body, with its framing. */
+  int maxSentBytes() {
+    return this == DELETE_OBJECTS ? MAX_DELETE_LIST_BYTES : MAX_OTHER_BYTES;
+  }
+
+  /** Refuses a body that holds more than this operation takes. */
+  Refusal tooLarge() {
+    return switch (this) {
+      case PUT_OBJECT ->
+          new Refusal(
+              400,
+              "EntityTooLarge",
+              "quarry-meta keeps bodies of up to %d bytes; write larger objects through Quarry"
+                  .formatted(Limits.INLINE_BODY_BYTES));
+      case DELETE_OBJECTS, CREATE_BUCKET ->
+          new Refusal(
+              400, "EntityTooLarge", "%s takes up to %d bytes".formatted(this, maxSentBytes()));
+      default -> new Refusal(400, "UnexpectedContent", this + " takes no body");
+    };
   }
 
   @Override

@@ -36,7 +36,7 @@ record Payload(byte[] body, Map<String, String> checksums) {
           default -> plain(request, sent, checker);
         };
     if (payload.body.length > 0 && !request.operation().takesBody()) {
-      throw new Refusal(400, "UnexpectedContent", request.operation() + " takes no body");
+      throw request.operation().tooLarge();
     }
     return payload.checkedAgainst(request);
   }

@@ -11,13 +11,9 @@ import quarry.meta.gateway.http.Admission;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
-import quarry.meta.protocol.Limits;
 
 /** Authenticates one connection's S3 requests and picks their operations. Event loop only. */
 public final class S3FrontEnd implements FrontEnd {
-  /** The largest body is that of DeleteObjects: this fits 1,000 longest keys and their markup. */
-  private static final int MAX_BODY_BYTES = 2 << 20;
-
   /** The errors that S3 clients know under another name. */
   private static final Map<String, String> S3_CODES =
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
@@ -44,8 +40,8 @@ public final class S3FrontEnd implements FrontEnd {
     S3Request request = new S3Request(head, target);
     return new Admission(
         signature.accessKey(),
-        MAX_BODY_BYTES,
-        S3FrontEnd::tooLarge,
+        request.operation().maxSentBytes(),
+        request.operation()::tooLarge,
         body ->
             run(
                 new Call(exchange, request, commonHeaders),
@@ -66,16 +62,6 @@ public final class S3FrontEnd implements FrontEnd {
       case CREATE_BUCKET -> new Writes(call).createBucket(payload.body());
       case DELETE_BUCKET -> new Writes(call).deleteBucket();
     }
-  }
-
-  /** Refuses a body that would not be kept. */
-  public static Refusal tooLarge() {
-    return new Refusal(
-        400,
-        "EntityTooLarge",
-        "quarry-meta keeps bodies of up to "
-            + Limits.INLINE_BODY_BYTES
-            + " bytes; write larger objects through Quarry");
   }
 
   @Override

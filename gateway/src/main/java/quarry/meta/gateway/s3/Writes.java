@@ -63,7 +63,7 @@ final class Writes {
 
   void putObject(Payload payload, int formatLevel) {
     if (payload.body().length > Limits.INLINE_BODY_BYTES) {
-      throw S3FrontEnd.tooLarge();
+      throw Operation.PUT_OBJECT.tooLarge();
     }
     String ifNoneMatch = request.get(Member.IF_NONE_MATCH);
     if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {

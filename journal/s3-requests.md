@@ -1,0 +1,49 @@
+# Carrying out an S3 request as it was sent
+
+**Problem.** A model-labelled review ran real SDKs against 0.1.0. With `Host: sales.meta.test`, deleting `logs/day-1` deleted
+`day-1` from the bucket `logs`. Reads ignored the expected owner, DeleteBucket ignored `If-Match`, and every presigned URL of
+the JavaScript SDK was refused. There was an allow-list, but one for all writes, and none for reads' headers.
+
+## Hosts
+
+The two styles differ only in what the host means, and the signature is valid for either reading.
+
+| Option | |
+|---|---|
+| Guess: a first label that is an existing bucket is the bucket | Costs a read, and lets whoever creates the bucket `node-1` change what others' requests mean. A put to a missing bucket still makes one |
+| A new setting, the S3 domain; other hosts are path style | The default stays unsafe |
+| **Serve only what the node's names settle** | Chosen. Over TLS a client already needs its host in the certificate, so most deployments have declared it, and a renewal needs no restart |
+
+A wildcard alone settles nothing: the 0.1.0 docs suggested `*.meta.example.com` for calling listeners by name, and it is also
+what virtual hosting needs. So it is refused. With the bare name beside it, a subdomain is a bucket, and a deployment that
+called `node-1.meta.example.com` gets `NoSuchBucket` until it declares that name. That is the upgrade's one trap, and the
+changelog has it. A declared name wins over a bucket of the same name, since otherwise nothing could declare it.
+
+## One table
+
+`Member` has a row for each header and parameter, with the operations that take it. Anything else is refused, and operations
+get the rows instead of the raw request. Listing what to refuse would fail open at S3's next header.
+
+A table can still allow a member that no code reads. So `S3ModelTest` takes every header and parameter of the 14 operations from
+the Java SDK's model, sets each alone, and requires a refusal or a visible difference. Three have neither, and it names them.
+
+| Judgement | Why |
+|---|---|
+| A presigned put's checksum of no bytes is skipped | The JavaScript SDK adds it to every such URL before there is a body. Checking it fails every default upload; skipping all checksums in URLs would ignore real ones |
+| `If-Match: *`, lists and weak etags on a write are refused | The leader compares one etag. A stat and then a write would give 412 in a race where the condition held throughout |
+| A malformed date or range on a read is ignored | HTTP says so and S3 does so. For a range, the status shows it |
+| At format level 1, `Content-Type` is dropped | The Java SDK sends one with every put, so refusing it would stop all puts for the length of an upgrade |
+| Stored text that looks like an RFC 2047 word is returned as it is | 0.1.0 stored such words undecoded. Encoding them again would change what their readers get |
+
+## Cost
+
+A signed HeadObject through the codec and front end on an `EmbeddedChannel`, with a prepared reply, in thread CPU time. Each
+figure is the last 200,000 of 1.6 million requests, on a busy 32-core machine.
+
+| | Three runs, µs |
+|---|---|
+| 0.1.0 | 6.3, 5.9, 6.7 |
+| With the table, and S3's four common reply headers (`dbd6e6c`) | 7.7, 8.7, 7.4 |
+
+A whole listener spends about 30 µs on one. A profile showed no single cause: looking headers up took 2.5%, and the rest is spread over
+building and encoding a longer reply. It was not measured on a real listener.
