@@ -1,5 +1,7 @@
 package quarry.meta.storage.log;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,10 @@ final class LogWriter implements AutoCloseable {
   /** Entries that nobody waits for are gathered up to this size, to save wake-ups and writes. */
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** Nor are they held for long: a killed listener's folder may be the last copy of them. */
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
   /** In heap bytes. Past it the replica stops what feeds the log, since appends never wait. */
   private static final int MAX_BACKLOG_BYTES = 24 << 20;
 
@@ -39,6 +45,7 @@ final class LogWriter implements AutoCloseable {
   private List<Worker.Job> queue = new ArrayList<>();
   private int queuedBytes;
   private boolean scheduled;
+  private boolean writeIsTimed;
 
   // The writer thread's.
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -86,10 +93,21 @@ final class LogWriter implements AutoCloseable {
   }
 
   synchronized void append(Entry entry) {
+    if (!writeIsTimed) {
+      writeIsTimed = true;
+      SOON.execute(this::writeWaiting);
+    }
     int bytes = LogTail.memoryOf(entry);
     queuedBytes += bytes;
     backlogBytes.addAndGet(bytes);
     enqueue(() -> appender.add(entry), queuedBytes >= BUFFER_BYTES);
+  }
+
+  private synchronized void writeWaiting() {
+    writeIsTimed = false;
+    if (!queue.isEmpty()) {
+      enqueue(() -> {}, true);
+    }
   }
 
   void begin(SegmentStart start) {

@@ -1,0 +1,84 @@
+package quarry.meta.acceptance;
+
+import org.junit.jupiter.api.Tag;
+import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.ClusterSpec;
+import java.util.Comparator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.client.ObjectInfo;
+import java.nio.file.Path;
+import quarry.meta.launcher.Ports;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Follows the runbook's steps for a cluster that has lost most of its voters. */
+@Tag("slow")
+class SurvivorsTest {
+  @TempDir Path temp;
+
+  @Test
+  void theNewestSurvivorRestoresEveryAcknowledgedWrite() throws Exception {
+    LocalCluster lost =
+        LocalCluster.start(
+            new ClusterSpec(temp.resolve("lost"))
+                .voters(3)
+                .listeners(1)
+                .basePort(Ports.findFree(12))
+                .small()
+                .withoutLedgerview());
+    Path file = temp.resolve("rescued.qmb");
+    List<ObjectInfo> acknowledged;
+    try {
+      ClusterFile nodes = lost.describe();
+      String survivor = lost.awaitLeader().id();
+      String voterData = nodes.node(survivor).dataDir();
+      String listenerData = nodes.node("listener-1").dataDir();
+      try (QuarryClient client = QuarryClient.builder(nodes.addresses()).build()) {
+        client.createBucket("photos");
+        client.put("photos", PutOp.of("early", 1, "e"));
+        client.put("photos", PutOp.of("removed", 2, "e"));
+        client.at(nodes.node("listener-1").address()).readIndex();
+        assertThat(Cli.PLAIN.run("backup", file, "--data-dir", voterData).err()).contains("in use");
+        lost.process("listener-1").kill();
+        client.put("photos", PutOp.of("late", 3, "e"));
+        client.delete("photos", "removed");
+        acknowledged = OperationsTest.objects(client, "photos");
+      }
+      lost.processes().forEach(Child::kill);
+
+      String newest =
+          Stream.of(listenerData, voterData)
+              .max(
+                  Comparator.comparing((String data) -> reach(data).get("term").asLong())
+                      .thenComparing(data -> reach(data).get("index").asLong()))
+              .orElseThrow();
+      assertThat(newest).isEqualTo(voterData);
+      assertThat(Cli.PLAIN.ok("backup", file, "--data-dir", newest).out())
+          .contains("Backed up 2 objects", "May be missing", "May never have been acknowledged");
+    } finally {
+      lost.discard();
+    }
+
+    Path dir = temp.resolve("restored");
+    Cli.PLAIN.ok("restore", file, "--check");
+    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(3));
+    LocalCluster restored =
+        LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(restored.describe().addresses()).build()) {
+      assertThat(OperationsTest.objects(client, "photos")).hasSize(2).isEqualTo(acknowledged);
+    } finally {
+      restored.discard();
+    }
+  }
+
+  private static JsonNode reach(String dataDir) {
+    return Cli.PLAIN.ok("backup", "--data-dir", dataDir, "--dry-run", "--json").json();
+  }
+}
