@@ -1,22 +1,23 @@
 package quarry.meta.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Child;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
-import java.util.Comparator;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.client.ObjectInfo;
-import java.nio.file.Path;
 import quarry.meta.launcher.Ports;
-import quarry.meta.client.PutOp;
-import quarry.meta.client.QuarryClient;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Follows the runbook's steps for a cluster that has lost most of its voters. */
 @Tag("slow")

@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,17 +15,18 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.consensus.Peer;
+import quarry.meta.launcher.DurationConverter;
 import quarry.meta.security.Authority;
-import quarry.meta.security.Revocations;
 import quarry.meta.security.Role;
 import quarry.meta.server.NodeConfig;
 
 @Command(
-    description = "Add, renew, revoke or list credentials, with no downtime.",
+    description = "Add, renew, revoke or list credentials, or rotate their root secret.",
     subcommands = {
       CredentialsCommand.Add.class,
       CredentialsCommand.Renew.class,
       CredentialsCommand.Revoke.class,
+      CredentialsCommand.Rotate.class,
       CredentialsCommand.ListAll.class
     })
 final class CredentialsCommand {
@@ -60,6 +62,12 @@ final class CredentialsCommand {
     private Role role;
 
     @Option(
+        names = "--bucket",
+        paramLabel = "PATTERN",
+        description = "Limit it to a bucket, or to those under a prefix and *. Repeatable.")
+    private List<String> buckets = new ArrayList<>();
+
+    @Option(
         names = "--address",
         paramLabel = "HOST:PORT",
         description = "For a voter: its address. The cluster is asked for its present voters.")
@@ -74,12 +82,18 @@ final class CredentialsCommand {
       if ((role == Role.VOTER) != (address != null)) {
         throw new IllegalArgumentException("a voter, and only a voter, needs --address");
       }
+      if (!buckets.isEmpty() && role == Role.VOTER) {
+        throw new IllegalArgumentException("a voter cannot be limited to buckets");
+      }
       Path issued;
       if (address == null) {
-        issued = authority.add(name, role, certificate.hosts(), certificate.lifetime());
+        issued = authority.add(name, role, certificate.hosts(), buckets, certificate.lifetime());
       } else {
         NodeConfig config = voter.config(authority.clusterId(), new Peer(name, address), voters());
         issued = VoterOptions.issue(authority, config, certificate.hosts(), certificate.lifetime());
+      }
+      if (!buckets.isEmpty() && !authority.issuesLongKeys()) {
+        output.err().println("Nodes refuse it until 'quarry-meta upgrade' has been run.");
       }
       printPath("Wrote %s. Copy it to whoever will use it.", issued);
     }
@@ -124,13 +138,44 @@ final class CredentialsCommand {
     @Override
     void run(Authority authority) throws IOException {
       try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
-        Revocations list = authority.revoke(name);
-        client.admin().revoke(list.text());
+        if (!new Revoker(authority, client).revoke(name)) {
+          output
+              .err()
+              .println("Until 'upgrade' logs it, only the nodes' credential folders keep it.");
+        }
       } catch (QuarryException e) {
         output.err().println("The cluster has not confirmed the revocation. Run this again.");
         throw e;
       }
       output.print(() -> "Revoked " + name, () -> Output.object().put("revoked", name));
+    }
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Replace the root secret of all tokens and S3 keys, and issue them anew.")
+  static final class Rotate extends Action {
+    @Option(
+        names = "--overlap",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "How long the old ones still work, such as 12h or 7d. Default: not at all.")
+    private Duration overlap = Duration.ZERO;
+
+    @Mixin private ClientOptions cluster;
+
+    @Override
+    void run(Authority authority) throws IOException {
+      try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
+        authority.rotate(
+            !overlap.isZero(), fingerprint -> client.admin().rotateSecret(fingerprint, overlap));
+      } catch (QuarryException e) {
+        output.err().println("The cluster has not confirmed the new secret. Run this again.");
+        throw e;
+      }
+      printPath(
+          "Rotated. From %s, copy each node its access-keys.secret, then each client its keys.env.",
+          folder);
     }
   }
 
@@ -142,14 +187,17 @@ final class CredentialsCommand {
         String name = credential.holder().name();
         String role = credential.holder().role().toString();
         String state = credential.revoked() ? "revoked" : "expires " + credential.expires();
-        output.print(
-            () -> "%-24s %-9s %s".formatted(name, role, state),
-            () ->
-                Output.object()
-                    .put("name", name)
-                    .put("role", role)
-                    .put("expires", credential.expires().toString())
-                    .put("revoked", credential.revoked()));
+        List<String> buckets = credential.holder().buckets();
+        String limit = buckets.isEmpty() ? "" : "  buckets " + String.join(" ", buckets);
+        ObjectNode json =
+            Output.object()
+                .put("name", name)
+                .put("role", role)
+                .put("keyId", credential.holder().keyId())
+                .put("expires", credential.expires().toString())
+                .put("revoked", credential.revoked());
+        buckets.forEach(json.putArray("buckets")::add);
+        output.print(() -> "%-24s %-9s %s%s".formatted(name, role, state, limit), () -> json);
       }
     }
   }

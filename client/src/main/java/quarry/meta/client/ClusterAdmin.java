@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import java.time.Duration;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.ResetTime;
+import quarry.meta.protocol.wire.RotateSecret;
 
 /**
  * An operator's calls. Thread-safe. A change returns once it has committed. If its time is up
@@ -85,7 +87,18 @@ public final class ClusterAdmin {
         leader -> leader.getFormatLevel() >= FormatLevel.NEWEST);
   }
 
-  /** Hands the cluster a signed list of revoked credentials, which spreads to every node. */
+  /**
+   * Logs the fingerprint of a new root secret for tokens and S3 keys.
+   *
+   * @param overlap how much longer those of the present secret are accepted
+   */
+  public void rotateSecret(String fingerprint, Duration overlap) {
+    RotateSecret.Builder rotation =
+        RotateSecret.newBuilder().setFingerprint(fingerprint).setOverlapMs(overlap.toMillis());
+    send(Admin.newBuilder().setRotateSecret(rotation).build());
+  }
+
+  /** Hands the cluster a signed list of revoked credentials. From format level 2 it is logged. */
   public void revoke(String signedList) {
     send(Admin.newBuilder().setRevocations(signedList).build());
   }

@@ -2,6 +2,7 @@ package quarry.meta.gateway;
 
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -12,6 +13,14 @@ public interface Credentials {
   /** Accepts the requests that a caller may make. */
   interface Rights extends Predicate<Request> {
     Rights ALL = request -> true;
+
+    /** Returns the request as the node is to get it, or throws the caller's refusal. */
+    default Request admit(Request request) {
+      if (!test(request)) {
+        throw Refusal.accessDenied("these credentials do not allow the operation");
+      }
+      return request;
+    }
   }
 
   /** The secret half of an S3 key pair, and its holder's rights. */

@@ -8,6 +8,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Peer;
+import quarry.meta.files.WholeFile;
+import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
@@ -20,6 +22,7 @@ final class ClusterFolder implements AutoCloseable {
   final Path dir;
   final ClusterShape shape;
   private final FileChannel lock;
+  private String s3Secret = "";
 
   private ClusterFolder(Path dir, ClusterShape shape, FileChannel lock) {
     this.dir = dir;
@@ -55,6 +58,10 @@ final class ClusterFolder implements AutoCloseable {
     }
   }
 
+  String s3Secret() {
+    return s3Secret;
+  }
+
   Path config(String id) {
     return dir.resolve(id).resolve("node.json");
   }
@@ -88,6 +95,7 @@ final class ClusterFolder implements AutoCloseable {
   }
 
   private void writeConfigs(ClusterSpec spec) throws IOException {
+    s3Secret = LocalS3Key.readOrCreate(dir.resolve(LocalS3Key.FILE));
     List<Peer> peers = new ArrayList<>();
     for (int node = 0; node < shape.nodes(); node++) {
       String id = shape.id(node);
@@ -111,6 +119,7 @@ final class ClusterFolder implements AutoCloseable {
               NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));
       Files.createDirectories(dir.resolve(id));
       spec.configure.apply(config).write(config(id));
+      WholeFile.PRIVATE.writeText(LocalS3Key.fileOf(NodeConfig.read(config(id))), s3Secret + "\n");
     }
   }
 }

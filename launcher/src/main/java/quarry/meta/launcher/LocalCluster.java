@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
 
@@ -92,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
             ? null
             : new ClusterFile.Ledgerview(
                 mirror.handle().pid(), folder.ledgerviewDatabase().toString(), mirror.command()),
-        new ClusterFile.S3Credentials(NodeConfig.LOCAL_S3_ACCESS_KEY, shape.clusterId()));
+        new ClusterFile.S3Credentials(LocalS3Key.ACCESS_KEY, folder.s3Secret()));
   }
 
   /** Voters, then listeners, then Ledgerview. */

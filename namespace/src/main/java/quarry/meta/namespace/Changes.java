@@ -1,8 +1,11 @@
 package quarry.meta.namespace;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
@@ -10,6 +13,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -24,13 +28,17 @@ public final class Changes {
 
   private final ByteWriter out;
 
-  public Changes(int expectedBytes) {
+  /** The {@link BucketPatterns} that limit the reader, if any. */
+  private final List<String> buckets;
+
+  public Changes(int expectedBytes, List<String> buckets) {
+    this.buckets = buckets;
     out = new ByteWriter(expectedBytes);
   }
 
   /** Returns one entry's changes, of which there may be none. */
   public static ChangeEntry decode(long index, ByteString encoded) {
-    Changes entry = new Changes(2 * encoded.size());
+    Changes entry = new Changes(2 * encoded.size(), List.of());
     entry.writeEntry(index, Payload.decode(encoded));
     try {
       return ChangeEntry.parseFrom(entry.out.finish());
@@ -39,10 +47,10 @@ public final class Changes {
     }
   }
 
-  /** Adds an entry to the page, unless it changed nothing. */
+  /** Adds an entry to the page, unless it changed nothing that the reader may see. */
   public void add(long index, long hash, ByteString encoded) {
     Payload payload = Payload.decode(encoded);
-    if (!payload.effects().isEmpty()) {
+    if (payload.effects().stream().anyMatch(this::isVisible)) {
       int start = out.beginMessage(ChangePage.ENTRIES_FIELD_NUMBER);
       writeEntry(index, payload);
       out.u8(HASH_TAG).fixed64(Long.reverseBytes(hash)); // Protobuf is little-endian.
@@ -63,6 +71,9 @@ public final class Changes {
     out.varintField(ChangeEntry.INDEX_FIELD_NUMBER, index);
     out.varintField(ChangeEntry.TIME_MS_FIELD_NUMBER, payload.totals().timeMs());
     for (Effect effect : payload.effects()) {
+      if (!isVisible(effect)) {
+        continue;
+      }
       int start = out.beginMessage(ChangeEntry.CHANGES_FIELD_NUMBER);
       if (effect.key().bytes()[0] == Keys.BUCKET) {
         writeBucketChange(effect);
@@ -71,6 +82,15 @@ public final class Changes {
       }
       out.endMessage(start);
     }
+  }
+
+  private boolean isVisible(Effect effect) {
+    if (buckets.isEmpty()) {
+      return true;
+    }
+    byte[] key = effect.key().bytes();
+    int end = key[0] == Keys.BUCKET ? key.length : Keys.nameOffset(key, key.length) - 1;
+    return BucketPatterns.allow(buckets, new String(key, 1, end - 1, US_ASCII));
   }
 
   private void writeBucketChange(Effect effect) {

@@ -49,6 +49,13 @@ public final class Validation {
     if (request.hasDecideBy()) {
       known(request.getDecideBy());
     }
+    if (request.getCallerBucketsCount() > 0) {
+      try {
+        BucketPatterns.check(request.getCallerBucketsList());
+      } catch (IllegalArgumentException e) {
+        throw new InvalidRequest(String.valueOf(e.getMessage()));
+      }
+    }
     if (request.hasWriteId()) {
       WriteRules.id(known(request.getWriteId()));
     }
@@ -128,6 +135,7 @@ public final class Validation {
       case REMOVE_STORAGE_CLASS -> storageClass(admin.getRemoveStorageClass());
       case RESET_TIME -> known(admin.getResetTime());
       case UPGRADE -> require(admin.getUpgrade() > 0, "The format level must be at least 1");
+      case ROTATE_SECRET -> known(admin.getRotateSecret());
       case ACTION_NOT_SET -> throw new InvalidRequest("The request names no known admin action");
       default -> {}
     }

@@ -21,6 +21,7 @@ import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Serves the change stream straight from the log, one page per request. The reader holds the
@@ -41,7 +42,8 @@ public final class ChangeFeed {
   private static final Reply AHEAD =
       Replies.error(ErrorCode.CURSOR_AHEAD, "the cursor is beyond the end of the cluster's log");
 
-  private record Poll(ReadChanges request, Consumer<Reply> done, long deadlineNanos) {}
+  private record Poll(
+      ReadChanges request, List<String> buckets, Consumer<Reply> done, long deadlineNanos) {}
 
   private final String clusterId;
   private final Executor core;
@@ -68,13 +70,19 @@ public final class ChangeFeed {
   }
 
   /** From any thread, once the gate has passed the request with its cursor as the least index. */
-  void read(ReadChanges request, Consumer<Reply> done) {
+  void read(Request whole, Consumer<Reply> done) {
+    ReadChanges request = whole.getReadChanges();
     if (Long.compareUnsigned(request.getAfterIndex(), gate.appliedIndex()) > 0) {
       done.accept(AHEAD);
       return;
     }
     long waitMs = Math.min(Integer.toUnsignedLong(request.getWaitMs()), MAX_WAIT_MS);
-    Poll poll = new Poll(request, done, clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs));
+    Poll poll =
+        new Poll(
+            request,
+            whole.getCallerBucketsList(),
+            done,
+            clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs));
     core.execute(() -> admit(poll));
   }
 
@@ -150,7 +158,7 @@ public final class ChangeFeed {
       poll.done().accept(Replies.unavailable("the log was being trimmed"));
     } else if (!refuseIfLagging(poll)) {
       try {
-        decoders.execute(() -> poll.done().accept(pageOrError(entries, applied)));
+        decoders.execute(() -> poll.done().accept(pageOrError(entries, poll.buckets(), applied)));
       } catch (RejectedExecutionException full) {
         poll.done().accept(OVERLOADED);
       }
@@ -178,9 +186,9 @@ public final class ChangeFeed {
     return held ? log.positionAt(index).getHash() : 0;
   }
 
-  private Reply pageOrError(List<Entry> entries, long applied) {
+  private Reply pageOrError(List<Entry> entries, List<String> buckets, long applied) {
     try {
-      return page(entries, applied);
+      return page(entries, buckets, applied);
     } catch (RuntimeException e) {
       LOG.error("Cannot decode the changes from index {}", entries.getFirst().getIndex(), e);
       return Replies.error(ErrorCode.INTERNAL, "this node cannot decode the changes; see its log");
@@ -188,9 +196,9 @@ public final class ChangeFeed {
   }
 
   /** Stops early if compressed entries grow into more than a page should hold. */
-  private Reply page(List<Entry> entries, long applied) {
+  private Reply page(List<Entry> entries, List<String> buckets, long applied) {
     int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
-    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES));
+    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES), buckets);
     Entry last = entries.getFirst();
     for (Entry entry : entries) {
       if (entry.getKind() == Entry.Kind.DATA) {

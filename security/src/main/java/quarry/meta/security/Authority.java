@@ -6,6 +6,7 @@ import static quarry.meta.client.CredentialFolder.KEY_FILE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.PublicKey;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
 
@@ -30,6 +32,12 @@ public final class Authority {
 
   private static final String FOLDER = "authority";
   private static final String CLUSTER_FILE = "cluster-id";
+
+  /** Present once the cluster is known to be past format level 1, and so to take long keys. */
+  private static final String LONG_KEYS_FILE = "long-keys";
+
+  /** The secret of a rotation that the cluster has not confirmed. */
+  private static final String NEXT_SECRET_FILE = "next-" + AccessKeys.FILE;
 
   /** A credential, as the authority remembers it. */
   public record Issued(Holder holder, Instant expires, boolean revoked) {}
@@ -54,7 +62,9 @@ public final class Authority {
     PrivateFiles.write(folder, AccessKeys.FILE, Certificates.randomHex(32) + "\n");
     PrivateFiles.write(
         folder, Revocations.FILE, Revocations.sign(Set.of(), key.getPrivate()).text());
-    return new Authority(root);
+    Authority authority = new Authority(root);
+    authority.issueLongKeys();
+    return authority;
   }
 
   public Authority(Path root) throws IOException {
@@ -76,17 +86,36 @@ public final class Authority {
     return clusterId;
   }
 
+  /** Whether the cluster is known to be past format level 1. */
+  public boolean issuesLongKeys() {
+    return Files.exists(own.path().resolve(LONG_KEYS_FILE));
+  }
+
+  /** From now on access keys carry their holders' names. Release 0.1.0 would refuse them. */
+  public void issueLongKeys() throws IOException {
+    PrivateFiles.write(own.path(), LONG_KEYS_FILE, "");
+  }
+
+  /** Issues a credential for every bucket. */
+  public Path add(String name, Role role, List<String> hosts, Duration lifetime)
+      throws IOException {
+    return add(name, role, hosts, List.of(), lifetime);
+  }
+
   /**
    * Issues a credential, and returns its folder. A name can be used again once it is revoked.
    *
    * @param hosts for a node, the names and addresses under which HTTPS clients will call it
+   * @param buckets as in {@link Grant}
    */
-  public Path add(String name, Role role, List<String> hosts, Duration lifetime)
+  public Path add(
+      String name, Role role, List<String> hosts, List<String> buckets, Duration lifetime)
       throws IOException {
-    Holder holder = new Holder(clusterId, name, role, Certificates.randomHex(8));
+    Holder holder = new Holder(clusterId, name, role, Certificates.randomHex(8), buckets);
     if (name.equals(FOLDER) || !valid(name).isEmpty()) {
       throw new IllegalArgumentException("the name " + name + " is in use");
     }
+    clearFolder(holder);
     KeyPair key = Certificates.newKey();
     Path folder = certify(holder, key.getPublic(), hosts, lifetime);
     PrivateFiles.write(folder, KEY_FILE, Certificates.pem(key.getPrivate()));
@@ -95,14 +124,70 @@ public final class Authority {
       copy(AccessKeys.FILE, folder);
       copy(Revocations.FILE, folder);
     } else {
-      AccessKeys.Key access = new AccessKeys(own.readSecret(AccessKeys.FILE)).of(holder);
-      PrivateFiles.write(
-          folder,
-          KEYS_FILE,
-          "QUARRY_META_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n"
-              .formatted(access.token(), access.accessKey(), access.secret()));
+      writeKeys(holder);
     }
     return folder;
+  }
+
+  /**
+   * A client's folder is handed over whole, so it must keep nothing of an earlier holder, such as a
+   * node's root secret or an editor's copy of it. That holder's data may be there too, so it is
+   * moved and not deleted.
+   */
+  private void clearFolder(Holder holder) throws IOException {
+    Path folder = root.resolve(holder.name());
+    if (holder.role().isNode()) {
+      Files.deleteIfExists(folder.resolve(KEYS_FILE));
+    } else if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
+      Path replaced = own.path().resolve("replaced");
+      PrivateFiles.createFolder(replaced);
+      Files.move(folder, replaced.resolve(holder.name() + "." + Certificates.randomHex(4)));
+    }
+  }
+
+  private void writeKeys(Holder holder) throws IOException {
+    AccessKeys.Key key =
+        new AccessKeys(own.readSecret(AccessKeys.FILE)).of(holder, issuesLongKeys());
+    PrivateFiles.write(
+        root.resolve(holder.name()),
+        KEYS_FILE,
+        "QUARRY_META_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n"
+            .formatted(key.token(), key.accessKey(), key.secret()));
+  }
+
+  /**
+   * Replaces the root secret, and writes each valid credential's folder anew: a node's secret, and
+   * a client's keys. After a failure, a repeat goes on with the same new secret.
+   *
+   * @param overlap whether nodes keep the present secret beside the new one
+   * @param announce tells the cluster the new fingerprint; nothing is handed out if it throws
+   */
+  public void rotate(boolean overlap, Consumer<String> announce) throws IOException {
+    Path nextFile = own.path().resolve(NEXT_SECRET_FILE);
+    if (Files.notExists(nextFile)) {
+      PrivateFiles.write(own.path(), NEXT_SECRET_FILE, Certificates.randomHex(32) + "\n");
+    }
+    String next = own.readSecret(NEXT_SECRET_FILE).strip();
+    announce.accept(new RootSecret(next).fingerprint());
+
+    issueLongKeys();
+    String present = own.readSecret(AccessKeys.FILE).strip().lines().findFirst().orElse("");
+    if (!present.equals(next)) {
+      PrivateFiles.write(
+          own.path(), AccessKeys.FILE, next + "\n" + (overlap ? present + "\n" : ""));
+    }
+    for (Issued credential : issued()) {
+      Holder holder = credential.holder();
+      if (!credential.revoked()) {
+        PrivateFiles.createFolder(root.resolve(holder.name()));
+        if (holder.role().isNode()) {
+          copy(AccessKeys.FILE, root.resolve(holder.name()));
+        } else {
+          writeKeys(holder);
+        }
+      }
+    }
+    Files.delete(nextFile);
   }
 
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */

@@ -2,26 +2,36 @@ package quarry.meta.security;
 
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
+import quarry.meta.protocol.BucketPatterns;
 
 /**
  * Whom a certificate names.
  *
  * @param keyId random; kept by a renewal, and what a revocation names
+ * @param buckets as in {@link Grant}
  */
-public record Holder(String clusterId, String name, Role role, String keyId) {
+public record Holder(String clusterId, String name, Role role, String keyId, List<String> buckets) {
   /**
    * Ids that start with this are voters', and no others are. So a listener's credential, which any
    * number of nodes may share, can be kept from ever naming a voter without knowing the membership.
    */
   public static final String VOTER_PREFIX = "voter-";
 
+  /** Makes the role one that release 0.1.0 refuses, since it would not see the limit. */
+  private static final String LIMITED = "limited-";
+
   public Holder {
+    BucketPatterns.check(buckets);
+    if (!buckets.isEmpty() && role != Role.READ && role != Role.WRITE) {
+      throw new IllegalArgumentException("only the read and write roles can be limited to buckets");
+    }
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
       throw new IllegalArgumentException(
           "a credential's name is 1 to 64 of A-Z a-z 0-9 _ . - and starts with a letter or digit");
@@ -42,11 +52,18 @@ public record Holder(String clusterId, String name, Role role, String keyId) {
     } catch (InvalidNameException e) {
       throw new IllegalArgumentException("not a quarry-meta certificate", e);
     }
+    String role = parts.getOrDefault("OU", "");
+    boolean limited = role.startsWith(LIMITED);
     return new Holder(
         parts.getOrDefault("O", ""),
         parts.getOrDefault("CN", ""),
-        Role.valueOf(parts.getOrDefault("OU", "").toUpperCase(Locale.ROOT)),
-        parts.getOrDefault("UID", ""));
+        Role.valueOf(role.substring(limited ? LIMITED.length() : 0).toUpperCase(Locale.ROOT)),
+        parts.getOrDefault("UID", ""),
+        limited ? List.of(parts.getOrDefault("L", "").split(" ")) : List.of());
+  }
+
+  public Grant grant() {
+    return new Grant(name, role, keyId, buckets, "");
   }
 
   public static boolean isVoterId(String nodeId) {
@@ -59,7 +76,9 @@ public record Holder(String clusterId, String name, Role role, String keyId) {
   }
 
   X500Principal subject() {
+    String rights =
+        buckets.isEmpty() ? role.toString() : LIMITED + role + ",L=" + String.join(" ", buckets);
     return new X500Principal(
-        "CN=%s,UID=%s,OU=%s,O=%s".formatted(name, keyId, role, Rdn.escapeValue(clusterId)));
+        "CN=%s,UID=%s,OU=%s,O=%s".formatted(name, keyId, rights, Rdn.escapeValue(clusterId)));
   }
 }

@@ -11,7 +11,6 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.client.CredentialFolder;
 
 /** A running node's credentials: its TLS contexts, and what it knows of others'. Thread-safe. */
@@ -19,10 +18,10 @@ public final class NodeSecurity {
   private final CredentialFolder folder;
   private final Holder self;
   private final PublicKey authority;
-  private final AccessKeys accessKeys;
   private final Supplier<SslContext> outgoingTls;
   private final Supplier<SslContext> nativeTls;
   private final Supplier<SslContext> httpTls;
+  private volatile AccessKeys accessKeys;
   private volatile Revocations revocations;
   private volatile List<String> hosts = List.of();
 
@@ -85,48 +84,53 @@ public final class NodeSecurity {
     return revocations.keyIds().contains(keyId);
   }
 
-  /** Returns the key pair that an S3 request must have been signed with, if it is valid. */
-  public AccessKeys.@Nullable Key findKey(String accessKey) {
-    return unlessRevoked(accessKeys.find(accessKey));
+  public AccessKeys accessKeys() {
+    return accessKeys;
   }
 
-  /** Returns a bearer token's key, if the token is right and valid. */
-  public AccessKeys.@Nullable Key checkToken(String token) {
-    return unlessRevoked(accessKeys.checkToken(token));
+  /** Takes up a root secret that has been replaced on disk, and returns whether there was one. */
+  public boolean reloadAccessKeys() throws IOException {
+    AccessKeys found = new AccessKeys(folder.readSecret(AccessKeys.FILE));
+    boolean changed = !found.fingerprints().equals(accessKeys.fingerprints());
+    if (changed) {
+      accessKeys = found;
+    }
+    return changed;
   }
 
   public Revocations revocations() {
     return revocations;
   }
 
-  /** Takes a list from anyone, if the authority signed it. Returns whether it was news. */
-  public boolean adopt(String signedList) throws GeneralSecurityException {
-    if (signedList.equals(revocations.text())) {
-      return false;
+  /** Reads a list from anyone, if the authority signed it and it undoes no revocation. */
+  public Revocations verify(String signedList) throws GeneralSecurityException {
+    Revocations held = revocations;
+    if (signedList.equals(held.text())) {
+      return held;
     }
     Revocations offered = Revocations.parse(signedList, authority);
-    synchronized (this) {
-      if (revocations.keyIds().containsAll(offered.keyIds())) {
-        return false;
-      }
-      if (!offered.keyIds().containsAll(revocations.keyIds())) {
-        throw new GeneralSecurityException(
-            "the list lacks earlier revocations. If the authority's folder is an old copy, put a"
-                + " node's "
-                + Revocations.FILE
-                + " in it, and revoke again");
-      }
-      revocations = offered;
-      return true;
+    if (!held.includes(offered) && !offered.includes(held)) {
+      throw new GeneralSecurityException(
+          "the list lacks earlier revocations. If the authority's folder is an old copy, put a"
+              + " node's "
+              + Revocations.FILE
+              + " in it, and revoke again");
     }
+    return offered;
+  }
+
+  /** Takes a list that {@link #verify} accepts, and returns whether it was news. */
+  public synchronized boolean adopt(String signedList) throws GeneralSecurityException {
+    Revocations offered = verify(signedList);
+    boolean news = !revocations.includes(offered);
+    if (news) {
+      revocations = offered;
+    }
+    return news;
   }
 
   /** Stores the list for the next start. Blocks; call it from one thread at a time. */
   public void saveRevocations() throws IOException {
     PrivateFiles.write(folder.path(), Revocations.FILE, revocations.text());
-  }
-
-  private AccessKeys.@Nullable Key unlessRevoked(AccessKeys.@Nullable Key key) {
-    return key == null || isRevoked(key.keyId()) ? null : key;
   }
 }

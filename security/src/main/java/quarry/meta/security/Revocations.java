@@ -24,6 +24,10 @@ public record Revocations(Set<String> keyIds, String text) {
   static final String FILE = "revoked.txt";
   private static final String HEADER = "quarry-meta revocations 1\n";
 
+  boolean includes(Revocations other) {
+    return keyIds.containsAll(other.keyIds);
+  }
+
   static Revocations sign(Collection<String> keyIds, PrivateKey authority) {
     String body =
         new TreeSet<>(keyIds)

@@ -16,6 +16,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -65,6 +67,10 @@ class CredentialsTest {
     Properties keys = new Properties();
     keys.load(new StringReader(folder.readSecret(Authority.KEYS_FILE)));
     return keys.getProperty("QUARRY_META_TOKEN");
+  }
+
+  private Grant grantOf(String token) {
+    return Objects.requireNonNull(node.accessKeys().checkToken(token)).grant();
   }
 
   @Test
@@ -118,16 +124,16 @@ class CredentialsTest {
   @Test
   void aTokenGivesItsRoleUntilItIsRevokedAndItsNameCanThenBeReused() throws Exception {
     String token = token(reader);
-    assertThat(Objects.requireNonNull(node.checkToken(token)).role()).isEqualTo(Role.READ);
+    assertThat(grantOf(token).role()).isEqualTo(Role.READ);
     assertThat(Stream.of("", ".", token + "0", token.replace("QMR", "QMW")))
-        .allMatch(bad -> node.checkToken(bad) == null);
+        .allMatch(bad -> node.accessKeys().checkToken(bad) == null);
     String before = node.revocations().text();
     assertThat(node.adopt(authority.revoke("reports").text())).isTrue();
     assertThat(node.adopt(before)).isFalse();
-    assertThat(node.checkToken(token)).isNull();
-    assertThat(node.findKey(token.substring(0, token.indexOf('.')))).isNull();
+    assertThat(node.isRevoked(grantOf(token).keyId())).isTrue();
     authority.add("reports", Role.WRITE, List.of(), DAY);
-    assertThat(Objects.requireNonNull(node.checkToken(token(reader))).role()).isEqualTo(Role.WRITE);
+    assertThat(grantOf(token(reader)).role()).isEqualTo(Role.WRITE);
+    assertThat(node.isRevoked(grantOf(token(reader)).keyId())).isFalse();
   }
 
   @Test
@@ -143,7 +149,7 @@ class CredentialsTest {
       assertThatThrownBy(() -> node.adopt(authority.revoke(name).text()))
           .hasMessageContaining("old copy");
     }
-    assertThat(node.checkToken(token(reader))).isNull();
+    assertThat(node.isRevoked(grantOf(token(reader)).keyId())).isTrue();
 
     Files.writeString(list, node.revocations().text());
     assertThat(node.adopt(authority.revoke("x").text())).isTrue();
@@ -172,9 +178,79 @@ class CredentialsTest {
     List<String> ids = List.of("voter-1", "voter-2", "listener-9");
     assertThat(ids).filteredOn(node.self()::mayBe).containsExactly("voter-1");
     assertThat(ids)
-        .filteredOn(new Holder("c1", "fleet", Role.LISTENER, "")::mayBe)
+        .filteredOn(new Holder("c1", "fleet", Role.LISTENER, "", List.of())::mayBe)
         .containsExactly("listener-9");
-    assertThat(ids).noneMatch(new Holder("c1", "listener-9", Role.ADMIN, "")::mayBe);
+    assertThat(ids).noneMatch(new Holder("c1", "listener-9", Role.ADMIN, "", List.of())::mayBe);
+  }
+
+  @Test
+  void aNodesNameThatIsIssuedToAClientKeepsNothingOfTheNode() throws IOException {
+    Path folder = authority.add("analytics", Role.LISTENER, List.of(), DAY);
+    Files.copy(folder.resolve(AccessKeys.FILE), folder.resolve(AccessKeys.FILE + "~"));
+    authority.revoke("analytics");
+    authority.add("analytics", Role.READ, List.of(), DAY);
+    assertThat(folder.toFile().list())
+        .containsExactlyInAnyOrder("ca.pem", "certificate.pem", "key.pem", "keys.env");
+  }
+
+  @Test
+  void aLimitIsInTheCertificateAndTheKeyAndSurvivesARenewal() throws IOException {
+    List<String> buckets = List.of("acme-*", "shared.logs");
+    var tenant = new CredentialFolder(authority.add("acme", Role.WRITE, List.of(), buckets, DAY));
+    authority.renew("acme", List.of(), DAY);
+    assertThat(Holder.of(handshake(tenant.clientTls().get(), node.nativeTls()).client()).buckets())
+        .isEqualTo(buckets);
+    String token = token(tenant);
+    assertThat(grantOf(token)).extracting(Grant::name, Grant::buckets).contains("acme", buckets);
+
+    String secret = token.substring(token.indexOf('.'));
+    for (int length = 0; length < token.indexOf('.'); length++) {
+      assertThat(node.accessKeys().checkToken(token.substring(0, length) + secret)).isNull();
+    }
+  }
+
+  @Test
+  void badLimitsAreRefused() {
+    for (String pattern : List.of("*", "", "a*b", "Acme*", "ab", "a b*", "x,OU=admin*", "a**")) {
+      assertThatThrownBy(() -> authority.add("t", Role.READ, List.of(), List.of(pattern), DAY))
+          .hasMessageContaining("neither");
+    }
+    assertThatThrownBy(() -> authority.add("t", Role.ADMIN, List.of(), List.of("abc"), DAY))
+        .hasMessageContaining("read and write");
+    List<String> many = Collections.nCopies(200, "abc");
+    assertThatThrownBy(() -> authority.add("t", Role.READ, List.of(), many, DAY))
+        .hasMessageContaining("512");
+  }
+
+  @Test
+  void aRotationHandsOutNothingUntilItIsAnnouncedAndARepeatKeepsItsSecret() throws IOException {
+    Files.delete(temp.resolve("ours/authority/long-keys"));
+    String shortToken =
+        token(new CredentialFolder(authority.add("old", Role.READ, List.of(), DAY)));
+    assertThat(shortToken).matches("QMR[0-9A-F]{16}\\..*");
+    String before = token(reader);
+    List<String> announced = new ArrayList<>();
+    assertThatThrownBy(
+            () ->
+                authority.rotate(
+                    true,
+                    fingerprint -> {
+                      announced.add(fingerprint);
+                      throw new IllegalStateException("no leader");
+                    }))
+        .hasMessage("no leader");
+    assertThat(token(reader)).isEqualTo(before);
+    assertThat(node.reloadAccessKeys()).isFalse();
+
+    authority.rotate(true, announced::add);
+    assertThat(node.reloadAccessKeys()).isTrue();
+    assertThat(announced).hasSize(2).containsOnly(grantOf(token(reader)).secret());
+    assertThat(grantOf(before).secret()).isEqualTo(grantOf(shortToken).secret()).isNotIn(announced);
+
+    authority.rotate(false, announced::add);
+    node.reloadAccessKeys();
+    assertThat(Stream.of(before, shortToken))
+        .allMatch(t -> node.accessKeys().checkToken(t) == null);
   }
 
   @Test

@@ -3,6 +3,7 @@ package quarry.meta.server;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.security.Holder;
@@ -24,7 +25,7 @@ final class AccessChoice {
             "without credentials, a node listens on loopback only; see 'quarry-meta init'");
       }
       return new LoopbackAccess(
-          Credentials.loopback(NodeConfig.LOCAL_S3_ACCESS_KEY, config.clusterId()));
+          Credentials.loopback(LocalS3Key.ACCESS_KEY, LocalS3Key.secretOf(config)));
     }
     NodeSecurity security = new NodeSecurity(Path.of(config.credentials()));
     Holder self = security.self();
@@ -36,6 +37,6 @@ final class AccessChoice {
               .formatted(
                   config.credentials(), self.role(), self.name(), self.clusterId(), config.id()));
     }
-    return new TlsAccess(security);
+    return new TlsAccess(security, InstantSource.system());
   }
 }

@@ -13,6 +13,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
+import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.ChangeFeed;
@@ -97,14 +98,16 @@ final class FrontEnds {
   void start(Access access) throws IOException {
     Ports ports = new Ports(config.listen(), loops, budget);
     QuarryClient cluster = lifetime.keep(clientOfLeader(access));
+    RequestHandler requests =
+        access.attach(new HostedClusterState(host, discovery, cluster), dispatcher);
     Forwarder forwarder =
         new Forwarder(
-            new LeadersView(dispatcher, cluster),
+            new LeadersView(requests, cluster),
             (request, done) -> cluster.send(request).thenAccept(done));
     lifetime.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
-        new NativePort(config.clusterId(), config.id(), dispatcher, host.peers, access);
+        new NativePort(config.clusterId(), config.id(), requests, host.peers, access);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
     ports.open(

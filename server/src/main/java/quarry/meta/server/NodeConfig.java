@@ -45,11 +45,6 @@ public record NodeConfig(
     Tuning tuning) {
   public static final int VERSION = 1;
 
-  /**
-   * A node without credentials takes S3 requests signed with this, and the cluster id as secret.
-   */
-  public static final String LOCAL_S3_ACCESS_KEY = "local";
-
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)

@@ -82,11 +82,9 @@ public final class Exchange {
 
   /** Asks the node. An error ends the exchange; a success goes on, on the event loop. */
   public void call(Request request, Continuation then) {
-    if (!rights.test(request)) {
-      throw Refusal.accessDenied("these credentials do not allow the operation");
-    }
+    Request admitted = rights.admit(request);
     mayHaveWritten |= request.hasWrite() || request.hasAdmin();
-    connection.handler.handle(request, new Call(request, then));
+    connection.handler.handle(admitted, new Call(request, then));
   }
 
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */

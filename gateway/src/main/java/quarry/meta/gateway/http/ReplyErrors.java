@@ -8,7 +8,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /** Gives each native error its HTTP status, its name, and words for when it came with none. */
-final class ReplyErrors {
+public final class ReplyErrors {
   private ReplyErrors() {}
 
   /** For a reply that the port made up before any request was passed on. */
@@ -16,7 +16,7 @@ final class ReplyErrors {
     return toRefusal(Request.getDefaultInstance(), reply);
   }
 
-  static Refusal toRefusal(Request request, Reply reply) {
+  public static Refusal toRefusal(Request request, Reply reply) {
     Refusal plain =
         reply.getCause() == Cause.UNKNOWN_STORAGE_CLASS
             ? new Refusal(400, "InvalidStorageClass", "the storage class is not known")

@@ -17,6 +17,12 @@ public interface Access extends AutoCloseable {
     PEER_OUT
   }
 
+  /**
+   * Ties this to the node's replica, before any request is served. Returns the handler, with the
+   * requests about credentials added to it.
+   */
+  RequestHandler attach(ClusterState cluster, RequestHandler requests);
+
   /** Adds the first handlers of a new connection. */
   void protect(Link link, ChannelPipeline pipeline);
 
@@ -34,7 +40,7 @@ public interface Access extends AutoCloseable {
   /** Whether an admitted client is known to be a node. */
   boolean isNode(Channel channel);
 
-  /** Limits an admitted client to its rights. */
+  /** Limits an admitted client to its rights, and names it in its requests. */
   RequestHandler restrict(Channel channel, RequestHandler requests);
 
   /** The callers of the HTTP and S3 ports. */

@@ -11,6 +11,11 @@ import quarry.meta.protocol.RequestHandler;
 /** For a node that listens on loopback only: it trusts every process on its machine. */
 public record LoopbackAccess(Credentials httpCredentials) implements Access {
   @Override
+  public RequestHandler attach(ClusterState cluster, RequestHandler requests) {
+    return requests;
+  }
+
+  @Override
   public void protect(Link link, ChannelPipeline pipeline) {}
 
   @Override

@@ -6,12 +6,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,27 +27,56 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
 import quarry.meta.security.Revocations;
 
 /**
- * TLS on every port, and a certificate from every caller of the native one. A revocation closes the
- * holder's open connections, and spreads from peer to peer.
+ * TLS on every port, and a certificate from every caller of the native one. A connection is closed
+ * once its certificate is revoked or has expired.
  */
 public final class TlsAccess implements Access {
   private static final Logger LOG = LoggerFactory.getLogger(TlsAccess.class);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
+  /** How long a connection may outlive its certificate, and a new secret's file go unnoticed. */
+  private static final long POLL_MS = 500;
+
+  private static final Reply EXPIRED =
+      Replies.error(ErrorCode.ACCESS_DENIED, "this connection's certificate has expired");
+
+  /** The certificate at the other end of a native connection. */
+  private record Shown(Holder holder, long expiresMs) {}
+
   private final NodeSecurity security;
-  private final Map<Channel, Holder> admitted = new ConcurrentHashMap<>();
+  private final InstantSource clock;
+  private final Map<Channel, Shown> admitted = new ConcurrentHashMap<>();
   private final ScheduledExecutorService files =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true));
+  private final RevocationList list;
   private volatile Runnable spread = () -> {};
+  private volatile @Nullable Gatekeeper attached;
+  private String lastFileProblem = "";
 
-  public TlsAccess(NodeSecurity security) {
+  public TlsAccess(NodeSecurity security, InstantSource clock) {
     this.security = security;
+    this.clock = clock;
+    this.list = new RevocationList(security, files, this::onNewList);
     files.scheduleWithFixedDelay(this::warnOfExpiry, 0, 6, TimeUnit.HOURS);
+  }
+
+  @Override
+  public RequestHandler attach(ClusterState cluster, RequestHandler requests) {
+    Gatekeeper gatekeeper = new Gatekeeper(security, cluster, clock);
+    attached = gatekeeper;
+    CredentialLogger logger = new CredentialLogger(security, cluster, clock);
+    files.scheduleWithFixedDelay(() -> poll(logger), 0, POLL_MS, TimeUnit.MILLISECONDS);
+    return new CredentialRequests(security, list, gatekeeper, cluster, clock, requests);
+  }
+
+  private Gatekeeper gatekeeper() {
+    return Objects.requireNonNull(attached, "no request is served before a replica is attached");
   }
 
   @Override
@@ -65,18 +95,28 @@ public final class TlsAccess implements Access {
 
   @Override
   public @Nullable String admit(Channel channel, @Nullable String nodeId) {
-    Holder holder;
+    X509Certificate certificate;
     try {
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();
-      holder = Holder.of((X509Certificate) session.getPeerCertificates()[0]);
+      certificate = (X509Certificate) session.getPeerCertificates()[0];
     } catch (SSLPeerUnverifiedException e) {
       return "no certificate was shown";
     }
+    return admit(channel, certificate, nodeId);
+  }
+
+  @Nullable String admit(Channel channel, X509Certificate certificate, @Nullable String nodeId) {
+    Holder holder = Holder.of(certificate);
+    Shown shown = new Shown(holder, certificate.getNotAfter().toInstant().toEpochMilli());
     // Listed before the check, so that a revocation at this very moment still finds it.
-    admitted.put(channel, holder);
+    admitted.put(channel, shown);
     channel.closeFuture().addListener(closed -> admitted.remove(channel));
-    if (security.isRevoked(holder.keyId())) {
+    if (isRevoked(holder.keyId())) {
       return "the credential " + holder.name() + " has been revoked";
+    }
+    // A resumed TLS session skips the handshake's own check.
+    if (hasExpired(shown)) {
+      return "the certificate of " + holder.name() + " has expired";
     }
     return nodeId == null || holder.mayBe(nodeId)
         ? null
@@ -90,27 +130,33 @@ public final class TlsAccess implements Access {
 
   @Override
   public boolean isNode(Channel channel) {
-    Holder holder = admitted.get(channel);
-    return holder != null && holder.role().isNode();
+    Shown shown = admitted.get(channel);
+    return shown != null && shown.holder().role().isNode();
   }
 
   @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
-    Holder holder = admitted.get(channel);
+    Shown shown = admitted.get(channel);
+    if (shown == null) {
+      return (request, done) -> done.accept(Replies.unavailable("the connection has closed"));
+    }
+    Grant grant = shown.holder().grant();
+    Gatekeeper gatekeeper = gatekeeper();
     return (request, done) -> {
-      if (holder == null || !holder.role().permits(request)) {
-        done.accept(Replies.error(ErrorCode.ACCESS_DENIED, "this credential's role forbids that"));
-      } else if (request.getAdmin().hasRevocations()) {
-        done.accept(adopt(request.getAdmin().getRevocations()));
+      boolean changes = request.hasWrite() || request.hasAdmin();
+      Reply objection =
+          changes && hasExpired(shown) ? EXPIRED : gatekeeper.objectionTo(request, grant, false);
+      if (objection == null) {
+        requests.handle(grant.identify(request), done);
       } else {
-        requests.handle(request, done);
+        done.accept(objection);
       }
     };
   }
 
   @Override
   public Credentials httpCredentials() {
-    return new KeyCredentials(security);
+    return new KeyCredentials(security, gatekeeper());
   }
 
   @Override
@@ -125,16 +171,13 @@ public final class TlsAccess implements Access {
 
   @Override
   public String revocations() {
-    Revocations list = security.revocations();
-    return list.keyIds().isEmpty() ? "" : list.text();
+    Revocations held = security.revocations();
+    return held.keyIds().isEmpty() ? "" : held.text();
   }
 
   @Override
-  public void offerRevocations(String list) {
-    Reply outcome = adopt(list);
-    if (outcome.getError() != ErrorCode.OK) {
-      LOG.warn("Ignoring a peer's revocations: {}", outcome.getMessage());
-    }
+  public void offerRevocations(String signedList) {
+    list.offer(signedList);
   }
 
   @Override
@@ -142,33 +185,54 @@ public final class TlsAccess implements Access {
     this.spread = spread;
   }
 
-  private Reply adopt(String list) {
+  private void onNewList() {
+    spread.run();
+    // Behind the answer to the request that brought it, which may have revoked its own sender.
+    files.schedule(this::closeInvalid, 10, TimeUnit.MILLISECONDS);
+  }
+
+  private void poll(CredentialLogger logger) {
     try {
-      if (security.adopt(list)) {
-        LOG.info("Revoked credentials: {} in all", security.revocations().keyIds().size());
-        files.execute(this::save);
-        spread.run();
-        admitted.forEach(this::closeIfRevoked);
+      closeInvalid();
+      reloadSecret();
+      logger.poll();
+    } catch (RuntimeException e) {
+      LOG.error("Cannot bring the credentials up to date, and will try again", e);
+    }
+  }
+
+  private void closeInvalid() {
+    admitted.forEach(
+        (channel, shown) -> {
+          if (hasExpired(shown) || isRevoked(shown.holder().keyId())) {
+            channel.close();
+          }
+        });
+  }
+
+  /** A node whose folder cannot be opened has no replica, and still says why to valid callers. */
+  private boolean isRevoked(String keyId) {
+    Gatekeeper gatekeeper = attached;
+    return gatekeeper == null ? security.isRevoked(keyId) : gatekeeper.isRevoked(keyId);
+  }
+
+  private boolean hasExpired(Shown shown) {
+    return clock.millis() > shown.expiresMs();
+  }
+
+  private void reloadSecret() {
+    String problem = "";
+    try {
+      if (security.reloadAccessKeys()) {
+        LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
       }
-      return Reply.getDefaultInstance();
-    } catch (GeneralSecurityException e) {
-      return Replies.error(ErrorCode.INVALID_ARGUMENT, "bad revocations: " + e.getMessage());
+    } catch (IOException | IllegalArgumentException e) {
+      problem = e.toString();
+      if (!problem.equals(lastFileProblem)) {
+        LOG.warn("Keeping the old root secret: {}", problem);
+      }
     }
-  }
-
-  private void closeIfRevoked(Channel channel, Holder holder) {
-    if (security.isRevoked(holder.keyId())) {
-      channel.close();
-    }
-  }
-
-  private void save() {
-    try {
-      security.saveRevocations();
-    } catch (IOException e) {
-      LOG.error(
-          "Cannot store the revocations; a restart must learn them from peers: {}", e.toString());
-    }
+    lastFileProblem = problem;
   }
 
   private void warnOfExpiry() {

@@ -65,7 +65,7 @@ public final class Discovery {
   }
 
   /** Safe on any thread. */
-  Reply notLeader() {
+  public Reply notLeader() {
     return notLeader;
   }
 

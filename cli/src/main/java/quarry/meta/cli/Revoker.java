@@ -1,0 +1,55 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.util.List;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
+import quarry.meta.security.Authority;
+import quarry.meta.security.Holder;
+
+/** Revokes a credential at the authority and in the running cluster. */
+record Revoker(Authority authority, QuarryClient client) {
+  /** Returns whether the revocation is in the log, as it is from format level 2. */
+  boolean revoke(String name) throws IOException {
+    if (Holder.isVoterId(name)) {
+      requireQuorumWithout(name, leaderStatus().getVotersList());
+    }
+    String list = authority.revoke(name).text();
+    NodeStatus leader = leaderStatus();
+    client.admin().revoke(list);
+    boolean logged = leader.getFormatLevel() >= FormatLevel.SECOND;
+    if (logged) {
+      authority.issueLongKeys();
+    }
+    return logged;
+  }
+
+  /** It is judged here, and not by the leader, so that it holds under a leader of any release. */
+  static void requireQuorumWithout(String name, List<VoterStatus> members) {
+    List<VoterStatus> voters = members.stream().filter(voter -> !voter.getJoining()).toList();
+    long left =
+        voters.stream()
+            .filter(voter -> voter.getReachable() && voter.getVerified())
+            .filter(voter -> !voter.getId().equals(name))
+            .count();
+    if (voters.stream().anyMatch(v -> v.getId().equals(name)) && 2 * left <= voters.size()) {
+      throw new IllegalArgumentException(
+          ("without %s, only %d of the %d voters would count, and the cluster would stop. Nothing"
+                  + " was revoked. First bring the others back, or remove or replace this voter")
+              .formatted(name, left, voters.size()));
+    }
+  }
+
+  private NodeStatus leaderStatus() {
+    // Waits out an election, and fails if there is no leader.
+    client.readIndex();
+    String address = client.admin().directory().getLeader().getAddress();
+    NodeStatus status = address.isEmpty() ? null : client.admin().status(address);
+    if (status == null || !status.getRole().equals("leader")) {
+      throw new IllegalStateException("the leader is changing; run this again");
+    }
+    return status;
+  }
+}

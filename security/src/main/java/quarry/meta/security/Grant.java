@@ -1,0 +1,68 @@
+package quarry.meta.security;
+
+import java.util.List;
+import quarry.meta.protocol.BucketPatterns;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/**
+ * What one credential may ask, whether it is shown as a certificate or as an access key.
+ *
+ * @param buckets the {@link BucketPatterns} that limit it; empty for every bucket
+ * @param secret for an access key, the fingerprint of the root secret that it derives from
+ */
+public record Grant(String name, Role role, String keyId, List<String> buckets, String secret) {
+  public boolean isLimited() {
+    return !buckets.isEmpty();
+  }
+
+  public boolean permits(Request request) {
+    return role.permits(request) && (buckets.isEmpty() || isWithinBuckets(request));
+  }
+
+  /** An operation that is not listed here is closed to a limited credential. */
+  private boolean isWithinBuckets(Request request) {
+    return switch (request.getOperationCase()) {
+      case STAT -> allows(request.getStat().getBucket());
+      case STAT_MANY -> allows(request.getStatMany().getBucket());
+      case STAT_BUCKET -> allows(request.getStatBucket().getBucket());
+      case LIST_OBJECTS -> allows(request.getListObjects().getBucket());
+      case WRITE -> isOfSession(request.getWrite()) || allows(request.getWrite().getBucket());
+      case CLOSE_PIN, READ_INDEX, GET_STATUS, DISCOVER, OPERATION_NOT_SET -> true;
+      default -> spansBuckets(request);
+    };
+  }
+
+  private static boolean isOfSession(Write write) {
+    return write.hasOpenSession() || write.hasCloseSession();
+  }
+
+  private boolean allows(String bucket) {
+    return BucketPatterns.allow(buckets, bucket);
+  }
+
+  /** These are answered with only the buckets in {@code caller_buckets}. */
+  private static boolean spansBuckets(Request request) {
+    return switch (request.getOperationCase()) {
+      case LIST_BUCKETS, OPEN_PIN, SCAN, READ_CHANGES -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns the request with what its handlers must know of the caller, in place of whatever the
+   * caller claimed. A stat or a list is returned as it is.
+   */
+  public Request identify(Request request) {
+    if (request.hasWrite()) {
+      Request.Builder write = request.toBuilder().setSender(name);
+      if (!role.isNode() || request.getCaller().isEmpty()) {
+        write.setCaller(name).setCallerKeyId(keyId).setCallerSecret(secret);
+      }
+      return write.build();
+    }
+    return isLimited() && spansBuckets(request)
+        ? request.toBuilder().clearCallerBuckets().addAllCallerBuckets(buckets).build()
+        : request;
+  }
+}

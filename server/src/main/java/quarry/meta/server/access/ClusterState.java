@@ -1,0 +1,33 @@
+package quarry.meta.server.access;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.write.SettingsEdit;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+
+/** What access control needs of the node's replica. Every method is safe on any thread. */
+public interface ClusterState {
+  /** As applied. The same object until they change. */
+  Settings settings();
+
+  /** Whether the node has, since it started, applied all that the cluster had then committed. */
+  boolean hasCaughtUp();
+
+  /** As applied. */
+  int formatLevel();
+
+  /** The level that the cluster has or is about to have, even before this node has applied it. */
+  int requiredLevel();
+
+  /** Whether this node decides writes. */
+  boolean isLeading();
+
+  /** Answers after the commit, or with NOT_LEADER and the leader's address. */
+  void changeSettings(SettingsEdit edit, Consumer<Reply> done);
+
+  /** Asks each voter, this one included. One that does not answer gives an empty status. */
+  CompletableFuture<List<NodeStatus>> askVoters();
+}

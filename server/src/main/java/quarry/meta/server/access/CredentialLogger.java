@@ -1,0 +1,66 @@
+package quarry.meta.server.access;
+
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import quarry.meta.namespace.write.SettingsEdit;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.security.NodeSecurity;
+
+/**
+ * On the leader, brings the log up to date with what no request puts there: revocations from before
+ * format level 2, a root secret that was replaced by hand, and the end of an overlap. One thread
+ * polls it. A step that fails is simply due again.
+ */
+final class CredentialLogger {
+  private final NodeSecurity security;
+  private final ClusterState cluster;
+  private final InstantSource clock;
+  private CompletableFuture<?> step = CompletableFuture.completedFuture(true);
+
+  CredentialLogger(NodeSecurity security, ClusterState cluster, InstantSource clock) {
+    this.security = security;
+    this.cluster = cluster;
+    this.clock = clock;
+  }
+
+  void poll() {
+    if (!step.isDone() || !cluster.isLeading() || cluster.formatLevel() < FormatLevel.SECOND) {
+      return;
+    }
+    LoggedCredentials log = new LoggedCredentials(cluster.settings());
+    Set<String> revoked = security.revocations().keyIds();
+    Map<String, Long> ends = log.secretEnds();
+    String held = security.accessKeys().fingerprints().getFirst();
+    long now = clock.millis();
+    if (!revoked.stream().allMatch(log::isRevoked)) {
+      step = change(settings -> new LoggedCredentials(settings).revoke(revoked));
+    } else if (ends.values().stream()
+        .anyMatch(end -> end != LoggedCredentials.RETIRED && end <= now)) {
+      step = change(settings -> new LoggedCredentials(settings).retireEnded(now));
+    } else if (!ends.containsKey(held)) {
+      step = cluster.askVoters().thenCompose(voters -> logIfMostHold(held, voters));
+    }
+  }
+
+  /** One voter's mistyped or forgotten file must not retire the secret that the others use. */
+  private CompletableFuture<Reply> logIfMostHold(String fingerprint, List<NodeStatus> voters) {
+    long holders =
+        voters.stream().filter(v -> v.getSecretFingerprint().equals(fingerprint)).count();
+    return 2 * holders > voters.size()
+        ? change(
+            settings ->
+                new LoggedCredentials(settings).makeCurrent(fingerprint, LoggedCredentials.RETIRED))
+        : CompletableFuture.completedFuture(Reply.getDefaultInstance());
+  }
+
+  private CompletableFuture<Reply> change(SettingsEdit edit) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    cluster.changeSettings(edit, reply::complete);
+    return reply;
+  }
+}

@@ -1,0 +1,154 @@
+package quarry.meta.server.access;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.Consumer;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.write.SettingsEdit;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.RotateSecret;
+import quarry.meta.security.NodeSecurity;
+import quarry.meta.security.Revocations;
+
+/**
+ * Answers an admin's revocations and rotations, adds to the status what it says of credentials, and
+ * passes every other request on. Thread-safe.
+ */
+final class CredentialRequests implements RequestHandler {
+  private static final Duration MAX_OVERLAP = Duration.ofDays(365);
+
+  private static final String ENDED_SECRET =
+      "Its access-keys.secret has been replaced, so it refuses every token and S3 key. Copy it the"
+          + " authority's.";
+
+  private final NodeSecurity security;
+  private final RevocationList list;
+  private final Gatekeeper gatekeeper;
+  private final ClusterState cluster;
+  private final InstantSource clock;
+  private final RequestHandler others;
+
+  CredentialRequests(
+      NodeSecurity security,
+      RevocationList list,
+      Gatekeeper gatekeeper,
+      ClusterState cluster,
+      InstantSource clock,
+      RequestHandler others) {
+    this.security = security;
+    this.list = list;
+    this.gatekeeper = gatekeeper;
+    this.cluster = cluster;
+    this.clock = clock;
+    this.others = others;
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    if (request.hasGetStatus()) {
+      others.handle(request, reply -> done.accept(withCredentials(reply)));
+    } else if (request.getAdmin().hasRevocations() || request.getAdmin().hasRotateSecret()) {
+      administer(request, done);
+    } else {
+      others.handle(request, done);
+    }
+  }
+
+  private void administer(Request request, Consumer<Reply> done) {
+    Reply invalid = Validation.check(request);
+    if (invalid != null) {
+      done.accept(invalid);
+    } else if (request.getAdmin().hasRotateSecret()) {
+      rotate(request.getAdmin().getRotateSecret(), done);
+    } else {
+      try {
+        revoke(security.verify(request.getAdmin().getRevocations()), done);
+      } catch (GeneralSecurityException e) {
+        done.accept(invalid("bad revocations: " + e.getMessage()));
+      }
+    }
+  }
+
+  private void revoke(Revocations offered, Consumer<Reply> done) throws GeneralSecurityException {
+    if (cluster.requiredLevel() < FormatLevel.SECOND) {
+      list.adopt(offered.text());
+      list.afterSave(() -> done.accept(Reply.getDefaultInstance()));
+      return;
+    }
+    log(
+        settings -> new LoggedCredentials(settings).revoke(offered.keyIds()),
+        reply -> {
+          // The commit comes before the apply, and from the answer on this node must refuse.
+          if (reply.getError() == ErrorCode.OK) {
+            list.offer(offered.text());
+          }
+          done.accept(reply);
+        });
+  }
+
+  private void rotate(RotateSecret rotation, Consumer<Reply> done) {
+    String next = rotation.getFingerprint();
+    long overlapMs = rotation.getOverlapMs();
+    if (!next.matches("[0-9A-F]{16}")) {
+      done.accept(invalid("a fingerprint is 16 upper-case hex digits"));
+    } else if (overlapMs < 0 || overlapMs > MAX_OVERLAP.toMillis()) {
+      done.accept(invalid("an overlap is limited to " + MAX_OVERLAP.toDays() + " days"));
+    } else {
+      long overlapEnd = overlapMs == 0 ? LoggedCredentials.RETIRED : clock.millis() + overlapMs;
+      log(settings -> rotate(new LoggedCredentials(settings), next, overlapEnd), done);
+    }
+  }
+
+  private Settings rotate(LoggedCredentials log, String next, long overlapEnd)
+      throws SettingsEdit.Refusal {
+    Map<String, Long> ends = log.secretEnds();
+    if (ends.getOrDefault(next, LoggedCredentials.NEVER) != LoggedCredentials.NEVER) {
+      throw new SettingsEdit.Refusal("that secret has been replaced, and cannot return");
+    }
+    if (ends.isEmpty()) {
+      // The cluster is moments old, and the present secret must be logged to have its overlap.
+      String present = security.accessKeys().fingerprints().getFirst();
+      log = new LoggedCredentials(log.makeCurrent(present, LoggedCredentials.RETIRED));
+    }
+    return log.makeCurrent(next, overlapEnd);
+  }
+
+  private void log(SettingsEdit edit, Consumer<Reply> done) {
+    if (cluster.isLeading() && cluster.formatLevel() < cluster.requiredLevel()) {
+      done.accept(Replies.unavailable("the cluster's format level is being raised"));
+    } else {
+      cluster.changeSettings(edit, done);
+    }
+  }
+
+  private Reply withCredentials(Reply reply) {
+    if (reply.getError() != ErrorCode.OK) {
+      return reply;
+    }
+    try {
+      NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
+      status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
+      if (status.getReady() && gatekeeper.holdsOnlyEndedSecrets()) {
+        status.setReady(false).setProblem(ENDED_SECRET);
+      }
+      return reply.toBuilder().setBody(status.build().toByteString()).build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Reply invalid(String message) {
+    return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

@@ -1,0 +1,333 @@
+package quarry.meta.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.gateway.Credentials;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.write.SettingsEdit;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.GetStatus;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.RotateSecret;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.security.Authority;
+import quarry.meta.security.Holder;
+import quarry.meta.security.NodeSecurity;
+import quarry.meta.security.Role;
+
+/** One node's access control, with a replica and a clock that the tests move. */
+class TlsAccessTest {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Request STAT =
+      Request.newBuilder().setStat(Stat.newBuilder().setBucket("acme")).build();
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setBucket("acme")).build();
+  private static final Request STATUS =
+      Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance()).build();
+
+  @TempDir Path temp;
+  private final FakeCluster cluster = new FakeCluster();
+  private final List<Request> served = new ArrayList<>();
+  private volatile Instant now = Instant.now();
+  private Authority authority;
+  private NodeSecurity security;
+  private TlsAccess access;
+  private RequestHandler handler;
+
+  private static final class FakeCluster implements ClusterState {
+    volatile Settings settings = Settings.none();
+    volatile boolean caughtUp = true;
+    volatile boolean leading;
+    volatile int level = FormatLevel.SECOND;
+    volatile List<String> votersSecrets = List.of();
+
+    @Override
+    public Settings settings() {
+      return settings;
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+      return caughtUp;
+    }
+
+    @Override
+    public int formatLevel() {
+      return level;
+    }
+
+    @Override
+    public int requiredLevel() {
+      return level;
+    }
+
+    @Override
+    public boolean isLeading() {
+      return leading;
+    }
+
+    @Override
+    public synchronized void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
+      try {
+        settings = leading ? edit.apply(settings) : settings;
+        done.accept(leading ? Replies.ok(1) : Replies.error(ErrorCode.NOT_LEADER, ""));
+      } catch (SettingsEdit.Refusal e) {
+        done.accept(Replies.error(ErrorCode.INVALID_ARGUMENT, ""));
+      }
+    }
+
+    @Override
+    public CompletableFuture<List<NodeStatus>> askVoters() {
+      return CompletableFuture.completedFuture(
+          votersSecrets.stream()
+              .map(held -> NodeStatus.newBuilder().setSecretFingerprint(held).build())
+              .toList());
+    }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    authority = Authority.create(temp.resolve("cluster"), "c1");
+    security = new NodeSecurity(authority.add("voter-1", Role.VOTER, List.of(), DAY));
+    authority.add("admin", Role.ADMIN, List.of(), DAY);
+    authority.add("writer", Role.WRITE, List.of(), DAY);
+    access = new TlsAccess(security, () -> now);
+    handler =
+        access.attach(
+            cluster,
+            (request, done) -> {
+              served.add(request);
+              done.accept(Replies.ok(1, NodeStatus.newBuilder().setReady(true).build()));
+            });
+  }
+
+  @AfterEach
+  void stop() {
+    access.close();
+  }
+
+  @Test
+  void aNodeThatHasNotCaughtUpServesOnlyItsStatus() throws IOException {
+    cluster.caughtUp = false;
+    assertThat(http("writer", STAT)).isEqualTo(503);
+    assertThat(http("writer", WRITE)).isEqualTo(503);
+    assertThat(http("writer", STATUS)).isEqualTo(200);
+    assertThat(call(connect("writer"), STAT).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.caughtUp = true;
+    assertThat(http("writer", WRITE)).isEqualTo(200);
+  }
+
+  @Test
+  void aRevocationIsAnsweredOnlyOnceItIsLogged() throws IOException {
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.NOT_LEADER);
+    cluster.leading = true;
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OK);
+    assertThat(logged().revokedKeyIds()).containsExactly(keyId("writer"));
+  }
+
+  @Test
+  void theLogAloneRevokesOnEveryPortAndInForwardedWrites() throws IOException {
+    Channel open = connect("writer");
+    Request forwarded = rights(token("writer")).admit(WRITE);
+    cluster.settings = logged().revoke(Set.of(keyId("writer")));
+
+    assertThat(http("writer", STAT)).isEqualTo(401);
+    assertThat(call(open, STAT).getError()).isNotEqualTo(ErrorCode.OK);
+    assertThat(call(connect("voter-1"), forwarded).getError()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(served).isEmpty();
+    await().until(() -> !open.isOpen());
+  }
+
+  @Test
+  void aRevocationAtTheFirstLevelIsStoredAndLoggedAfterTheRaise() throws IOException {
+    cluster.level = FormatLevel.FIRST;
+    cluster.leading = true;
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OK);
+    assertThat(http("writer", STAT)).isEqualTo(401);
+    assertThat(cluster.settings.bytes()).isZero();
+
+    cluster.level = FormatLevel.SECOND;
+    await().until(() -> logged().isRevoked(keyId("writer")));
+  }
+
+  @Test
+  void onlyANodeIsBelievedAboutWhoseWriteItSends() throws IOException {
+    Request claimed = WRITE.toBuilder().setCaller("other").setSender("other").build();
+    call(connect("writer"), claimed);
+    call(connect("voter-1"), claimed);
+    assertThat(served).extracting(Request::getCaller).containsExactly("writer", "other");
+    assertThat(served).extracting(Request::getSender).containsExactly("writer", "voter-1");
+  }
+
+  @Test
+  void anExpiredCertificateNeitherWritesNorConnects() throws IOException {
+    Channel open = connect("writer");
+    RequestHandler connection = access.restrict(open, handler);
+    now = now.plus(DAY.multipliedBy(2));
+
+    connection.handle(WRITE, r -> assertThat(r.getMessage()).contains("expired"));
+    assertThat(served).isEmpty();
+    assertThat(access.admit(new EmbeddedChannel(), certificate("writer"), null))
+        .contains("expired");
+    await().until(() -> !open.isOpen());
+  }
+
+  @Test
+  void anOverlapEndsAndNoClockBringsItBack() throws IOException {
+    cluster.leading = true;
+    String oldToken = token("writer");
+    String oldSecret = held();
+    Request forwarded = rights(oldToken).admit(WRITE);
+    authority.rotate(true, next -> assertThat(rotate(next, 60_000)).isEqualTo(ErrorCode.OK));
+    await().until(() -> !held().equals(oldSecret));
+    assertThat(List.of(status(oldToken, WRITE), http("writer", WRITE))).containsOnly(200);
+
+    now = now.plusSeconds(60);
+    assertThat(List.of(status(oldToken, WRITE), http("writer", WRITE))).containsExactly(401, 200);
+    assertThat(call(connect("voter-1"), forwarded).getError()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    await().untilAsserted(() -> assertThat(logged().secretEnds()).containsEntry(oldSecret, 0L));
+    now = now.minusSeconds(60);
+    assertThat(status(oldToken, WRITE)).isEqualTo(401);
+    assertThat(rotate(oldSecret, 0)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void aNodeWithAReplacedSecretRefusesItsKeysAndIsNotReady() throws IOException {
+    cluster.settings = logged().makeCurrent(held(), 0);
+    cluster.settings = logged().makeCurrent("00000000000000AA", 0);
+
+    assertThat(http("writer", STAT)).isEqualTo(401);
+    assertThat(status(token("writer").replace(held(), "00000000000000AA"), STAT)).isEqualTo(503);
+    NodeStatus status = NodeStatus.parseFrom(call(connect("admin"), STATUS).getBody());
+    assertThat(status.getReady()).isFalse();
+    assertThat(status.getProblem()).contains("access-keys.secret");
+  }
+
+  @Test
+  void aSecretReplacedByHandIsLoggedOnlyOnceMostVotersHoldIt() throws IOException {
+    cluster.settings = logged().makeCurrent("00000000000000AA", 0);
+    assertThat(http("writer", STAT)).isEqualTo(401);
+    FakeCluster leader = new FakeCluster();
+    leader.settings = cluster.settings;
+    leader.leading = true;
+    CredentialLogger logger = new CredentialLogger(security, leader, () -> now);
+
+    leader.votersSecrets = List.of(held(), "00000000000000AA", "");
+    logger.poll();
+    assertThat(leader.settings).isSameAs(cluster.settings);
+
+    leader.votersSecrets = List.of(held(), held(), "");
+    logger.poll();
+    assertThat(new LoggedCredentials(leader.settings).secretEnds())
+        .isEqualTo(Map.of("00000000000000AA", 0L, held(), LoggedCredentials.NEVER));
+  }
+
+  @Test
+  void aLimitedCredentialNeedsTheSecondLevel() throws IOException {
+    authority.add("tenant", Role.WRITE, List.of(), List.of("acme"), DAY);
+    cluster.level = FormatLevel.FIRST;
+    assertThat(http("tenant", WRITE)).isEqualTo(409);
+    assertThat(call(connect("tenant"), STAT).getError()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    cluster.level = FormatLevel.SECOND;
+    assertThat(http("tenant", WRITE)).isEqualTo(200);
+  }
+
+  private LoggedCredentials logged() {
+    return new LoggedCredentials(cluster.settings);
+  }
+
+  private String held() {
+    return security.accessKeys().fingerprints().getFirst();
+  }
+
+  private Reply revoke(String name) throws IOException {
+    return administer(Admin.newBuilder().setRevocations(authority.revoke(name).text()));
+  }
+
+  private ErrorCode rotate(String fingerprint, long overlapMs) {
+    var rotation = RotateSecret.newBuilder().setFingerprint(fingerprint).setOverlapMs(overlapMs);
+    return administer(Admin.newBuilder().setRotateSecret(rotation)).getError();
+  }
+
+  private Reply administer(Admin.Builder action) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    handler.handle(Request.newBuilder().setAdmin(action).build(), reply::complete);
+    return reply.join();
+  }
+
+  private CredentialFolder folder(String name) {
+    return new CredentialFolder(temp.resolve("cluster").resolve(name));
+  }
+
+  private X509Certificate certificate(String name) throws IOException {
+    return folder(name).certificate();
+  }
+
+  private String keyId(String name) throws IOException {
+    return Holder.of(certificate(name)).keyId();
+  }
+
+  private Channel connect(String name) throws IOException {
+    Channel channel = new EmbeddedChannel();
+    assertThat(access.admit(channel, certificate(name), null)).isNull();
+    return channel;
+  }
+
+  private Reply call(Channel channel, Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    access.restrict(channel, handler).handle(request, reply::complete);
+    return reply.join();
+  }
+
+  private String token(String name) throws IOException {
+    return folder(name).readSecret(Authority.KEYS_FILE).split("[=\\n]", -1)[1];
+  }
+
+  private Credentials.Rights rights(String token) {
+    Credentials.Rights rights = access.httpCredentials().bearer(token);
+    if (rights == null) {
+      throw new Refusal(401, "Unauthorized", "");
+    }
+    return rights;
+  }
+
+  private int http(String name, Request request) throws IOException {
+    return status(token(name), request);
+  }
+
+  private int status(String token, Request request) {
+    try {
+      rights(token).admit(request);
+      return 200;
+    } catch (Refusal e) {
+      return e.status().code();
+    }
+  }
+}
