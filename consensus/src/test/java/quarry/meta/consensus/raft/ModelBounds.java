@@ -1,0 +1,68 @@
+package quarry.meta.consensus.raft;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import quarry.meta.consensus.raft.ModelState.Event;
+
+/**
+ * How far a search goes, written like {@code voters=3 terms=3 log=5 harm=1 late}. Any {@link Event}
+ * may be given in lower case. One that is not never happens, except that campaigns are unlimited.
+ *
+ * @param spares nodes that may be added
+ * @param grown how many promotions commit before the first fault or campaign
+ * @param late votes come one by one, and answers are counted at any later time, which covers delays
+ *     and pauses
+ * @param partial appends stop anywhere, and acknowledgements are lost
+ * @param checksInvariants false with {@code visible}, which looks only for what a client could see
+ */
+record ModelBounds(
+    int voters,
+    int spares,
+    int grown,
+    int terms,
+    int log,
+    boolean late,
+    boolean partial,
+    boolean checksInvariants,
+    Map<Event, Integer> events) {
+  private static final Set<String> SETTINGS =
+      Set.of("voters", "spares", "grown", "terms", "log", "late", "partial", "visible");
+
+  static ModelBounds parse(String text) {
+    Map<String, Integer> settings = new HashMap<>();
+    Map<Event, Integer> events = new HashMap<>();
+    for (String[] pair : Stream.of(text.split(" ", -1)).map(w -> w.split("=", -1)).toList()) {
+      int value = pair.length == 1 ? 1 : Integer.parseInt(pair[1]);
+      if (SETTINGS.contains(pair[0])) {
+        settings.put(pair[0], value);
+      } else {
+        events.put(Event.valueOf(pair[0].toUpperCase(Locale.ROOT)), value);
+      }
+    }
+    return new ModelBounds(
+        settings.getOrDefault("voters", 0),
+        settings.getOrDefault("spares", 0),
+        settings.getOrDefault("grown", 0),
+        settings.getOrDefault("terms", 0),
+        settings.getOrDefault("log", 0),
+        settings.containsKey("late"),
+        settings.containsKey("partial"),
+        !settings.containsKey("visible"),
+        events);
+  }
+
+  boolean has(Event event) {
+    return events.containsKey(event);
+  }
+
+  boolean isCalm(ModelState state) {
+    return state.committed.membership.getVotersAdded() < grown;
+  }
+
+  boolean limitsCampaigns() {
+    return has(Event.CAMPAIGN);
+  }
+}

@@ -1,0 +1,140 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Standing;
+
+/** A node in the model. Sets of nodes or of start ids are bit masks. */
+final class ModelNode {
+  enum Role {
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+
+  /**
+   * What a node says of itself.
+   *
+   * @param vouched the start ids that it also counts under
+   * @param recorded the number of promotions in its configuration
+   * @param configured the voters in its configuration; only for {@link ModelRules#RELEASED}
+   */
+  record Start(int id, boolean verified, boolean lost, int vouched, int recorded, int configured) {
+    private static final Map<Long, Standing> STANDINGS = new ConcurrentHashMap<>();
+
+    Start verify() {
+      return new Start(id, true, false, 0, recorded, 0);
+    }
+
+    Start record(int promotions) {
+      return new Start(id, verified, lost, vouched, promotions, configured);
+    }
+
+    /** Leaves out the set of nodes, which depends on their numbers. */
+    int describe() {
+      return vouched << 12 | recorded << 8 | id << 2 | (verified ? 2 : 0) | (lost ? 1 : 0);
+    }
+
+    Standing standing(boolean onRoll) {
+      long key = (long) describe() << 16 | configured << 1 | (onRoll ? 1 : 0);
+      return STANDINGS.computeIfAbsent(key, _ -> toStanding(onRoll));
+    }
+
+    private Standing toStanding(boolean onRoll) {
+      Standing.Builder standing =
+          Standing.newBuilder()
+              .setStartId(startId(id))
+              .setRunId(onRoll ? ModelRules.ON_ROLL : ModelRules.ON_ROLL + 1)
+              .setVerified(verified)
+              .setLost(lost)
+              .setConfiguredVotersAdded(recorded);
+      for (int bit = 0; bit < Short.SIZE; bit++) {
+        if (verified && ModelState.has(vouched, bit)) {
+          standing.addVouchedStartIds(startId(bit));
+        }
+        if (ModelState.has(configured, bit)) {
+          standing.addConfiguredVoters(ModelState.id(bit));
+        }
+      }
+      return standing.build();
+    }
+  }
+
+  /** A vote, or an acknowledgement of so many entries. */
+  record Answer(Start start, boolean onRoll, int stored) {}
+
+  /** What a data folder and its mark hold. */
+  record Folder(ModelLog log, int term, boolean voted, Start start) {}
+
+  ModelLog log;
+  int term;
+  boolean voted;
+  Start start;
+  int lastStartId;
+  boolean harmed;
+  Role role = Role.FOLLOWER;
+  int commit;
+
+  /** The nodes that are still in the process which granted this one's pre-vote. */
+  int roll;
+
+  /** Its reply to the read check, if one is under way. */
+  @Nullable Start reply;
+
+  final @Nullable Answer[] answers;
+
+  ModelNode(Folder folder, int nodes) {
+    log = folder.log();
+    term = folder.term();
+    voted = folder.voted();
+    start = folder.start();
+    lastStartId = start.id();
+    answers = new Answer[nodes];
+  }
+
+  static ByteString startId(int number) {
+    return ByteString.copyFrom(new byte[] {(byte) number});
+  }
+
+  Folder folder() {
+    return new Folder(log, term, voted, start);
+  }
+
+  void runOn(Folder folder) {
+    log = folder.log();
+    term = folder.term();
+    voted = folder.voted();
+    start = folder.start();
+  }
+
+  void follow(int newTerm) {
+    voted &= newTerm == term;
+    term = newTerm;
+    role = Role.FOLLOWER;
+    commit = 0;
+    roll = 0;
+    Arrays.fill(answers, null);
+  }
+
+  /** All that does not depend on the nodes' numbers. */
+  long describe() {
+    long flags = (voted ? 8 : 0) | (harmed ? 4 : 0) | role.ordinal();
+    long own = ModelState.mix(start.describe(), reply == null ? 0 : reply.describe());
+    return ModelState.mix(own, term << 24 | commit << 16 | lastStartId << 8 | flags);
+  }
+
+  ModelNode copy() {
+    ModelNode copy = new ModelNode(folder(), answers.length);
+    copy.lastStartId = lastStartId;
+    copy.harmed = harmed;
+    copy.role = role;
+    copy.commit = commit;
+    copy.roll = roll;
+    copy.reply = reply;
+    System.arraycopy(answers, 0, copy.answers, 0, answers.length);
+    return copy;
+  }
+}

@@ -1,0 +1,232 @@
+package quarry.meta.consensus.raft;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.VoterState;
+
+/** Every decision in the model. {@link #PRODUCT} asks the product, and the rest weaken it. */
+enum ModelRules {
+  PRODUCT,
+
+  /** The rules of release 0.1.0, given a configuration that is always current. */
+  RELEASED {
+    @Override
+    boolean elects(Membership membership, Answers votes) {
+      List<Member> voters = Members.voters(membership);
+      for (Member voter : voters) {
+        Standing standing = votes.apply(voter.getId());
+        if (standing == null
+            || standing.getConfiguredVotersList().stream()
+                .anyMatch(
+                    id -> votes.apply(id) == null && !id.equals(membership.getLastRemoved()))) {
+          return false;
+        }
+      }
+      return !RollCall.haveMostLostData(membership, votes);
+    }
+
+    @Override
+    boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
+      return elects(membership, acks);
+    }
+
+    @Override
+    boolean confirms(Membership membership, Answers replies) {
+      return super.confirms(membership, replies) || elects(membership, replies);
+    }
+
+    @Override
+    Membership remove(Membership membership, Member member, String leaderId) {
+      return Members.without(membership, member).toBuilder().setLastRemoved(member.getId()).build();
+    }
+
+    @Override
+    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+      return Members.with(membership, member.toBuilder().setJoining(false).build());
+    }
+
+    @Override
+    Membership name(Membership membership, Member member, Standing standing) {
+      return NAMES_A_SUPERSEDED_START.name(membership, member, standing);
+    }
+
+    @Override
+    boolean keepsStartId(boolean verified) {
+      return true;
+    }
+  },
+
+  VOTES_FROM_ANY_RUN {
+    @Override
+    boolean elects(Membership membership, Answers votes) {
+      return super.elects(membership, votes.edit(each -> each.setRunId(ON_ROLL)));
+    }
+  },
+  ACKS_FROM_ANY_RUN {
+    @Override
+    boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
+      return super.commitsByRoll(called, membership, acks.edit(each -> each.setRunId(ON_ROLL)));
+    }
+  },
+  MOST_OF_THE_ROLL_COMMITS {
+    @Override
+    boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
+      List<Member> voters = Members.voters(membership);
+      long count =
+          voters.stream()
+              .map(voter -> acks.apply(voter.getId()))
+              .filter(standing -> standing != null && standing.getRunId() == ON_ROLL)
+              .count();
+      return 2 * count > voters.size();
+    }
+  },
+  EVERY_MEMBER_CONFIRMS_A_READ {
+    @Override
+    boolean confirms(Membership membership, Answers replies) {
+      return super.confirms(membership, replies) || VOTES_FROM_ANY_RUN.elects(membership, replies);
+    }
+  },
+  IGNORES_LOST_DISKS {
+    @Override
+    Answers heard(Answers answers) {
+      return answers.edit(each -> each.setLost(false));
+    }
+  },
+  IGNORES_CONFIGURATIONS {
+    @Override
+    Answers heard(Answers answers) {
+      return answers.edit(each -> each.setConfiguredVotersAdded(0));
+    }
+  },
+  LEAVES_JOINING_MEMBERS_OFF_THE_ROLL {
+    @Override
+    Membership called(Membership membership) {
+      return membership.toBuilder()
+          .clearMembers()
+          .addAllMembers(membership.getMembersList().stream().filter(m -> !m.getJoining()).toList())
+          .build();
+    }
+  },
+  REMOVES_IN_ONE_STEP {
+    @Override
+    Membership remove(Membership membership, Member member, String leaderId) {
+      return member.getId().equals(leaderId) ? membership : Members.without(membership, member);
+    }
+  },
+  A_LEADER_DROPS_ITSELF {
+    @Override
+    Membership remove(Membership membership, Member member, String leaderId) {
+      return super.remove(membership, member, "");
+    }
+  },
+  ONLY_VOTERS_CAMPAIGN {
+    @Override
+    boolean mayCampaign(Membership membership, String id) {
+      return Members.isVoter(membership, id);
+    }
+  },
+  OUTGROWS_ITS_WITNESSES {
+    @Override
+    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+      return super.promote(membership.toBuilder().clearFewestWitnesses().build(), member, witnesses);
+    }
+  },
+  TAKES_EVERY_VOTER_FOR_A_WITNESS {
+    @Override
+    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+      int voters = Members.voters(membership).size();
+      return super.promote(membership, member, Collections.nCopies(voters, witnesses.getFirst()));
+    }
+  },
+  NAMES_A_SUPERSEDED_START {
+    @Override
+    Membership name(Membership membership, Member member, Standing standing) {
+      return super.name(membership, member, standing.toBuilder().setVerified(false).build());
+    }
+  },
+  KEEPS_AN_UNVERIFIED_START {
+    @Override
+    boolean keepsStartId(boolean verified) {
+      return true;
+    }
+  };
+
+  /** The run id of every process that is still the one which granted the pre-vote. */
+  static final long ON_ROLL = 1;
+
+  /** The standing of each member that agrees. */
+  interface Answers extends Function<String, @Nullable Standing> {
+    default Answers edit(UnaryOperator<Standing.Builder> change) {
+      return id -> {
+        Standing standing = apply(id);
+        return standing == null ? null : change.apply(standing.toBuilder()).build();
+      };
+    }
+  }
+
+  boolean isMajority(Membership membership, Answers answers) {
+    return Quorum.isMet(membership, answers);
+  }
+
+  /** Whether votes win by a roll call. */
+  boolean elects(Membership membership, Answers votes) {
+    return meetsRoll(membership, membership, votes);
+  }
+
+  /** Takes the membership under which the roll was called, and the newest. */
+  boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
+    return meetsRoll(called, membership, acks);
+  }
+
+  boolean confirms(Membership membership, Answers replies) {
+    return Quorum.isMet(membership, replies);
+  }
+
+  Membership name(Membership membership, Member member, Standing standing) {
+    return MembershipRules.name(membership, member, standing);
+  }
+
+  Membership remove(Membership membership, Member member, String leaderId) {
+    return MembershipRules.remove(membership, member, leaderId);
+  }
+
+  Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+    return MembershipRules.promote(membership, member, witnesses);
+  }
+
+  boolean mayCampaign(Membership membership, String id) {
+    return MembershipRules.mayCampaign(membership, id);
+  }
+
+  /** For a process that finds its start mark. */
+  boolean keepsStartId(boolean verified) {
+    return VoterRecord.keepsStartId(
+        VoterStore.Disk.CURRENT, VoterState.newBuilder().setVerified(verified).build());
+  }
+
+  Answers heard(Answers answers) {
+    return answers;
+  }
+
+  Membership called(Membership membership) {
+    return membership;
+  }
+
+  private boolean meetsRoll(Membership then, Membership now, Answers answers) {
+    Answers preVotes =
+        id -> {
+          Standing standing = answers.apply(id);
+          return standing != null && standing.getRunId() == ON_ROLL
+              ? standing
+              : Standing.getDefaultInstance();
+        };
+    return RollCall.take(called(then), preVotes).isMet(called(now), heard(answers));
+  }
+}

@@ -1,0 +1,91 @@
+package quarry.meta.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Tries every schedule of a small cluster against the product's quorum and membership rules, and
+ * shows that each of those rules is needed. {@link ModelBounds} explains the bounds.
+ */
+class QuorumModelTest {
+  private static final String FORK = "a commit contradicts another";
+  private static final String STRANDED = "a power cut would strand the cluster";
+
+  private static final String REMOVAL = "voters=3 remove=1 harm=1 terms=3 log=5";
+  private static final String MOVE = "voters=3 swap=2 terms=2 log=5 partial";
+  private static final String READ = "voters=3 harm=2 read=1 terms=2 log=5";
+  private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
+  private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=7";
+  private static final String ONE_TO_THREE =
+      "voters=1 spares=2 add=2 grown=2 record=2 harm=1 terms=2 log=7";
+  private static final String THREE_TO_FIVE =
+      "voters=3 spares=2 add=2 grown=2 harm=2 terms=2 log=7 campaign=1";
+  private static final String MOVE_AND_REBOOT = "voters=3 swap=1 reboot=1 terms=3 log=6";
+  private static final String HARM_IN_TURN = "voters=5 harm=3 terms=2 log=4";
+  private static final String LATE_VOTES = "voters=5 harm=3 terms=2 log=3 campaign=2 late";
+
+  @ParameterizedTest
+  @ValueSource(strings = {REMOVAL, MOVE, READ, WIPES, TWO_TO_THREE, ONE_TO_THREE})
+  void noScheduleBreaksAPromise(String bounds) {
+    ModelSearch.Result result = ModelSearch.run(bounds, ModelRules.PRODUCT);
+    System.out.printf("%,d states: %s%n", result.states(), bounds);
+
+    assertThat(result.broken()).as(String.join("\n", result.schedule())).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RELEASED, " + REMOVAL + " visible, " + FORK,
+    "RELEASED, " + MOVE + " visible, " + FORK,
+    "REMOVES_IN_ONE_STEP, " + REMOVAL + " visible, " + FORK,
+    "A_LEADER_DROPS_ITSELF, " + REMOVAL + ", " + STRANDED,
+    "ONLY_VOTERS_CAMPAIGN, " + REMOVAL + ", " + STRANDED,
+    "NAMES_A_SUPERSEDED_START, " + MOVE + " visible, " + FORK,
+    "KEEPS_AN_UNVERIFIED_START, " + MOVE + " visible, " + FORK,
+    "EVERY_MEMBER_CONFIRMS_A_READ, " + READ + ", a check misses a commit",
+    "IGNORES_LOST_DISKS, " + WIPES + ", " + FORK,
+    "LEAVES_JOINING_MEMBERS_OFF_THE_ROLL, " + TWO_TO_THREE + " visible, " + FORK,
+    "IGNORES_CONFIGURATIONS, " + ONE_TO_THREE + " visible, " + FORK,
+    "OUTGROWS_ITS_WITNESSES, " + ONE_TO_THREE + " visible, " + FORK
+  })
+  void weakerRulesBreakOne(ModelRules rules, String bounds, String promise) {
+    assertThat(ModelSearch.run(bounds, rules).broken()).isEqualTo(promise);
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        THREE_TO_FIVE,
+        MOVE_AND_REBOOT,
+        HARM_IN_TURN,
+        "voters=1 spares=2 add=2 record=2 harm=1 terms=2 log=8",
+        "voters=2 spares=1 add=1 remove=1 harm=1 power_cut=1 terms=3 log=7",
+        "voters=3 harm=2 trust=1 power_cut=1 terms=3 log=5",
+        "voters=3 remove=1 harm=1 terms=3 log=5 late",
+        "voters=3 remove=1 harm=2 terms=2 log=5 partial late",
+        "voters=3 remove=2 harm=1 power_cut=1 terms=3 log=8",
+        "voters=3 spares=1 add=1 remove=1 harm=1 terms=2 log=7",
+        "voters=4 remove=1 harm=1 power_cut=1 terms=2 log=6"
+      })
+  void noLongerScheduleBreaksAPromise(String bounds) {
+    noScheduleBreaksAPromise(bounds);
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @CsvSource({
+    "RELEASED, " + HARM_IN_TURN + " visible, " + FORK,
+    "ACKS_FROM_ANY_RUN, " + HARM_IN_TURN + " visible, " + FORK,
+    "VOTES_FROM_ANY_RUN, " + LATE_VOTES + ", a term is led twice",
+    "MOST_OF_THE_ROLL_COMMITS, " + MOVE_AND_REBOOT + " visible, " + FORK,
+    "TAKES_EVERY_VOTER_FOR_A_WITNESS, " + THREE_TO_FIVE + " visible, " + FORK
+  })
+  void weakerRulesBreakOneInALongerSchedule(ModelRules rules, String bounds, String promise) {
+    weakerRulesBreakOne(rules, bounds, promise);
+  }
+}
