@@ -1,5 +1,7 @@
 package quarry.meta.consensus;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class KnownVoters {
 
   private VoterView view = VoterView.getDefaultInstance();
   private List<Peer> peers = List.of();
+  private @Nullable Peer caller;
 
   public VoterView view() {
     return view;
@@ -40,14 +43,34 @@ public final class KnownVoters {
     }
     VoterView ofVoters = BY_AGE_OF_VOTERS.compare(heard, view) >= 0 ? heard : view;
     VoterView ofLeader = heard.getTerm() >= view.getTerm() ? heard : view;
-    if (!ofVoters.getVotersList().equals(view.getVotersList())) {
-      peers = heard.getVotersList().stream().map(m -> new Peer(m.getId(), m.getAddress())).toList();
-    }
+    boolean changed = !ofVoters.getVotersList().equals(view.getVotersList());
     view =
         ofVoters.toBuilder()
             .setTerm(ofLeader.getTerm())
             .setLeaderId(ofLeader.getLeaderId())
             .build();
+    if (changed) {
+      listPeers();
+    }
+  }
+
+  /**
+   * Puts first a leader or candidate that is calling a voter which needs a checkpoint, or with null
+   * forgets it. That voter's own log and configuration may name nobody who is still there.
+   */
+  void setCaller(@Nullable Peer peer) {
+    if (!Objects.equals(peer, caller)) {
+      caller = peer;
+      listPeers();
+    }
+  }
+
+  private void listPeers() {
+    Stream<Peer> named =
+        view.getVotersList().stream()
+            .filter(member -> caller == null || !member.getId().equals(caller.id()))
+            .map(member -> new Peer(member.getId(), member.getAddress()));
+    peers = Stream.concat(Stream.ofNullable(caller), named).toList();
   }
 
   /**

@@ -161,6 +161,23 @@ class MembershipTest {
   }
 
   @OnManySeeds
+  void aVoterThatKnowsNobodyWhoIsLeftCopiesItsCheckpointFromTheLeader(long seed) {
+    Story story = new Story(seed, Setup.plain(1, 0).withCatchUp(200, 4_000, 1_000_000));
+    Machine founder = story.leader();
+    Machine second = story.cluster.machine("v2");
+    story.addVoter(second);
+    story.removeVoter(founder);
+    founder.cutPower();
+    while (Story.node(second).replica().status().logBaseIndex() == 0) {
+      story.write();
+    }
+    Machine third = story.cluster.machine("v3");
+    story.addVoter(third);
+
+    assertThat(Story.node(third).replica().status().counters().snapshotsInstalled()).isPositive();
+  }
+
+  @OnManySeeds
   void atTheFirstLevelAVoterIsRemovedWithoutNewFieldsButNoneIsAdded(long seed) {
     Story story = new Story(seed, Setup.plain(3, 0), FormatLevel.FIRST);
     Machine added = story.cluster.machine("v4");
