@@ -94,6 +94,11 @@ final class ClusterFolder implements AutoCloseable {
     Disk.deleteTree(dir);
   }
 
+  /** A voter keeps this in its configuration, in case its data folder goes back in time. */
+  private int votersAdded(String id) throws IOException {
+    return Files.exists(config(id)) ? NodeConfig.read(config(id)).votersAdded() : 0;
+  }
+
   private void writeConfigs(ClusterSpec spec) throws IOException {
     s3Secret = LocalS3Key.readOrCreate(dir.resolve(LocalS3Key.FILE));
     List<Peer> peers = new ArrayList<>();
@@ -113,7 +118,7 @@ final class ClusterFolder implements AutoCloseable {
               peers.get(node).address(),
               data(id).getFileName().toString(),
               peers.subList(0, shape.voters()),
-              0,
+              votersAdded(id),
               null,
               spec.hosts,
               NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));
