@@ -1,9 +1,9 @@
 package quarry.meta.consensus;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.raft.Members;
 import quarry.meta.consensus.wire.Member;

@@ -138,7 +138,8 @@ public final class VoterReplica extends AbstractReplica {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.
         learnCommitted(raft, message.getCatchUp().getRequest().getAtLeast());
       }
-    } else if (fromVoter && (message.getRaft().hasHeartbeat() || message.getRaft().hasVoteRequest())) {
+    } else if (fromVoter
+        && (message.getRaft().hasHeartbeat() || message.getRaft().hasVoteRequest())) {
       voters.setCaller(from);
     }
     parts.onMessage(from, fromVoter, message);

@@ -38,7 +38,8 @@ final class ModelFaults {
       ModelState after = state.then("%d restarts with --trust-disk", n).spend(Event.TRUST);
       startAgain(after, n);
       Start start = after.nodes[n].start;
-      after.nodes[n].start = new Start(start.id(), true, false, start.vouched(), start.recorded(), 0);
+      after.nodes[n].start =
+          new Start(start.id(), true, false, start.vouched(), start.recorded(), 0);
       next.accept(after);
     }
     for (int kept = 0; kept <= node.log.length && state.may(Event.HARM); kept++) {
@@ -68,7 +69,8 @@ final class ModelFaults {
     for (int voter = 0; voter < state.nodes.length && rules == ModelRules.RELEASED; voter++) {
       configured |= state.committed.isVoter(voter) ? 1 << voter : 0;
     }
-    node.start = new Start(++node.lastStartId, false, old.lost(), former, old.recorded(), configured);
+    node.start =
+        new Start(++node.lastStartId, false, old.lost(), former, old.recorded(), configured);
   }
 
   /** The assumptions about disks in docs/guarantees.md. A node that is no voter may be harmed. */

@@ -42,7 +42,9 @@ final class ModelLog {
     barrierIndex = before != null && term == before.term ? before.barrierIndex : length;
     prefixes = before == null ? new ModelLog[1] : Arrays.copyOf(before.prefixes, length + 1);
     prefixes[length] = this;
-    membership.getMembersList().forEach(member -> members[ModelState.node(member.getId())] = member);
+    membership
+        .getMembersList()
+        .forEach(member -> members[ModelState.node(member.getId())] = member);
   }
 
   ModelLog append(int entryTerm, int leader, Membership next) {

@@ -31,7 +31,9 @@ final class ModelProtocol {
 
   void explore(ModelState state, int n) {
     ModelNode node = state.nodes[n];
-    if (state.may(Event.CAMPAIGN) && !bounds.isCalm(state) && rules.mayCampaign(node.log.membership, id(n))) {
+    if (state.may(Event.CAMPAIGN)
+        && !bounds.isCalm(state)
+        && rules.mayCampaign(node.log.membership, id(n))) {
       for (int term = node.term + 1; term <= bounds.terms(); term++) {
         campaign(state, n, term);
       }
@@ -341,8 +343,7 @@ final class ModelProtocol {
   private static ModelRules.Answers answers(ModelState state, int asker, int atLeast) {
     return id -> {
       int n = ModelState.node(id);
-      Answer answer =
-          n == asker ? answer(state, asker, n, atLeast) : state.nodes[asker].answers[n];
+      Answer answer = n == asker ? answer(state, asker, n, atLeast) : state.nodes[asker].answers[n];
       return answer == null || answer.stored() < atLeast
           ? null
           : answer.start().standing(answer.onRoll());

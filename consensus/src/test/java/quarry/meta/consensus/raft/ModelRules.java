@@ -135,7 +135,8 @@ enum ModelRules {
   OUTGROWS_ITS_WITNESSES {
     @Override
     Membership promote(Membership membership, Member member, List<Standing> witnesses) {
-      return super.promote(membership.toBuilder().clearFewestWitnesses().build(), member, witnesses);
+      return super.promote(
+          membership.toBuilder().clearFewestWitnesses().build(), member, witnesses);
     }
   },
   TAKES_EVERY_VOTER_FOR_A_WITNESS {

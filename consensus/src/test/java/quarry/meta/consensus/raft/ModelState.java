@@ -149,7 +149,8 @@ final class ModelState {
     if (leftBehind != null) {
       ModelNode.Folder folder = leftBehind.folder();
       hash = mix(mix(hash, order.renumber(1 << leftBehind.node())), folder.log().hash(order));
-      hash = mix(mix(hash, 2 * folder.term() + (folder.voted() ? 1 : 0)), folder.start().describe());
+      hash =
+          mix(mix(hash, 2 * folder.term() + (folder.voted() ? 1 : 0)), folder.start().describe());
     }
     for (int place = 0; place < nodes.length; place++) {
       ModelNode node = nodes[order.node(place)];
@@ -169,7 +170,11 @@ final class ModelState {
     for (int n = 0; n < nodes.length; n++) {
       ModelLog log = nodes[n].log;
       long key = mix(nodes[n].describe(), log.length << 16 | log.term << 8);
-      key = mix(key, 2L * log.upTo(0).describe(n) + (leftBehind != null && leftBehind.node() == n ? 1 : 0));
+      key =
+          mix(
+              key,
+              2L * log.upTo(0).describe(n)
+                  + (leftBehind != null && leftBehind.node() == n ? 1 : 0));
       for (ModelNode other : nodes) {
         key += mix(describe(other.answers[n]), other.log.length << 16 | other.log.describe(n));
       }

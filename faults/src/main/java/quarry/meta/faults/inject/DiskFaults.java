@@ -26,7 +26,10 @@ final class DiskFaults {
   private DiskFaults() {}
 
   static Injury spoil(Episode episode, Damage damage) throws IOException {
-    return spoil(episode, episode.takeDisks(episode.someNodes()), damage);
+    List<String> ids = episode.takeDisks(episode.someNodes());
+    Injury spoiled = spoil(episode, ids, damage);
+    episode.release(ids);
+    return spoiled;
   }
 
   private static Injury spoil(Episode episode, List<String> ids, Damage damage) throws IOException {
@@ -120,8 +123,7 @@ final class DiskFaults {
   }
 
   static String old(Episode episode, String id) throws IOException {
-    episode.rig.disks.restoreCopy(id);
-    return "old";
+    return episode.rig.disks.restoreOldDisk(id, episode.random);
   }
 
   static String flipped(Episode episode, String id) throws IOException {
@@ -132,12 +134,11 @@ final class DiskFaults {
     return "flipped " + flips;
   }
 
-  private static String oldOrEmpty(Episode episode, String id) throws IOException {
+  static String oldOrEmpty(Episode episode, String id) throws IOException {
     return episode.random.nextInt(3) > 0 ? old(episode, id) : empty(episode, id);
   }
 
-  private static List<String> damage(Episode episode, List<String> ids, Damage damage)
-      throws IOException {
+  static List<String> damage(Episode episode, List<String> ids, Damage damage) throws IOException {
     List<String> details = new ArrayList<>();
     for (String id : ids) {
       boolean rebooted = episode.random.nextBoolean();

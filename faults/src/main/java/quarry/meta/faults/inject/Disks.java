@@ -1,5 +1,6 @@
 package quarry.meta.faults.inject;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -10,7 +11,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -24,9 +28,14 @@ import quarry.meta.storage.StorageOptions;
 final class Disks implements AutoCloseable {
   private static final String VOLUME_SIZE = "size=256m";
   private static final String BALLAST = "ballast";
+  private static final int OLD_DISKS = 3;
 
   private final Path dir;
   private final List<String> mounted = new ArrayList<>();
+  private final Map<String, byte[]> leftMarks = new HashMap<>();
+
+  /** By node, the names of its copies, oldest first. */
+  private final Map<String, List<String>> oldDisks = new HashMap<>();
 
   Disks(Path dir) {
     this.dir = dir;
@@ -55,14 +64,59 @@ final class Disks implements AutoCloseable {
     }
   }
 
-  void keepCopy(String id) throws IOException {
-    Disk.deleteTree(copy(id));
-    run("cp", "-a", data(id).toString(), copy(id).toString());
+  /** Replaces the copy of a name, which has a node's data folder and its configuration. */
+  void copy(String id, String name) throws IOException {
+    Path copy = copyAt(id, name);
+    Disk.deleteTree(copy);
+    run(
+        "cp",
+        "-a",
+        data(id).toString(),
+        config(id).toString(),
+        Files.createDirectories(copy) + "/");
   }
 
-  void restoreCopy(String id) throws IOException {
+  /** Puts back the data folder of a copy. */
+  void restore(String id, String name) throws IOException {
     empty(id);
-    run("cp", "-a", copy(id) + "/.", data(id).toString());
+    run("cp", "-a", copyAt(id, name).resolve("data") + "/.", data(id).toString());
+  }
+
+  /** Keeps one more old disk to go back to, in place of an earlier one. */
+  void keepOldDisk(String id, RandomGenerator random) throws IOException {
+    List<String> names = oldDisks.computeIfAbsent(id, _ -> new ArrayList<>());
+    String name = "old-" + Math.min(names.size(), random.nextInt(OLD_DISKS));
+    Disk.deleteTree(copyAt(id, name));
+    Path copy = Files.createDirectories(copyAt(id, name));
+    Files.copy(config(id), copy.resolve("node.json"));
+    // The node may be running. Then files vanish meanwhile, and the copy is torn, as real ones are.
+    new ProcessBuilder("cp", "-a", data(id).toString(), copy + "/")
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .onExit()
+        .join();
+    names.remove(name);
+    names.add(name);
+  }
+
+  /** Puts back an old disk, most often the newest and at times with its configuration. */
+  String restoreOldDisk(String id, RandomGenerator random) throws IOException {
+    List<String> names = Objects.requireNonNull(oldDisks.get(id));
+    String name = random.nextBoolean() ? names.getLast() : names.get(random.nextInt(names.size()));
+    restore(id, name);
+    if (random.nextInt(3) > 0) {
+      return name;
+    }
+    Files.copy(copyAt(id, name).resolve("node.json"), config(id), REPLACE_EXISTING);
+    return name + " with node.json";
+  }
+
+  /** Misspells the data folder in a node's configuration, or corrects it. */
+  void mistype(String id, boolean wrong) throws IOException {
+    Disk.deleteTree(dir.resolve(id).resolve("dtaa"));
+    String text = Files.readString(config(id));
+    Files.writeString(
+        config(id), text.replaceFirst("\"(data|dtaa)\"", wrong ? "\"dtaa\"" : "\"data\""));
   }
 
   /** Flips a bit of one file, and says where. */
@@ -114,8 +168,22 @@ final class Disks implements AutoCloseable {
 
   /** What a restart of the machine does to a voter's start mark. */
   static void forgetMark(String clusterId, String id) throws IOException {
-    Files.deleteIfExists(
-        StorageOptions.defaultMarkFolder().resolve(StorageOptions.markName(clusterId, id)));
+    Files.deleteIfExists(mark(clusterId, id));
+  }
+
+  /** What a move to another machine does to it. One that has just been restarted may have none. */
+  void leaveMark(String clusterId, String id) throws IOException {
+    Path mark = mark(clusterId, id);
+    leftMarks.put(id, Files.exists(mark) ? Files.readAllBytes(mark) : new byte[0]);
+    forgetMark(clusterId, id);
+  }
+
+  void returnToMark(String clusterId, String id) throws IOException {
+    Files.write(mark(clusterId, id), Objects.requireNonNull(leftMarks.remove(id)));
+  }
+
+  private static Path mark(String clusterId, String id) {
+    return StorageOptions.defaultMarkFolder().resolve(StorageOptions.markName(clusterId, id));
   }
 
   /** Unmounts, keeping the files for a post-mortem. */
@@ -124,9 +192,9 @@ final class Disks implements AutoCloseable {
     while (!mounted.isEmpty()) {
       String id = mounted.removeLast();
       free(id);
-      keepCopy(id);
+      copy(id, "last");
       run("umount", data(id).toString());
-      restoreCopy(id);
+      restore(id, "last");
     }
   }
 
@@ -171,8 +239,12 @@ final class Disks implements AutoCloseable {
     return dir.resolve(id).resolve("data");
   }
 
-  private Path copy(String id) {
-    return dir.resolve(id).resolve("old-data");
+  private Path config(String id) {
+    return dir.resolve(id).resolve("node.json");
+  }
+
+  private Path copyAt(String id, String name) {
+    return dir.resolve(id).resolve("copies").resolve(name);
   }
 
   private static void run(String... command) throws IOException {

@@ -11,8 +11,9 @@ import quarry.meta.faults.workload.Workload;
 import quarry.meta.protocol.wire.NodeStatus;
 
 /**
- * Chooses the victims of faults that overlap, starting from a whole cluster. No process gets two
- * faults at once, and no more than a minority of the voters get bad disks, as the promises assume.
+ * Chooses the victims of faults that overlap, starting from a whole cluster. No fault acts on a
+ * process that another holds down or paused, and no more than a minority of the voters get bad
+ * disks, as the promises assume.
  */
 final class Episode {
   final Rig rig;
@@ -20,14 +21,13 @@ final class Episode {
   final Recorder recorder;
   final RandomGenerator random;
   private final Set<String> taken = new HashSet<>();
-  private int badDisksLeft;
+  private final Set<String> spoiledVoters = new HashSet<>();
 
   Episode(Rig rig, Workload workload, Recorder recorder, RandomGenerator random) {
     this.workload = workload;
     this.rig = rig;
     this.recorder = recorder;
     this.random = random;
-    badDisksLeft = minority();
   }
 
   int minority() {
@@ -69,11 +69,23 @@ final class Episode {
   List<String> takeDisks(List<String> ids) {
     List<String> allowed = new ArrayList<>();
     for (String id : free(ids)) {
-      if (!rig.voters.contains(id) || badDisksLeft-- > 0) {
+      if (rig.voters.contains(id) && spoiledVoters.size() < minority()) {
+        spoiledVoters.add(id);
+      }
+      if (!rig.voters.contains(id) || isSpoiled(id)) {
         allowed.add(id);
       }
     }
     return take(allowed);
+  }
+
+  boolean isSpoiled(String id) {
+    return spoiledVoters.contains(id);
+  }
+
+  /** Lets other faults strike these processes while they recover. */
+  void release(List<String> ids) {
+    ids.forEach(taken::remove);
   }
 
   /** Frees the processes of faults that are over. Bad disks stay bad until the episode ends. */

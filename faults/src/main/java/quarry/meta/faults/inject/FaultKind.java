@@ -42,8 +42,12 @@ public enum FaultKind {
   FULL_DISK,
   CRASH_LOOP,
   AMNESIA,
+  MOVED_FOLDER,
+  WRONG_FOLDERS,
   TRANSFER,
   REPLACE_VOTER,
+  ABANDONED_REMOVAL,
+  REGROW,
   SECOND_LEDGERVIEW,
   CROWD;
 
@@ -91,9 +95,18 @@ public enum FaultKind {
       case FULL_DISK -> DiskFaults.full(on);
       case CRASH_LOOP -> DiskFaults.crashLoop(on);
       case AMNESIA -> DiskFaults.amnesia(on);
+      case MOVED_FOLDER -> FolderFaults.move(on);
+      case WRONG_FOLDERS -> FolderFaults.mistake(on);
+      case ABANDONED_REMOVAL -> MembershipFaults.abandonRemoval(on);
+      case REGROW -> MembershipFaults.regrow(on);
       case TRANSFER -> MembershipFaults.transfer(on);
       case REPLACE_VOTER -> MembershipFaults.replace(on);
     };
+  }
+
+  /** Whether it needs a whole cluster to itself. */
+  boolean isSolitary() {
+    return this == WRONG_FOLDERS || this == ABANDONED_REMOVAL || this == REGROW;
   }
 
   @Override

@@ -2,6 +2,7 @@ package quarry.meta.faults.inject;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +17,11 @@ import quarry.meta.protocol.wire.VoterStatus;
 /** What operators do, while other things go wrong. */
 final class MembershipFaults {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Shorter than a leader waits for its quorum. */
+  private static final Duration BRIEFLY = Duration.ofMillis(300);
+
+  private static final String ALONE = "alone";
 
   private MembershipFaults() {}
 
@@ -38,16 +44,85 @@ final class MembershipFaults {
         });
   }
 
+  /**
+   * A removal reaches only the disk of a leader, which dies. The voter that it names then alone
+   * remembers some writes, and is away when that leader returns.
+   */
+  static Injury abandonRemoval(Episode episode) throws IOException, InterruptedException {
+    Rig rig = episode.rig;
+    String leader = episode.leader();
+    List<String> followers = episode.shuffled(rig.voters);
+    followers.remove(leader);
+    List<String> holder = followers.subList(0, 1);
+    List<String> forgetful = episode.takeDisks(followers.subList(1, 1 + episode.minority()));
+    List<String> behind =
+        new ArrayList<>(followers.subList(1 + forgetful.size(), followers.size()));
+    behind.add(leader);
+    Injury cut = LinkFaults.split(episode, List.of(leader));
+    String address = rig.cluster.describe().node(leader).address();
+    String outcome =
+        attempt(
+            rig.client.at(address).withTimeout(BRIEFLY).admin(),
+            a -> a.removeVoter(holder.getFirst()));
+    ProcessFaults.killAtOnce(rig, behind);
+    cut.cure().apply();
+    long killedUs = episode.recorder.nowUs();
+    Patience.await(
+        episode.recorder,
+        () -> episode.recorder.servedSince(killedUs) ? List.of() : List.of("nobody took over"));
+    ProcessFaults.killAtOnce(rig, followers.subList(0, 1 + forgetful.size()));
+    List<String> details = DiskFaults.damage(episode, forgetful, DiskFaults::oldOrEmpty);
+    ProcessFaults.restart(rig, forgetful);
+    ProcessFaults.restart(rig, behind);
+    details.add(leader + " removing " + holder + " " + outcome);
+    return Injury.outage(details, () -> ProcessFaults.restart(rig, holder));
+  }
+
+  /**
+   * Shrinks the cluster to one voter and grows it back. That voter then returns to the disk that it
+   * had when it was alone, cut off with a listener, where it must serve nothing.
+   */
+  static Injury regrow(Episode episode) throws IOException, InterruptedException {
+    Rig rig = episode.rig;
+    List<String> founder = episode.takeDisks(List.of(episode.any(rig.voters)));
+    List<String> others = episode.shuffled(rig.voters);
+    others.removeAll(founder);
+    for (String id : others) {
+      expel(episode, id);
+    }
+    rig.process(founder.getFirst()).pause();
+    rig.disks.copy(founder.getFirst(), ALONE);
+    rig.process(founder.getFirst()).resume();
+    for (String id : others) {
+      rejoin(episode, id);
+    }
+    ProcessFaults.killAtOnce(rig, founder);
+    Disks.forgetMark(rig.clusterId, founder.getFirst());
+    rig.disks.restore(founder.getFirst(), ALONE);
+    Injury cut = LinkFaults.split(episode, List.of(founder.getFirst(), episode.any(rig.listeners)));
+    ProcessFaults.restart(rig, founder);
+    return cut;
+  }
+
+  private static boolean expel(Episode episode, String id)
+      throws IOException, InterruptedException {
+    return insist(episode, id, Optional::isEmpty, admin -> admin.removeVoter(id));
+  }
+
   private static void rejoin(Episode episode, String id) throws IOException, InterruptedException {
     Rig rig = episode.rig;
-    if (!insist(episode, id, Optional::isEmpty, admin -> admin.removeVoter(id))) {
+    if (!expel(episode, id)) {
       return;
     }
     rig.process(id).kill();
     rig.disks.empty(id);
     Disks.forgetMark(rig.clusterId, id);
     rig.process(id).restart();
-    String address = Objects.requireNonNull(rig.advertised.get(id));
+    admit(episode, id);
+  }
+
+  private static void admit(Episode episode, String id) throws IOException, InterruptedException {
+    String address = Objects.requireNonNull(episode.rig.advertised.get(id));
     insist(
         episode,
         id,
@@ -78,8 +153,12 @@ final class MembershipFaults {
   }
 
   private static String attempt(Episode episode, Consumer<ClusterAdmin> change) {
+    return attempt(episode.rig.client.withTimeout(TIMEOUT).admin(), change);
+  }
+
+  private static String attempt(ClusterAdmin admin, Consumer<ClusterAdmin> change) {
     try {
-      change.accept(episode.rig.client.withTimeout(TIMEOUT).admin());
+      change.accept(admin);
       return "done";
     } catch (QuarryException e) {
       return e.code() + ": " + e.getMessage();

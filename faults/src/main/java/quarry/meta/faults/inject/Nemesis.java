@@ -16,8 +16,8 @@ import quarry.meta.faults.workload.Patience;
 import quarry.meta.faults.workload.Workload;
 
 /**
- * Inflicts faults in episodes: one alone or several overlapping, perhaps another during recovery,
- * and then a wait until the cluster is whole. The seed fixes the choices, but not the timing.
+ * Inflicts faults in episodes: one alone or several overlapping, perhaps more during recovery, and
+ * then a wait until the cluster is whole. The seed fixes the choices, but not the timing.
  */
 public final class Nemesis {
   /** From within an election timeout to well past the lag limit and the log's retention. */
@@ -66,10 +66,17 @@ public final class Nemesis {
     long end = System.nanoTime() + duration.toNanos();
     while (System.nanoTime() - end < 0 || count < minFaults) {
       Episode episode = new Episode(rig, workload, recorder, random.split());
-      if (random.nextBoolean()) {
+      for (String id : rig.nodes()) {
+        rig.disks.keepOldDisk(id, random);
+      }
+      if (peek().isSolitary() || random.nextBoolean()) {
         alone(episode);
       } else {
         overlapping(episode);
+        while (random.nextInt(3) == 0 && !peek().isSolitary()) {
+          episode.releaseAll();
+          overlapping(episode);
+        }
       }
       if (random.nextInt(3) == 0) {
         aftershock(episode);
@@ -94,7 +101,7 @@ public final class Nemesis {
 
   private void overlapping(Episode episode) throws IOException, InterruptedException {
     List<Active> faults = new ArrayList<>();
-    for (int left = random.nextInt(2, MAX_OVERLAP + 1); left > 0; left--) {
+    for (int left = random.nextInt(2, MAX_OVERLAP + 1); left > 0 && !peek().isSolitary(); left--) {
       faults.add(inflict(draw(), episode));
       Thread.sleep(random.nextInt(LONGEST_STAGGER_MS));
     }
@@ -158,11 +165,16 @@ public final class Nemesis {
   }
 
   private FaultKind draw() {
+    peek();
+    return deck.removeLast();
+  }
+
+  private FaultKind peek() {
     if (deck.isEmpty()) {
       deck.addAll(kinds);
       Collections.shuffle(deck, random);
     }
-    return deck.removeLast();
+    return deck.getLast();
   }
 
   private void say(String news) {

@@ -87,13 +87,16 @@ final class ProcessFaults {
         });
   }
 
-  /** Brings back all but a minority of the voters that a fault has killed. */
+  /**
+   * Brings back all but a minority of the voters that a fault has killed. The arguments vouch for a
+   * disk, so a spoiled one does not get them.
+   */
   static Injury restartMajority(Episode episode, Injury killed, String... arguments)
       throws IOException {
     List<String> voters = episode.shuffled(killed.targets());
     List<String> away = voters.subList(0, Math.min(episode.minority(), voters.size()));
     for (String id : voters.subList(away.size(), voters.size())) {
-      episode.rig.process(id).restart(arguments);
+      episode.rig.process(id).restart(episode.isSpoiled(id) ? new String[0] : arguments);
     }
     return Injury.survivable(away, () -> restart(episode.rig, away));
   }
@@ -138,7 +141,7 @@ final class ProcessFaults {
   private static void keepSomeCopies(Episode episode, List<String> ids) throws IOException {
     for (String id : ids) {
       if (episode.rig.nodes().contains(id) && episode.random.nextInt(3) == 0) {
-        episode.rig.disks.keepCopy(id);
+        episode.rig.disks.keepOldDisk(id, episode.random);
       }
     }
   }

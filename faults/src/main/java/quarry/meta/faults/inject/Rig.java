@@ -93,12 +93,6 @@ public final class Rig implements AutoCloseable {
     listeners = cluster.describe().listeners().stream().map(ClusterFile.Node::id).toList();
     client = QuarryClient.builder(cluster.describe().addresses()).build();
     clusterId = client.clusterId();
-    // So that every node has an old disk to go back to.
-    for (String id : nodes()) {
-      process(id).pause();
-      disks.keepCopy(id);
-      process(id).resume();
-    }
   }
 
   private static NodeConfig.Tuning tuning(Shape shape, NodeConfig node) {
