@@ -20,6 +20,7 @@
     <module>client</module>
     <module>consensus</module>
     <module>namespace</module>
+    <module>listener-store</module>
     <module>requests</module>
     <module>storage</module>
     <module>security</module>

@@ -9,6 +9,11 @@ public interface StoreView extends AutoCloseable {
   /** Returns a cursor placed before the first row from {@code from} and below {@code to}. */
   Cursor cursor(byte[] from, byte[] to);
 
+  /** Whether the store asks for this lasting view to be closed, to free the disk that it holds. */
+  default boolean isExpired() {
+    return false;
+  }
+
   /** Called after every cursor has been closed. */
   @Override
   void close();

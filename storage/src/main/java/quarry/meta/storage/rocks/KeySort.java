@@ -1,6 +1,7 @@
 package quarry.meta.storage.rocks;
 
 import java.util.Arrays;
+import quarry.meta.namespace.store.buffer.RowArena;
 
 /**
  * Orders the distinct keys of a {@link RowArena}. Keys share long prefixes and lie far apart in

@@ -3,10 +3,12 @@ package quarry.meta.storage.rocks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.buffer.Chunks;
+import quarry.meta.namespace.store.buffer.KeyTable;
+import quarry.meta.namespace.store.buffer.RowArena;
 
 /**
  * Recent rows, with the versions that older views need. Adding one is an append and a probe of a
@@ -26,15 +28,12 @@ final class RowBuffer {
   /** A replica that lists from memory still opens a cursor now and then. */
   private static final int CURSORS_OF_A_LISTED_BUFFER = 16;
 
-  private static final long HASH_MASK = -1L << Integer.SIZE;
-
   private final RowArena arena;
   private final AtomicInteger users = new AtomicInteger(1);
   private final AtomicInteger cursors = new AtomicInteger();
   private final AtomicInteger scans = new AtomicInteger();
 
-  /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
-  private AtomicLongArray slots;
+  private KeyTable table;
 
   /** Addresses, oldest first. */
   private int[] keys;
@@ -46,7 +45,6 @@ final class RowBuffer {
 
   // For the group that is being added.
   private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
-  private final long[] homeSlots = new long[RowArena.FETCHED_TOGETHER];
 
   RowBuffer(Chunks chunks) {
     this(chunks, 0);
@@ -56,7 +54,7 @@ final class RowBuffer {
   RowBuffer(Chunks chunks, int expectedKeys) {
     arena = new RowArena(chunks);
     keys = new int[Math.max(MIN_KEYS, 2 * Integer.highestOneBit(expectedKeys))];
-    slots = new AtomicLongArray(2 * keys.length);
+    table = new KeyTable(arena, keys.length);
   }
 
   void add(List<Row> rows) {
@@ -93,15 +91,7 @@ final class RowBuffer {
     for (int i = 0; i < size; i++) {
       hashes[i] = RowKey.hash(rows.get(i).key(), rows.get(i).key().length);
     }
-    int mask = slots.length() - 1;
-    for (int i = 0; i < size; i++) {
-      homeSlots[i] = slots.getPlain(home(hashes[i]) & mask);
-    }
-    for (int i = 0; i < size; i++) {
-      if (homeSlots[i] != 0 && home(homeSlots[i]) == home(hashes[i])) {
-        arena.prefetch((int) homeSlots[i] - 1);
-      }
-    }
+    table.prefetch(hashes, size);
     for (int i = 0; i < size; i++) {
       arena.addVersion(findOrAdd(rows.get(i).key(), hashes[i]), rows.get(i).value());
     }
@@ -111,56 +101,24 @@ final class RowBuffer {
     if (count == keys.length) {
       grow();
     }
-    int address = find(slots, key, hash, arena.end());
+    int address = table.find(key, hash, arena.end());
     if (address == RowArena.NONE) {
       address = arena.addKey(key);
       keys[count++] = address;
-      insert(slots, (hash & HASH_MASK) | (address + 1));
+      table.insert(hash, address);
     }
     return address;
-  }
-
-  /** Returns the address of a key that was added below {@code end}, or {@link RowArena#NONE}. */
-  private int find(AtomicLongArray table, byte[] key, long hash, int end) {
-    int mask = table.length() - 1;
-    long slot;
-    for (int i = home(hash) & mask; (slot = table.getOpaque(i)) != 0; i = (i + 1) & mask) {
-      int address = (int) slot - 1;
-      if (home(slot) == home(hash) && address < end && arena.compare(address, key) == 0) {
-        return address;
-      }
-    }
-    return RowArena.NONE;
   }
 
   /** Snapshots keep the old arrays, which hold everything that they can see. */
   private void grow() {
     keys = Arrays.copyOf(keys, 2 * keys.length);
-    AtomicLongArray larger = new AtomicLongArray(2 * keys.length);
-    for (int i = 0; i < slots.length(); i++) {
-      if (slots.getPlain(i) != 0) {
-        insert(larger, slots.getPlain(i));
-      }
-    }
-    slots = larger;
-  }
-
-  private static void insert(AtomicLongArray table, long slot) {
-    int mask = table.length() - 1;
-    int i = home(slot) & mask;
-    while (table.getPlain(i) != 0) {
-      i = (i + 1) & mask;
-    }
-    table.setOpaque(i, slot);
-  }
-
-  private static int home(long hashOrSlot) {
-    return (int) (hashOrSlot >>> Integer.SIZE);
+    table = table.doubled();
   }
 
   /** The buffer at one moment. */
   final class Snapshot implements AutoCloseable {
-    private final AtomicLongArray table = slots;
+    private final KeyTable known = table;
     private final int[] added = keys;
     private final int addedCount = count;
     private final int end = arena.end();
@@ -171,7 +129,7 @@ final class RowBuffer {
      * @param hash the key's {@link RowKey#hash}
      */
     @Nullable Row get(byte[] key, long hash) {
-      int address = find(table, key, hash, end);
+      int address = known.find(key, hash, end);
       return address == RowArena.NONE
           ? null
           : new Row(key, arena.copy(arena.versionBelow(address, end)));

@@ -6,6 +6,7 @@ import java.util.AbstractList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.buffer.RowArena;
 
 /** A {@link RowBuffer}'s rows at one moment, deletes included, by their position in key order. */
 final class SortedRows {

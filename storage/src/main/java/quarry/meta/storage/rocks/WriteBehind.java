@@ -18,6 +18,7 @@ import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.namespace.store.buffer.Chunks;
 
 /**
  * Gathers writes in {@link RowBuffer}s, and hands them to RocksDB in sorted batches on a thread of

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.buffer.Chunks;
 
 class RowBufferTest {
   private static final byte[] LOWEST = {};

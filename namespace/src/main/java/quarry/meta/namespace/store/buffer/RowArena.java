@@ -1,4 +1,4 @@
-package quarry.meta.storage.rocks;
+package quarry.meta.namespace.store.buffer;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -7,20 +7,20 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a {@link RowBuffer}: keys, each with a chain of versions from the newest back. Both
- * are named by addresses, which rise in the order of writing. One thread adds; any thread reads
- * what was published to it.
+ * The bytes of a write buffer: keys, each with a chain of versions from the newest back. Both are
+ * named by addresses, which rise in the order of writing and are multiples of four. One thread
+ * adds; any thread reads what was published to it.
  *
  * <pre>
  * a key        its newest version, its length, its bytes
  * a version    the one before it or NONE, its length or DELETED, its bytes
  * </pre>
  */
-final class RowArena {
-  static final int NONE = -1;
+public final class RowArena {
+  public static final int NONE = -1;
 
   /** About as many loads as a processor can have waiting for memory. */
-  static final int FETCHED_TOGETHER = 32;
+  public static final int FETCHED_TOGETHER = 32;
 
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -45,26 +45,26 @@ final class RowArena {
   @SuppressWarnings("unused")
   private int touched;
 
-  RowArena(Chunks pool) {
+  public RowArena(Chunks pool) {
     this.pool = pool;
     this.offsetBits = pool.offsetBits;
     this.chunks = new byte[Integer.MAX_VALUE >>> offsetBits][];
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
-  int end() {
+  public int end() {
     return end;
   }
 
-  int addKey(byte[] key) {
+  public int addKey(byte[] key) {
     return append(NONE, key);
   }
 
   /** Adds a value, or a delete if it is null. */
-  void addVersion(int key, byte @Nullable [] value) {
+  public void addVersion(int key, byte @Nullable [] value) {
     int version = append(link(key), value);
     // A reader of an older view may follow the link at once. It is aligned, so it cannot tear.
     VarHandle.releaseFence();
@@ -72,7 +72,7 @@ final class RowArena {
   }
 
   /** Returns a key's newest version below an {@link #end}, or {@link #NONE}. */
-  int versionBelow(int key, int viewEnd) {
+  public int versionBelow(int key, int viewEnd) {
     int version = link(key);
     VarHandle.acquireFence();
     while (version >= viewEnd) {
@@ -81,8 +81,13 @@ final class RowArena {
     return version;
   }
 
+  /** Whether a version is a delete. */
+  public boolean isDelete(int version) {
+    return length(version) == DELETED;
+  }
+
   /** Starts to load a typical key or version into the processor's cache. */
-  void prefetch(int address) {
+  public void prefetch(int address) {
     byte[] chunk = chunk(address);
     int at = offset(address);
     int last = chunk.length - 1;
@@ -93,18 +98,18 @@ final class RowArena {
   }
 
   /** Returns a copy of a key or a version; null for a delete. */
-  byte @Nullable [] copy(int address) {
+  public byte @Nullable [] copy(int address) {
     int start = start(address);
     int length = length(address);
     return length == DELETED ? null : Arrays.copyOfRange(chunk(address), start, start + length);
   }
 
-  int compare(int key, byte[] other) {
+  public int compare(int key, byte[] other) {
     int start = start(key);
     return Arrays.compareUnsigned(chunk(key), start, start + length(key), other, 0, other.length);
   }
 
-  int compare(int key, int other) {
+  public int compare(int key, int other) {
     int start = start(key);
     int otherStart = start(other);
     return Arrays.compareUnsigned(
@@ -117,22 +122,22 @@ final class RowArena {
   }
 
   /** Returns the array that holds a key or a version. */
-  byte[] chunk(int address) {
+  public byte[] chunk(int address) {
     return chunks[address >>> offsetBits];
   }
 
   /** Returns where its bytes start in {@link #chunk}. */
-  int start(int address) {
+  public int start(int address) {
     return offset(address) + HEADER_BYTES;
   }
 
   /** Negative for a delete. */
-  int length(int address) {
+  public int length(int address) {
     return (int) INT.get(chunk(address), offset(address) + LENGTH);
   }
 
   /** Gives the memory back. Nobody may be reading. */
-  void free() {
+  public void free() {
     for (int i = 0; i < chunkCount; i++) {
       pool.giveBack(chunks[i]);
     }

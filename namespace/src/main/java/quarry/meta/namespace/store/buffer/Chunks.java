@@ -1,13 +1,13 @@
-package quarry.meta.storage.rocks;
+package quarry.meta.namespace.store.buffer;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Equal arrays that {@link RowBuffer}s use over and over, so that no collection has to copy recent
+ * Equal arrays that {@link RowArena}s use over and over, so that no collection has to copy recent
  * rows. It keeps as many as were ever in use at once. Any thread may take and give back.
  */
-final class Chunks {
+public final class Chunks {
   private static final int MIN_BYTES = 256 << 10;
   private static final int MAX_BYTES = 8 << 20;
 
@@ -23,7 +23,7 @@ final class Chunks {
   private final int chunkBytes;
   private final Deque<byte[]> idle = new ArrayDeque<>();
 
-  Chunks(long bufferBytes) {
+  public Chunks(long bufferBytes) {
     int wanted = Math.clamp(bufferBytes / CHUNKS_PER_BUFFER, MIN_BYTES, MAX_BYTES);
     offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(wanted - 1);
     chunkBytes = (1 << offsetBits) - HEADER_BYTES;

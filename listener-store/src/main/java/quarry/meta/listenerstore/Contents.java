@@ -1,0 +1,117 @@
+package quarry.meta.listenerstore;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import quarry.meta.listenerstore.buffer.WriteBuffer;
+import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.buffer.Chunks;
+
+/** What a store holds now: write buffers over a set of runs. Thread-safe, and never waits. */
+final class Contents {
+  private final StoreLimits limits;
+  private final LayerView.Context context;
+  private final Chunks chunks;
+
+  /** The newest first. All but that one are full, and wait to be flushed. */
+  private final Deque<WriteBuffer> buffers = new ArrayDeque<>();
+
+  private RunSet runs;
+  private volatile int fullBuffers;
+  private volatile long filledBytes;
+  private volatile long flushedBuffers;
+
+  Contents(RunSet runs, StoreLimits limits, LayerView.Context context) {
+    this.runs = runs;
+    this.limits = limits;
+    this.context = context;
+    this.chunks = new Chunks(limits.bufferBytes());
+    buffers.push(new WriteBuffer(chunks, 0));
+  }
+
+  /** Returns how many bytes the rows took. */
+  synchronized long add(List<Row> rows) {
+    long before = filledBytes;
+    buffers.getFirst().add(rows);
+    filledBytes = buffers.getFirst().bytes();
+    return filledBytes - before;
+  }
+
+  /** How full the newest buffer is: 1 or more when it should be ended. */
+  double fill() {
+    return (double) filledBytes / limits.bufferBytes();
+  }
+
+  int fullBuffers() {
+    return fullBuffers;
+  }
+
+  long flushedBuffers() {
+    return flushedBuffers;
+  }
+
+  /**
+   * Starts a new buffer. Every earlier write is durable at the {@link #flushedBuffers} returned.
+   */
+  synchronized long endBuffer() {
+    if (filledBytes > 0) {
+      buffers.push(new WriteBuffer(chunks, buffers.getFirst().keys()));
+      fullBuffers = buffers.size() - 1;
+      filledBytes = 0;
+    }
+    return flushedBuffers + fullBuffers;
+  }
+
+  synchronized LayerView view() {
+    return viewOf(buffers);
+  }
+
+  /** Returns a view of the full buffers over the runs. */
+  synchronized LayerView fullView() {
+    return viewOf(buffers.stream().skip(1).toList());
+  }
+
+  /** Returns a view of what a crash would keep. */
+  synchronized LayerView durableView() {
+    return viewOf(List.of());
+  }
+
+  synchronized boolean holds(WriteBuffer buffer) {
+    return buffers.contains(buffer);
+  }
+
+  /** The runs may be closed at any moment, unless the caller does the background work. */
+  synchronized RunSet runs() {
+    return runs;
+  }
+
+  /** Switches to runs that also hold the rows of the oldest few buffers. */
+  void advance(RunSet next, int flushed) {
+    RunSet old;
+    synchronized (this) {
+      old = runs;
+      runs = next;
+      for (int i = 0; i < flushed; i++) {
+        buffers.removeLast().release();
+      }
+      fullBuffers = buffers.size() - 1;
+      flushedBuffers = flushedBuffers + flushed;
+    }
+    old.release();
+  }
+
+  private LayerView viewOf(Collection<WriteBuffer> included) {
+    List<WriteBuffer.Snapshot> snapshots = new ArrayList<>(included.size());
+    for (WriteBuffer buffer : included) {
+      if (buffer.bytes() > 0) {
+        snapshots.add(buffer.snapshot());
+      }
+    }
+    return new LayerView(snapshots, runs.retain(), context);
+  }
+}

@@ -1,0 +1,169 @@
+package quarry.meta.listenerstore;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.merge.Cuts;
+import quarry.meta.listenerstore.merge.Merge;
+import quarry.meta.listenerstore.merge.MergePolicy;
+import quarry.meta.listenerstore.merge.Preload;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.LastingView;
+import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.read.WaitingPages;
+import quarry.meta.listenerstore.run.Layer;
+import quarry.meta.listenerstore.run.Level;
+import quarry.meta.listenerstore.run.MergedEntries;
+import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.listenerstore.run.StoreLimits;
+
+/**
+ * A store's background work, one job at a time and in small steps: flushes, merges, copies of write
+ * buffers for pins, deletions and preloading. One thread at a time calls it.
+ */
+final class Maintenance {
+  /** Makes use of a merge's runs. */
+  private interface Commit {
+    void accept(List<Run> written) throws IOException;
+  }
+
+  /** {@code reading} keeps the merge's inputs open. */
+  private record Job(Merge merge, LayerView reading, Commit commit) {}
+
+  private final Folder folder;
+  private final StoreLimits limits;
+  private final Contents contents;
+  private final RunFiles files;
+  private final LastingViews lasting;
+  private final Pages pages;
+  private final Preload preload;
+  private @Nullable Job job;
+
+  /** The runs of which the policy has nothing to merge. */
+  private @Nullable RunSet settled;
+
+  Maintenance(
+      Folder folder,
+      PagePool pool,
+      StoreLimits limits,
+      Contents contents,
+      RunFiles files,
+      LastingViews lasting) {
+    this.folder = folder;
+    this.limits = limits;
+    this.contents = contents;
+    this.files = files;
+    this.lasting = lasting;
+    this.pages = new WaitingPages(pool, new SparePages());
+    this.preload = new Preload(contents.runs(), pool);
+  }
+
+  /** Returns false if there was nothing to do. */
+  boolean step() throws IOException {
+    if (files.deleteUnused(preload::forget)) {
+      return true;
+    }
+    Job current = job;
+    if (current == null) {
+      job = plan();
+      return job != null;
+    }
+    if (!current.merge.step()) {
+      current.commit.accept(current.merge.written());
+      endJob();
+    }
+    return true;
+  }
+
+  /** Returns false if there was nothing to do. */
+  boolean preload() {
+    return preload.step();
+  }
+
+  /** Drops the job in hand, finished or not. */
+  void endJob() {
+    if (job != null) {
+      job.merge.close();
+      job.reading.close();
+      job = null;
+    }
+  }
+
+  private @Nullable Job plan() throws IOException {
+    LastingView pinned = lasting.holdingFlushedBuffer();
+    LayerView held = pinned == null ? null : pinned.acquire();
+    if (pinned != null && held != null) {
+      return copyBuffers(pinned, held);
+    }
+    RunSet runs = contents.runs();
+    boolean mayFlush = contents.fullBuffers() > 0;
+    if (!mayFlush && runs.equals(settled)) {
+      return null;
+    }
+    MergePolicy policy = new MergePolicy(runs.levels(), limits);
+    if (mayFlush && !policy.isFarBehind()) {
+      LayerView full = contents.fullView();
+      return mergeInto(policy.top(), full.buffers(), List.of(), full);
+    }
+    MergePolicy.Choice choice = policy.choose();
+    if (choice == null) {
+      settled = runs;
+      return null;
+    }
+    List<Run> sinking = List.of(choice.run());
+    return mergeInto(
+        choice.level() + 1, List.of(new Level(sinking)), sinking, contents.durableView());
+  }
+
+  /**
+   * Plans to merge the full buffers of {@code reading}, or one run of the level above, into a
+   * level.
+   */
+  private Job mergeInto(
+      int level, List<? extends Layer> sources, List<Run> sinking, LayerView reading)
+      throws IOException {
+    List<Level> levels = new ArrayList<>(reading.runs().levels());
+    Level target = levels.get(level);
+    Level touched = new Level(MergePolicy.touched(sources, target, pages));
+    long liveBytes = reading.runs().bytes();
+    lasting.limit(liveBytes, files.openBytes() - liveBytes, folder.freeBytes() - touched.bytes());
+
+    boolean toBase = level == RunSet.BASE;
+    Cuts cuts =
+        new Cuts(
+            target.replace(touched.runs(), List.of()).runs(),
+            toBase ? List.of() : levels.get(level + 1).runs(),
+            toBase ? limits.runBytes() : limits.runBytes() / 4);
+    List<Layer> layers = new ArrayList<>(sources);
+    layers.add(touched);
+    return new Job(
+        new Merge(new MergedEntries(layers, null, pages), cuts, toBase, files, limits),
+        reading,
+        written -> {
+          levels.set(level, target.replace(touched.runs(), written));
+          if (!sinking.isEmpty()) {
+            levels.set(level - 1, levels.get(level - 1).replace(sinking, List.of()));
+          }
+          Manifest.of(levels).write(folder, Manifest.NAME);
+          contents.advance(files.setOf(levels), reading.buffers().size());
+        });
+  }
+
+  /** Plans runs that no manifest will name, so that a pin need not keep write buffers. */
+  private Job copyBuffers(LastingView pinned, LayerView held) {
+    Cuts cuts = new Cuts(List.of(), List.of(), limits.runBytes());
+    return new Job(
+        new Merge(new MergedEntries(held.buffers(), null, pages), cuts, false, files, limits),
+        held,
+        written -> {
+          List<Level> levels = new ArrayList<>(held.runs().levels());
+          levels.addFirst(new Level(written));
+          pinned.moveTo(held.withOnly(files.setOf(levels)));
+        });
+  }
+}

@@ -1,0 +1,152 @@
+package quarry.meta.listenerstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.run.Failures;
+import quarry.meta.listenerstore.run.FileChecksum;
+import quarry.meta.listenerstore.run.Level;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.namespace.codec.ByteReader;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.MalformedException;
+
+/**
+ * Names the runs that make up a store. The rows that say where the replica stands are among them,
+ * so replacing this one file moves everything from one index to the next.
+ *
+ * <pre>
+ * "QRUN", version (1), whether it is complete (1), then for each level a count and its runs'
+ * summaries; the {@link FileChecksum} of all that (8)
+ * </pre>
+ *
+ * @param complete false only for a range that is still being written
+ */
+record Manifest(List<List<RunSummary>> levels, boolean complete) {
+  static final String NAME = "MANIFEST";
+
+  private static final String TEMPORARY = ".tmp";
+  private static final byte[] MAGIC = "QRUN".getBytes(UTF_8);
+
+  /** Covers the runs' layout too. */
+  private static final int VERSION = 1;
+
+  /** More than any run has, and few enough that its table can be allocated. */
+  private static final int MAX_PAGES = 1 << 20;
+
+  static Manifest of(List<Level> levels) {
+    return new Manifest(
+        levels.stream().map(level -> level.runs().stream().map(Run::summary).toList()).toList(),
+        true);
+  }
+
+  static Manifest ofBase(List<RunSummary> base, boolean complete) {
+    return new Manifest(List.of(List.of(), List.of(), List.copyOf(base)), complete);
+  }
+
+  static Manifest read(Folder folder, String name) throws IOException {
+    byte[] bytes = folder.read(name);
+    int length = bytes.length - Long.BYTES;
+    if (length < MAGIC.length
+        || !Keys.startsWith(bytes, length, MAGIC, MAGIC.length)
+        || ByteBuffer.wrap(bytes).getLong(length) != checksum(bytes, length)) {
+      throw Failures.damaged(name + " in " + folder + " fails its checksum");
+    }
+    try {
+      ByteReader in = new ByteReader(bytes, length);
+      in.skip(MAGIC.length);
+      in.expectFormat("the listener's store", VERSION);
+      boolean complete = in.u8() != 0;
+      return new Manifest(
+          Stream.generate(() -> readLevel(in)).limit(RunSet.LEVELS).toList(), complete);
+    } catch (MalformedException e) {
+      throw Failures.malformed(e);
+    }
+  }
+
+  Stream<RunSummary> runs() {
+    return levels.stream().flatMap(List::stream);
+  }
+
+  /** Returns every file of the store that it describes, itself last. */
+  List<FileInfo> files() {
+    byte[] bytes = encode();
+    FileInfo own = new FileInfo(NAME, bytes.length, checksum(bytes, bytes.length));
+    return Stream.concat(runs().map(FileInfo::of), Stream.of(own)).toList();
+  }
+
+  /** Durably replaces a file with this. The runs' contents must be durable already. */
+  void write(Folder folder, String name) throws IOException {
+    folder.write(name + TEMPORARY, encode());
+    // No crash may keep the new manifest and lose the name of one of its runs.
+    folder.sync();
+    folder.rename(name + TEMPORARY, name);
+    folder.sync();
+  }
+
+  /** Deletes what a crash has left in a folder that has this manifest. */
+  void deleteOthers(Folder folder) throws IOException {
+    // The process may have died between the manifest's rename and its sync.
+    folder.sync();
+    Set<String> kept = files().stream().map(FileInfo::name).collect(Collectors.toSet());
+    for (String name : folder.list()) {
+      boolean isOurs = name.endsWith(RunSummary.SUFFIX) || name.endsWith(TEMPORARY);
+      if (!kept.contains(name) && (isOurs || name.startsWith(RangeWriter.PROGRESS))) {
+        folder.delete(name);
+      }
+    }
+  }
+
+  private byte[] encode() {
+    ByteWriter out = new ByteWriter(256).raw(MAGIC).u8(VERSION).u8(complete ? 1 : 0);
+    for (List<RunSummary> level : levels) {
+      out.varint(level.size());
+      for (RunSummary run : level) {
+        out.fixed64(run.id()).fixed64(run.checksum());
+        out.varint(run.indexAt()).varint(run.filterAt()).varint(run.rootAt()).varint(run.pages());
+        out.varint(run.deletes()).varint(Integer.toUnsignedLong(run.weight()));
+      }
+    }
+    byte[] body = out.toArray();
+    ByteBuffer whole = ByteBuffer.allocate(body.length + Long.BYTES);
+    return whole.put(body).putLong(checksum(body, body.length)).array();
+  }
+
+  private static List<RunSummary> readLevel(ByteReader in) {
+    return Stream.generate(() -> readRun(in)).limit(in.count()).toList();
+  }
+
+  private static RunSummary readRun(ByteReader in) {
+    RunSummary run =
+        new RunSummary(
+            in.fixed64(),
+            in.fixed64(),
+            (int) in.varint(),
+            (int) in.varint(),
+            (int) in.varint(),
+            (int) in.varint(),
+            (int) in.varint(),
+            (int) in.varint());
+    if (run.indexAt() < 1
+        || run.filterAt() <= run.indexAt()
+        || run.rootAt() < run.filterAt()
+        || run.pages() <= run.rootAt()
+        || run.pages() > MAX_PAGES) {
+      throw new MalformedException("the parts of " + run.name() + " are out of order");
+    }
+    return run;
+  }
+
+  private static long checksum(byte[] bytes, int length) {
+    return new FileChecksum().update(bytes, length).value();
+  }
+}

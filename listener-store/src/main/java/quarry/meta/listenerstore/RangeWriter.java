@@ -1,0 +1,164 @@
+package quarry.meta.listenerstore;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Failures;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.listenerstore.run.RunWriter;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Row.Prior;
+import quarry.meta.namespace.store.StoreException;
+
+/**
+ * Turns ordered rows into the base of a new store. The key space is cut into numbered ranges, each
+ * with a writer of its own on any one thread. A writer records each run as it ends, so after a
+ * crash it goes on from there. Any method may throw {@link StoreException}.
+ */
+public final class RangeWriter implements AutoCloseable {
+  /** How the name of a range's own manifest begins. */
+  static final String PROGRESS = "range-";
+
+  private final Folder folder;
+  private final String name;
+  private final StoreLimits limits;
+  private final LongSupplier random;
+  private final List<RunSummary> runs = new ArrayList<>();
+  private byte @Nullable [] lastDurableKey;
+  private boolean finished;
+  private @Nullable RunWriter writer;
+
+  private RangeWriter(Folder folder, int range, StoreLimits limits, LongSupplier random) {
+    this.folder = folder;
+    this.name = PROGRESS + range;
+    this.limits = limits;
+    this.random = random;
+  }
+
+  /**
+   * Starts a range, or resumes it.
+   *
+   * @param random names the runs, so it must differ between nodes and between restarts
+   */
+  public static RangeWriter open(
+      Folder folder, int range, StoreLimits limits, LongSupplier random) {
+    RangeWriter writer = new RangeWriter(folder, range, limits, random);
+    try {
+      if (folder.list().contains(writer.name)) {
+        writer.resume();
+      }
+    } catch (IOException e) {
+      throw Failures.of("resume " + writer.name, e);
+    }
+    return writer;
+  }
+
+  /**
+   * Makes a store of the finished ranges 0 to {@code ranges - 1}, whose keys ascend with their
+   * numbers. It may be repeated after a crash.
+   */
+  public static void assemble(Folder folder, int ranges) {
+    try {
+      if (!RunStore.isStore(folder)) {
+        List<RunSummary> base = new ArrayList<>();
+        for (int range = 0; range < ranges; range++) {
+          Manifest progress = Manifest.read(folder, PROGRESS + range);
+          if (!progress.complete()) {
+            throw new IllegalStateException("range " + range + " is not finished");
+          }
+          progress.runs().forEach(base::add);
+        }
+        Manifest.ofBase(base, true).write(folder, Manifest.NAME);
+      }
+      Manifest.read(folder, Manifest.NAME).deleteOthers(folder);
+    } catch (IOException e) {
+      throw Failures.of("assemble " + folder, e);
+    }
+  }
+
+  /** Returns the last key that a crash would keep, or null if there is none. */
+  public byte @Nullable [] lastDurableKey() {
+    return lastDurableKey;
+  }
+
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Returns the runs that a crash would keep. */
+  public List<FileInfo> files() {
+    return runs.stream().map(FileInfo::of).toList();
+  }
+
+  /** Adds a row above all earlier ones. The arrays may be reused afterwards. */
+  public void add(byte[] key, int keyLength, byte[] value, int valueLength) {
+    try {
+      if (writer != null && writer.bytes() >= limits.runBytes()) {
+        endRun(false);
+      }
+      if (writer == null) {
+        if (finished
+            || (lastDurableKey != null
+                && !Keys.isBelow(lastDurableKey, Arrays.copyOf(key, keyLength)))) {
+          throw new IllegalArgumentException(name + " is past this key");
+        }
+        writer = new RunWriter(folder, random.getAsLong(), limits, false, null);
+      }
+      writer.add(key, keyLength, Prior.ABSENT, value, valueLength);
+    } catch (IOException e) {
+      throw Failures.of("write " + name, e);
+    }
+  }
+
+  /** Durably ends the range, which may be empty. */
+  public void finish() {
+    try {
+      endRun(true);
+    } catch (IOException e) {
+      throw Failures.of("finish " + name, e);
+    }
+  }
+
+  /** Drops the rows after {@link #lastDurableKey}. */
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.abandon();
+      writer = null;
+    }
+  }
+
+  private void endRun(boolean isLast) throws IOException {
+    byte[] lastKey = lastDurableKey;
+    List<RunSummary> all = new ArrayList<>(runs);
+    if (writer != null) {
+      all.add(writer.finish());
+      lastKey = writer.lastKey();
+      writer = null;
+    }
+    Manifest.ofBase(all, isLast).write(folder, name);
+    runs.addAll(all.subList(runs.size(), all.size()));
+    lastDurableKey = lastKey;
+    finished = isLast;
+  }
+
+  private void resume() throws IOException {
+    // The process may have died between the record's rename and its sync.
+    folder.sync();
+    Manifest progress = Manifest.read(folder, name);
+    progress.runs().forEach(runs::add);
+    finished = progress.complete();
+    if (!runs.isEmpty()) {
+      Run last = Run.open(folder, runs.getLast(), new PagePool.Table(0));
+      last.file().close();
+      lastDurableKey = Arrays.copyOf(last.end(), last.end().length - 1);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package quarry.meta.listenerstore;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.merge.Merge;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Level;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.listenerstore.run.RunWriter;
+import quarry.meta.listenerstore.run.StoreLimits;
+
+/**
+ * Opens and creates a store's runs, and deletes those that no view reads any more. Called by
+ * whoever does the store's background work, except where a method says otherwise.
+ */
+final class RunFiles implements Merge.Output {
+  private final Folder folder;
+  private final PagePool pool;
+  private final StoreLimits limits;
+  private final LongSupplier random;
+  private final Set<Run> open = new LinkedHashSet<>();
+  private final Queue<Run> unused = new ConcurrentLinkedQueue<>();
+  private final AtomicLong openBytes = new AtomicLong();
+  private final AtomicLong writtenBytes = new AtomicLong();
+
+  RunFiles(Folder folder, PagePool pool, StoreLimits limits, LongSupplier random) {
+    this.folder = folder;
+    this.pool = pool;
+    this.limits = limits;
+    this.random = random;
+  }
+
+  /** Opens every run that a manifest names. */
+  RunSet open(Manifest manifest) {
+    List<Level> levels = new ArrayList<>();
+    for (List<RunSummary> level : manifest.levels()) {
+      levels.add(
+          new Level(
+              level.stream().map(run -> keep(run, new PagePool.Table(run.pages()))).toList()));
+    }
+    return setOf(levels);
+  }
+
+  RunSet setOf(List<Level> levels) {
+    return new RunSet(levels, unused::add);
+  }
+
+  @Override
+  public RunWriter create(boolean filtered) throws IOException {
+    return new RunWriter(folder, random.getAsLong(), limits, filtered, pool);
+  }
+
+  @Override
+  public Run open(RunSummary summary, PagePool.Table table) {
+    writtenBytes.addAndGet(summary.bytes());
+    return keep(summary, table);
+  }
+
+  /** Deletes one unused run, after telling the caller of it. Returns false if there was none. */
+  boolean deleteUnused(Consumer<Run> before) throws IOException {
+    Run run = unused.poll();
+    if (run == null) {
+      return false;
+    }
+    before.accept(run);
+    close(run);
+    folder.delete(run.summary().name());
+    return true;
+  }
+
+  /** What the open runs take on disk, in use or not. Any thread. */
+  long openBytes() {
+    return openBytes.get();
+  }
+
+  /** Any thread. */
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
+  /** Deletes nothing. */
+  void closeAll() {
+    List.copyOf(open).forEach(this::close);
+  }
+
+  private Run keep(RunSummary summary, PagePool.Table table) {
+    Run run = Run.open(folder, summary, table);
+    open.add(run);
+    openBytes.addAndGet(summary.bytes());
+    return run;
+  }
+
+  private void close(Run run) {
+    open.remove(run);
+    openBytes.addAndGet(-run.summary().bytes());
+    pool.drop(run.table());
+    run.file().close();
+  }
+}

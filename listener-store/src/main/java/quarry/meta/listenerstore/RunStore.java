@@ -1,0 +1,318 @@
+package quarry.meta.listenerstore;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.read.WaitingPages;
+import quarry.meta.listenerstore.run.Failures;
+import quarry.meta.listenerstore.run.Level;
+import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.listenerstore.run.RunWriter;
+import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * An {@link OrderedStore} of sorted runs in one folder. It keeps no log, because the Raft log plays
+ * that part. Somebody should call {@link #maintain} in the background. If nobody keeps up, the
+ * writer does that work itself, so nothing here ever waits for another thread to start.
+ */
+public final class RunStore implements OrderedStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
+
+  /** Enough for the indexes that a scan passes through. */
+  private static final long READ_ONLY_POOL_BYTES = 1 << 20;
+
+  /** A writer that is ahead of the merges takes a step for this many bytes, or some 30 changes. */
+  private static final int BYTES_PER_STEP_WHEN_BEHIND = 4096;
+
+  /**
+   * How a store stands.
+   *
+   * @param liveBytes the runs that the manifest names
+   * @param deadBytes other runs: replaced ones that pins still read, and a merge's first outputs
+   * @param writtenBytes to runs, since it was opened
+   * @param changes rows written, since it was opened
+   */
+  public record Usage(long liveBytes, long deadBytes, long writtenBytes, long changes) {}
+
+  private final Folder folder;
+  private final RunFiles files;
+  private final Contents contents;
+  private final LastingViews lasting;
+  private final Maintenance maintenance;
+  private final boolean readOnly;
+
+  /** Held for each step of maintenance. Fair, so that a checkpoint gets its turn. */
+  private final ReentrantLock working = new ReentrantLock(true);
+
+  private final AtomicLong changes = new AtomicLong();
+  private volatile @Nullable StoreException failure;
+  private volatile boolean closed;
+
+  private RunStore(
+      Folder folder, PagePool pool, StoreLimits limits, LongSupplier random, boolean readOnly) {
+    this.folder = folder;
+    this.readOnly = readOnly;
+    this.files = new RunFiles(folder, pool, limits, random);
+    ThreadLocal<Pages> waiting =
+        ThreadLocal.withInitial(() -> new WaitingPages(pool, new SparePages()));
+    try {
+      Manifest manifest = Manifest.read(folder, Manifest.NAME);
+      LayerView.Context context = new LayerView.Context(waiting::get, limits.deadRows());
+      this.contents = new Contents(files.open(manifest), limits, context);
+      if (!readOnly) {
+        manifest.deleteOthers(folder);
+      }
+    } catch (IOException | RuntimeException e) {
+      files.closeAll();
+      throw asFailure("open " + folder, e);
+    }
+    this.lasting = new LastingViews(contents, limits);
+    this.maintenance = new Maintenance(folder, pool, limits, contents, files, lasting);
+  }
+
+  /** Durably makes an empty store in a folder that holds none. */
+  public static void create(Folder folder) {
+    RangeWriter.assemble(folder, 0);
+  }
+
+  public static boolean isStore(Folder folder) {
+    try {
+      return folder.list().contains(Manifest.NAME);
+    } catch (IOException e) {
+      throw Failures.of("list " + folder, e);
+    }
+  }
+
+  /**
+   * Opens a store or a checkpoint, reading the manifest and the root of each run.
+   *
+   * @param random names new runs, so it must differ between nodes and between restarts
+   */
+  public static RunStore open(
+      Folder folder, PagePool pool, StoreLimits limits, LongSupplier random) {
+    return new RunStore(folder, pool, limits, random, false);
+  }
+
+  /** Opens a store that nothing else has open. It changes no file, and takes little memory. */
+  public static RunStore openReadOnly(Folder folder) {
+    return new RunStore(
+        folder, new PagePool(READ_ONLY_POOL_BYTES), StoreLimits.DEFAULT, () -> 0, true);
+  }
+
+  /** Returns the files of a checkpoint or a closed store, the manifest last. Reads only that. */
+  public static List<FileInfo> describe(Folder folder) {
+    try {
+      return Manifest.read(folder, Manifest.NAME).files();
+    } catch (IOException e) {
+      throw Failures.of("describe " + folder, e);
+    }
+  }
+
+  @Override
+  public void write(List<Row> rows) {
+    checkWritable();
+    for (Row row : rows) {
+      RunWriter.checkSizes(row.key().length, row.value() == null ? 0 : row.value().length);
+    }
+    long added = contents.add(rows);
+    changes.addAndGet(rows.size());
+    // Slowing down early spares the writer a pause as long as a whole flush.
+    for (long left = added; left > 0 && isBehind(); left -= BYTES_PER_STEP_WHEN_BEHIND) {
+      maintain();
+    }
+    if (contents.fill() >= 1) {
+      while (isBehind()) {
+        maintain();
+      }
+      contents.endBuffer();
+    }
+  }
+
+  @Override
+  public StoreView view() {
+    return contents.view();
+  }
+
+  @Override
+  public @Nullable StoreView lastingView() {
+    StoreView view = lasting.open();
+    if (view == null) {
+      requestFlush();
+    }
+    return view;
+  }
+
+  @Override
+  public byte @Nullable [] getFlushed(byte[] key) {
+    checkHealthy();
+    try (LayerView durable = contents.durableView()) {
+      return durable.get(key);
+    }
+  }
+
+  /** Does nothing while a flush is due already, so a caller that still needs one must ask again. */
+  @Override
+  public void requestFlush() {
+    if (contents.fullBuffers() == 0) {
+      contents.endBuffer();
+    }
+  }
+
+  @Override
+  public List<byte[]> splits(int ranges) {
+    Level largest = Collections.max(contents.runs().levels(), Comparator.comparing(Level::bytes));
+    List<byte[]> keys =
+        largest.runs().stream()
+            .flatMap(run -> run.rootKeys().subList(0, run.rootKeys().size() - 1).stream())
+            .toList();
+    return IntStream.range(1, ranges)
+        .map(part -> (int) ((long) part * keys.size() / ranges))
+        .filter(position -> position > 0)
+        .distinct()
+        .mapToObj(keys::get)
+        .toList();
+  }
+
+  /**
+   * Takes one step of a flush, merge or deletion: a fraction of a millisecond, or a few syncs.
+   * Returns false if there was nothing to do. Any thread.
+   */
+  public boolean maintain() {
+    return work(maintenance::step);
+  }
+
+  /**
+   * As {@link #maintain}, for reading a newly opened store into the pool. It affects only speed.
+   */
+  public boolean preload() {
+    return work(maintenance::preload);
+  }
+
+  /** How soon {@link #maintain} must catch up: 0 with a whole buffer's time left, 1 with none. */
+  public double urgency() {
+    return isBehind() ? 1 : Math.min(1, contents.fill());
+  }
+
+  /** Makes every write so far durable, and does the work for that on this thread. Any thread. */
+  public void flush() {
+    checkWritable();
+    for (long wanted = contents.endBuffer(); contents.flushedBuffers() < wanted; ) {
+      maintain();
+      checkWritable();
+    }
+  }
+
+  /**
+   * Durably links the runs into an empty folder, which then opens as a store. It stands at the last
+   * flush. Returns its files, as {@link #describe} would. Any thread.
+   */
+  public List<FileInfo> checkpoint(Folder target) {
+    working.lock();
+    try {
+      checkHealthy();
+      Manifest manifest = Manifest.of(contents.runs().levels());
+      for (RunSummary run : manifest.runs().toList()) {
+        folder.link(run.name(), target);
+      }
+      manifest.write(target, Manifest.NAME);
+      return manifest.files();
+    } catch (IOException e) {
+      throw Failures.of("write a checkpoint", e);
+    } finally {
+      working.unlock();
+    }
+  }
+
+  /** Any thread. */
+  public Usage usage() {
+    long live = contents.runs().bytes();
+    return new Usage(
+        live, Math.max(0, files.openBytes() - live), files.writtenBytes(), changes.get());
+  }
+
+  /** Writes what it can. Rows that are lost to a failure are still in the log. */
+  @Override
+  public void close() {
+    working.lock();
+    try {
+      if (!closed && !readOnly && failure == null) {
+        flush();
+      }
+    } catch (StoreException e) {
+      LOG.warn("The newest rows were not flushed, and will be applied again: {}", e.getMessage());
+    } finally {
+      closed = true;
+      maintenance.endJob();
+      files.closeAll();
+      working.unlock();
+    }
+  }
+
+  private interface Step {
+    boolean take() throws IOException;
+  }
+
+  private boolean work(Step step) {
+    working.lock();
+    try {
+      if (closed || readOnly) {
+        return false;
+      }
+      checkHealthy();
+      return step.take();
+    } catch (IOException | RuntimeException e) {
+      StoreException stopped = asFailure("merge", e);
+      failure = stopped;
+      throw stopped;
+    } finally {
+      working.unlock();
+    }
+  }
+
+  private boolean isBehind() {
+    return contents.fullBuffers() >= StoreLimits.MAX_FULL_BUFFERS && !closed;
+  }
+
+  private void checkWritable() {
+    if (readOnly) {
+      throw new IllegalStateException("the store is open only for reading");
+    }
+    checkHealthy();
+  }
+
+  private void checkHealthy() {
+    StoreException earlier = failure;
+    if (earlier != null) {
+      throw new StoreException(String.valueOf(earlier.getMessage()), earlier.damaged(), earlier);
+    }
+    if (closed) {
+      throw new StoreException("the store is closed", false, null);
+    }
+  }
+
+  /** The store is only a copy, so anything that cannot be explained counts as damage. */
+  private static StoreException asFailure(String action, Exception cause) {
+    return switch (cause) {
+      case StoreException known -> known;
+      case IOException io -> Failures.of(action, io);
+      default -> Failures.malformed((RuntimeException) cause);
+    };
+  }
+}

@@ -1,0 +1,154 @@
+package quarry.meta.listenerstore.buffer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.run.Entries;
+import quarry.meta.listenerstore.run.Layer;
+import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.buffer.Chunks;
+import quarry.meta.namespace.store.buffer.KeyTable;
+import quarry.meta.namespace.store.buffer.RowArena;
+
+/**
+ * Recent changes, with the versions that older views need. One thread at a time adds and takes
+ * snapshots; any thread reads a snapshot.
+ */
+public final class WriteBuffer {
+  private static final int MIN_KEYS = 64;
+
+  private final RowArena arena;
+  private final KeyOrder order;
+  private final AtomicInteger users = new AtomicInteger(1);
+  private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
+  private KeyTable table;
+  private int keys;
+
+  /** Makes room for some keys at once, since growing holds up a write for milliseconds. */
+  public WriteBuffer(Chunks chunks, int expectedKeys) {
+    arena = new RowArena(chunks);
+    order = new KeyOrder(arena);
+    table = new KeyTable(arena, Math.max(MIN_KEYS, 2 * Integer.highestOneBit(expectedKeys)));
+  }
+
+  public void add(List<Row> rows) {
+    for (int from = 0; from < rows.size(); from += hashes.length) {
+      int count = Math.min(hashes.length, rows.size() - from);
+      for (int i = 0; i < count; i++) {
+        byte[] key = rows.get(from + i).key();
+        hashes[i] = RowKey.hash(key, key.length);
+      }
+      table.prefetch(hashes, count);
+      for (int i = 0; i < count; i++) {
+        add(rows.get(from + i), hashes[i]);
+      }
+    }
+  }
+
+  public long bytes() {
+    return arena.bytes();
+  }
+
+  public int keys() {
+    return keys;
+  }
+
+  /** Returns the changes as they are now. The caller must close it. */
+  public Snapshot snapshot() {
+    users.incrementAndGet();
+    return new Snapshot();
+  }
+
+  /** Frees the memory once every snapshot has been closed. Its maker calls this once. */
+  public void release() {
+    if (users.decrementAndGet() == 0) {
+      arena.free();
+    }
+  }
+
+  private void add(Row row, long hash) {
+    boolean isDelete = row.value() == null;
+    int address = table.find(row.key(), hash, arena.end());
+    if (address == RowArena.NONE) {
+      if (keys++ == table.capacity()) {
+        table = table.doubled();
+      }
+      address = arena.addKey(row.key());
+      arena.addVersion(address, row.value());
+      table.insert(hash, address);
+      order.add(row.key(), address, row.prior(), Entries.weight(isDelete, row.prior()));
+      return;
+    }
+    boolean wasDelete = arena.isDelete(arena.versionBelow(address, arena.end()));
+    arena.addVersion(address, row.value());
+    if (isDelete != wasDelete) {
+      order.reweigh(row.key(), address, isDelete ? -1 : 1);
+    }
+  }
+
+  /** The buffer at one moment. */
+  public final class Snapshot implements Layer, AutoCloseable {
+    private final KeyTable known = table;
+    private final int end = arena.end();
+    private final int changes = order.changeCount();
+    private final long bytes = arena.bytes();
+
+    public WriteBuffer buffer() {
+      return WriteBuffer.this;
+    }
+
+    public long bytes() {
+      return bytes;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+      int address = known.find(key, hash, end);
+      return address == RowArena.NONE
+          ? null
+          : Objects.requireNonNullElse(arena.copy(arena.versionBelow(address, end)), DELETED);
+    }
+
+    @Override
+    public Entries entries(byte @Nullable [] to, Pages pages) {
+      return new BufferEntries(arena, order, end, to);
+    }
+
+    @Override
+    public long weightBelow(byte[] key, Pages pages) {
+      return order.weightBelow(key, end, changes);
+    }
+
+    @Override
+    public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
+      int[] addresses = tier == TIERS - 1 ? order.firstKeysBetween(from, to) : new int[0];
+      return new AbstractList<>() {
+        @Override
+        public byte[] get(int position) {
+          return requireNonNull(arena.copy(addresses[position]));
+        }
+
+        @Override
+        public int size() {
+          return addresses.length;
+        }
+      };
+    }
+
+    @Override
+    public int extraCost() {
+      return order.changeCount() - changes;
+    }
+
+    @Override
+    public void close() {
+      release();
+    }
+  }
+}

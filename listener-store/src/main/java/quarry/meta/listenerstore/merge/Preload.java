@@ -1,0 +1,60 @@
+package quarry.meta.listenerstore.merge;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import quarry.meta.listenerstore.page.PageFormat;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunSet;
+
+/**
+ * Reads a newly opened store into the pool: every index and filter, and then the rows too if all of
+ * them fit. Long reads bring a page for a tenth of what a miss costs.
+ */
+public final class Preload {
+  private static final int STEP_PAGES = 256;
+
+  private record Part(Run run, int from, int to) {}
+
+  private final PagePool pool;
+  private final Deque<Part> parts = new ArrayDeque<>();
+  private byte[] buffer = {};
+
+  public Preload(RunSet runs, PagePool pool) {
+    this.pool = pool;
+    runs.runs()
+        .forEach(run -> parts.add(new Part(run, run.summary().indexAt(), run.summary().rootAt())));
+    if (runs.bytes() <= pool.capacityBytes()) {
+      runs.runs().forEach(run -> parts.add(new Part(run, 0, run.summary().indexAt())));
+    }
+  }
+
+  /** Returns false if there was nothing to do. */
+  public boolean step() {
+    Part part = pool.hasRoom() ? parts.poll() : null;
+    if (part == null) {
+      parts.clear();
+      buffer = new byte[0];
+      return false;
+    }
+    int count = Math.min(STEP_PAGES, part.to - part.from);
+    if (part.from + count < part.to) {
+      parts.addFirst(new Part(part.run, part.from + count, part.to));
+    }
+    if (buffer.length < count * PageFormat.SIZE) {
+      buffer = new byte[count * PageFormat.SIZE];
+    }
+    part.run.readPages(part.from, count, buffer);
+    pool.pagesRead().add(count);
+    for (int i = 0; i < count; i++) {
+      part.run.check(part.from + i, buffer, i * PageFormat.SIZE);
+      pool.put(part.run.table(), part.from + i, buffer, i * PageFormat.SIZE, false);
+    }
+    return true;
+  }
+
+  /** Must be called before a run is closed. */
+  public void forget(Run run) {
+    parts.removeIf(part -> part.run.equals(run));
+  }
+}

@@ -1,0 +1,111 @@
+package quarry.meta.listenerstore.read;
+
+import java.util.List;
+import quarry.meta.listenerstore.run.Failures;
+import quarry.meta.listenerstore.run.Layer;
+import quarry.meta.listenerstore.run.MergedEntries;
+import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Cursor;
+
+/** Walks the live rows of a stack of layers. */
+final class LayerCursor implements Cursor {
+  /** About how many times a search asks each layer for a weight. */
+  private static final int PROBES = 8;
+
+  private final List<Layer> layers;
+  private final byte[] from;
+  private final byte[] to;
+  private final Pages pages;
+  private final int deadRows;
+  private final MergedEntries merged;
+  private final Runnable onClose;
+  private boolean started;
+  private boolean closed;
+
+  LayerCursor(
+      List<Layer> layers, byte[] from, byte[] to, Pages pages, int deadRows, Runnable onClose) {
+    this.layers = layers;
+    this.from = from;
+    this.to = to;
+    this.pages = pages;
+    this.deadRows = deadRows;
+    this.onClose = onClose;
+    this.merged = new MergedEntries(layers, to, pages);
+  }
+
+  @Override
+  public boolean next() {
+    try {
+      return started ? settle(merged.next()) : seek(from);
+    } catch (IndexOutOfBoundsException e) {
+      throw Failures.malformed(e);
+    }
+  }
+
+  @Override
+  public boolean seek(byte[] target) {
+    started = true;
+    try {
+      return Keys.isBelow(target, to) && settle(merged.seek(target));
+    } catch (IndexOutOfBoundsException e) {
+      throw Failures.malformed(e);
+    }
+  }
+
+  @Override
+  public byte[] keyBuffer() {
+    return merged.entry().key;
+  }
+
+  @Override
+  public int keyLength() {
+    return merged.entry().keyLength;
+  }
+
+  @Override
+  public byte[] valueBuffer() {
+    return merged.entry().value;
+  }
+
+  @Override
+  public int valueLength() {
+    return merged.entry().valueLength;
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      merged.close();
+      onClose.run();
+    }
+  }
+
+  private boolean settle(boolean found) {
+    for (long dead = 1; found && !pages.isIncomplete() && merged.entry().isBelow(to); dead++) {
+      if (!merged.entry().isDelete) {
+        return merged.entry().loadValue();
+      }
+      if (dead % deadRows != 0 || dead < searchCost()) {
+        found = merged.next();
+      } else {
+        found = skipDeleted();
+        dead = 0;
+      }
+    }
+    return false;
+  }
+
+  private long searchCost() {
+    return PROBES * layers.stream().mapToLong(Layer::extraCost).sum();
+  }
+
+  private boolean skipDeleted() {
+    byte[] resume = LiveKeySearch.skipDeleted(layers, copyKey(), to, pages);
+    if (pages.isIncomplete() || !Keys.isBelow(resume, to)) {
+      return false;
+    }
+    return merged.entry().isBelow(resume) ? merged.seek(resume) : merged.next();
+  }
+}

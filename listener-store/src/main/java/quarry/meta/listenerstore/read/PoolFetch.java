@@ -1,0 +1,188 @@
+package quarry.meta.listenerstore.read;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.io.ReadQueue;
+import quarry.meta.listenerstore.page.Page;
+import quarry.meta.listenerstore.page.PageFormat;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Failures;
+import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.Fetch;
+import quarry.meta.namespace.store.StoreException;
+
+/** One read that never waits. It notes the pages that the pool lacks, and then has them read. */
+final class PoolFetch implements Fetch, Pages {
+  private static final int MAX_PAGES = ReadQueue.MAX_BYTES / PageFormat.SIZE;
+
+  /**
+   * Nothing is pinned in the pool, so a read could lose one page while it waits for the next, for
+   * ever. After this many waits it keeps its own copy of the pages that it has asked for.
+   */
+  private static final int WAITS_BEFORE_KEEPING = 8;
+
+  /** Far more than one step of a read needs: a search behind deletes takes about 200. */
+  private static final int MAX_KEPT_PAGES = 512;
+
+  /** How many of its last extents a read looks through to see whether it is walking a run. */
+  private static final int REMEMBERED_EXTENTS = 6;
+
+  private final PoolFetcher fetcher;
+  private final PagePool pool;
+  private final LayerView view;
+
+  /** What it has asked for lately, of which the last {@link #lacking} are yet to be loaded. */
+  private List<Extent> extents = List.of();
+
+  private int lacking;
+  private int waits;
+  private Map<Long, byte[]> kept = Map.of();
+
+  private int loading;
+  private @Nullable StoreException failure;
+  private @Nullable Consumer<@Nullable StoreException> done;
+
+  PoolFetch(PoolFetcher fetcher, LayerView view) {
+    this.fetcher = fetcher;
+    this.pool = fetcher.pool;
+    this.view = view;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return view.get(key, this);
+  }
+
+  @Override
+  public Cursor cursor(byte[] from, byte[] to) {
+    return view.cursor(from, to, this);
+  }
+
+  @Override
+  public boolean isIncomplete() {
+    return lacking > 0;
+  }
+
+  @Override
+  public void load(Consumer<@Nullable StoreException> then) {
+    done = then;
+    loading = lacking;
+    if (++waits >= WAITS_BEFORE_KEEPING && (kept.isEmpty() || kept.size() > MAX_KEPT_PAGES)) {
+      kept = new HashMap<>();
+    }
+    for (; lacking > 0; lacking--) {
+      Extent extent = extents.get(extents.size() - lacking);
+      long offset = (long) extent.first * PageFormat.SIZE;
+      fetcher.queue.add(extent.run.file(), offset, extent.count * PageFormat.SIZE, extent);
+      pool.pagesRead().add(extent.count);
+    }
+    while (extents.size() > REMEMBERED_EXTENTS) {
+      extents.removeFirst();
+    }
+  }
+
+  @Override
+  public boolean open(Run run, int number, Page into) {
+    return pool.open(run.table(), number, into) || readKept(run, number, 1, into);
+  }
+
+  @Override
+  public boolean read(Run run, int number, int count, Page into) {
+    return pool.read(run.table(), number, into, true) || readKept(run, number, count, into);
+  }
+
+  @Override
+  public SparePages spare() {
+    return fetcher.spare;
+  }
+
+  private boolean readKept(Run run, int number, int count, Page into) {
+    byte[] page = kept.isEmpty() ? null : kept.get(run.table().tag(number));
+    if (page == null) {
+      want(run, number, count);
+      return false;
+    }
+    System.arraycopy(page, 0, into.bytes, 0, page.length);
+    into.setWhole();
+    return true;
+  }
+
+  /**
+   * A read that goes on where an earlier extent ended is walking, so it asks for more each time.
+   */
+  private void want(Run run, int number, int needed) {
+    int wanted = needed;
+    for (Extent earlier : extents) {
+      if (earlier.run.equals(run) && earlier.first + earlier.count == number) {
+        wanted = Math.max(wanted, waits == 1 ? 1 : 4 * earlier.count);
+      }
+    }
+    int most = Math.min(Math.min(wanted, MAX_PAGES), run.summary().indexAt() - number);
+    int count = 1;
+    while (count < most && !pool.holds(run.table(), number + count)) {
+      count++;
+    }
+    if (extents.isEmpty()) {
+      extents = new ArrayList<>(2);
+    }
+    extents.add(new Extent(run, number, count));
+    lacking++;
+  }
+
+  /** Consecutive pages that one read of the disk brings. */
+  private final class Extent implements ReadQueue.Done {
+    final Run run;
+    final int first;
+    final int count;
+
+    Extent(Run run, int first, int count) {
+      this.run = run;
+      this.first = first;
+      this.count = count;
+    }
+
+    @Override
+    public void read(MemorySegment bytes) {
+      byte[] page = fetcher.spare.scratch.bytes;
+      try {
+        for (int i = 0; i < count; i++) {
+          MemorySegment.copy(
+              bytes, JAVA_BYTE, (long) i * PageFormat.SIZE, page, 0, PageFormat.SIZE);
+          run.check(first + i, page, 0);
+          pool.put(run.table(), first + i, page, 0, true);
+          if (waits >= WAITS_BEFORE_KEEPING) {
+            kept.put(run.table().tag(first + i), Arrays.copyOf(page, PageFormat.SIZE));
+          }
+        }
+      } catch (StoreException e) {
+        failure = e;
+      }
+      end();
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      failure = Failures.of("read " + run.summary().name(), cause);
+      end();
+    }
+
+    private void end() {
+      if (--loading == 0) {
+        requireNonNull(done).accept(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package quarry.meta.listenerstore.read;
+
+import quarry.meta.listenerstore.io.ReadQueue;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.namespace.store.Fetch;
+import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * Serves one event loop's reads from the pool, and fills the pool with the pages that they lack.
+ */
+public final class PoolFetcher implements Fetcher {
+  final PagePool pool;
+  final ReadQueue queue;
+  final SparePages spare = new SparePages();
+
+  public PoolFetcher(PagePool pool, ReadQueue queue) {
+    this.pool = pool;
+    this.queue = queue;
+  }
+
+  /** For an ordinary view of a store that uses this pool. */
+  @Override
+  public Fetch start(StoreView view) {
+    return new PoolFetch(this, (LayerView) view);
+  }
+
+  @Override
+  public void submit() {
+    queue.submit();
+  }
+}

@@ -1,0 +1,48 @@
+package quarry.meta.listenerstore.run;
+
+import java.util.Arrays;
+import quarry.meta.namespace.store.Row.Prior;
+
+/**
+ * Walks one layer's puts and deletes forwards. A move returns false at the end, or if it left the
+ * read incomplete. The fields describe the current entry.
+ */
+public abstract class Entries implements AutoCloseable {
+  static final byte[] NONE = {};
+
+  public byte[] key = NONE;
+  public int keyLength;
+  public boolean isDelete;
+
+  /** What the key is in the layers below. */
+  public Prior prior = Prior.UNKNOWN;
+
+  /** Set by {@link #loadValue}. */
+  public byte[] value = NONE;
+
+  public int valueLength;
+
+  /**
+   * Returns what an entry adds to the number of live keys. Over all layers, a key's weights add up
+   * to 1 if it is live and 0 if not; an unknown prior can only add more. So a range whose weights
+   * add up to 0 is empty.
+   */
+  public static int weight(boolean isDelete, Prior prior) {
+    return (isDelete ? 0 : 1) - (prior == Prior.PRESENT ? 1 : 0);
+  }
+
+  /** Moves to the first entry at or after a target, which is above any current key. */
+  public abstract boolean seek(byte[] target);
+
+  public abstract boolean next();
+
+  /** For a put. */
+  public abstract boolean loadValue();
+
+  @Override
+  public void close() {}
+
+  public final boolean isBelow(byte[] other) {
+    return Arrays.compareUnsigned(key, 0, keyLength, other, 0, other.length) < 0;
+  }
+}

@@ -1,0 +1,87 @@
+package quarry.meta.listenerstore.run;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Keys;
+
+/** Ascending runs that share no key range. Immutable. */
+public final class Level implements Layer {
+  public static final Level EMPTY = new Level(List.of());
+
+  private final List<Run> runs;
+  private final byte[][] ends;
+  private final long[] weightBefore;
+  private final long bytes;
+
+  public Level(List<Run> runs) {
+    this.runs = List.copyOf(runs);
+    this.ends = runs.stream().map(Run::end).toArray(byte[][]::new);
+    this.bytes = runs.stream().mapToLong(run -> run.summary().bytes()).sum();
+    this.weightBefore = new long[runs.size() + 1];
+    for (int i = 0; i < runs.size(); i++) {
+      weightBefore[i + 1] = weightBefore[i] + runs.get(i).summary().weight();
+      if (i > 0 && Keys.isBelow(runs.get(i).firstKey(), ends[i - 1])) {
+        throw Failures.damaged(runs.get(i).summary().name() + " overlaps the run before it");
+      }
+    }
+  }
+
+  public List<Run> runs() {
+    return runs;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public long weight() {
+    return weightBefore[runs.size()];
+  }
+
+  /** Returns the position of the first run that ends above a key; the number of runs if none. */
+  public int positionOf(byte[] key) {
+    return SortedKeys.countUpTo(ends, key);
+  }
+
+  /** Returns a level with some runs in the place of others. */
+  public Level replace(Collection<Run> removed, List<Run> added) {
+    Set<Run> gone = Set.copyOf(removed);
+    return new Level(
+        Stream.concat(runs.stream().filter(run -> !gone.contains(run)), added.stream())
+            .sorted(Comparator.comparing(Run::firstKey, Arrays::compareUnsigned))
+            .toList());
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+    int position = positionOf(key);
+    return position == ends.length ? null : runs.get(position).get(key, hash, pages);
+  }
+
+  @Override
+  public Entries entries(byte @Nullable [] to, Pages pages) {
+    return new LevelEntries(this, to, pages);
+  }
+
+  @Override
+  public long weightBelow(byte[] key, Pages pages) {
+    int position = positionOf(key);
+    return weightBefore[position]
+        + (position == ends.length ? 0 : runs.get(position).weightBelow(key, pages));
+  }
+
+  @Override
+  public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
+    int position = positionOf(from);
+    if (tier == 0 || position == ends.length) {
+      return SortedKeys.between(ends, from, to);
+    }
+    Run run = runs.get(position);
+    return tier == 1 ? run.rootLandmarks(from, to) : run.pageLandmarks(from, to, pages);
+  }
+}

@@ -1,0 +1,120 @@
+package quarry.meta.listenerstore.run;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.page.Page;
+import quarry.meta.namespace.codec.Keys;
+
+/** Walks a level, a page at a time. */
+final class LevelEntries extends Entries {
+  private final Level level;
+  private final byte @Nullable [] to;
+  private final Pages pages;
+  private final Page page;
+
+  /** Null until the first move. */
+  private @Nullable Run run;
+
+  private int position;
+  private int number;
+  private int row;
+  private byte[] overflow = NONE;
+
+  LevelEntries(Level level, byte @Nullable [] to, Pages pages) {
+    this.level = level;
+    this.to = to;
+    this.pages = pages;
+    this.page = pages.spare().take();
+    this.key = page.key;
+  }
+
+  @Override
+  public boolean seek(byte[] target) {
+    if (run != null) {
+      int found = page.searchAfter(row, target);
+      if (found < page.rows()) {
+        return moveTo(found);
+      }
+    }
+    int wanted = level.positionOf(target);
+    if (wanted == level.runs().size()
+        || !Keys.isBelow(level.runs().get(wanted).firstKey(), target)) {
+      return enterRun(wanted);
+    }
+    Run holder = level.runs().get(wanted);
+    long entry = holder.locate(target, pages);
+    if (entry == Run.NOWHERE) {
+      return false;
+    }
+    if (holder.equals(run) && (int) entry == number) {
+      return nextPage();
+    }
+    position = wanted;
+    if (!load(holder, (int) entry)) {
+      return false;
+    }
+    int found = page.search(target);
+    return found < page.rows() ? moveTo(found) : nextPage();
+  }
+
+  @Override
+  public boolean next() {
+    return row + 1 < page.rows() ? moveTo(row + 1) : nextPage();
+  }
+
+  @Override
+  public boolean loadValue() {
+    if (!page.overflows(row)) {
+      value = page.value;
+      valueLength = page.readValue(row);
+      return true;
+    }
+    Run current = requireNonNull(run);
+    valueLength = current.overflowLength(number, page);
+    overflow = overflow.length >= valueLength ? overflow : new byte[valueLength];
+    value = overflow;
+    return current.readOverflow(number, page.overflowOffset(), value, valueLength, pages);
+  }
+
+  @Override
+  public void close() {
+    pages.spare().giveBack(page);
+  }
+
+  private boolean nextPage() {
+    Run current = requireNonNull(run);
+    int next = number + 1 + page.overflowPages();
+    return next < current.summary().indexAt()
+        ? load(current, next) && moveTo(0)
+        : enterRun(position + 1);
+  }
+
+  private boolean enterRun(int wanted) {
+    if (wanted == level.runs().size()) {
+      return false;
+    }
+    position = wanted;
+    Run next = level.runs().get(wanted);
+    return (to == null || Keys.isBelow(next.firstKey(), to)) && load(next, 0) && moveTo(0);
+  }
+
+  private boolean load(Run holder, int pageNumber) {
+    run = holder;
+    number = pageNumber;
+    if (!pages.read(holder, pageNumber, 1, page)) {
+      return false;
+    }
+    page.openRows();
+    return true;
+  }
+
+  private boolean moveTo(int found) {
+    row = found;
+    page.readKey(found);
+    keyLength = page.keyLength;
+    isDelete = page.isDelete(found);
+    prior = page.prior(found);
+    return true;
+  }
+}

@@ -1,0 +1,50 @@
+package quarry.meta.listenerstore.run;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The levels at one moment, from the newest rows to the base. It keeps its runs open until its last
+ * user lets go. Any thread may.
+ */
+public final class RunSet {
+  public static final int LEVELS = 3;
+  public static final int BASE = LEVELS - 1;
+
+  private final List<Level> levels;
+  private final Consumer<Run> onUnused;
+  private final AtomicInteger users = new AtomicInteger(1);
+
+  /** The caller is its first user. {@code onUnused} is told of each run that no set holds. */
+  public RunSet(List<Level> levels, Consumer<Run> onUnused) {
+    this.levels = List.copyOf(levels);
+    this.onUnused = onUnused;
+    runs().forEach(Run::retain);
+  }
+
+  public List<Level> levels() {
+    return levels;
+  }
+
+  public Stream<Run> runs() {
+    return levels.stream().flatMap(level -> level.runs().stream());
+  }
+
+  public long bytes() {
+    return levels.stream().mapToLong(Level::bytes).sum();
+  }
+
+  /** For a caller that is, or is sure of, another user. */
+  public RunSet retain() {
+    users.incrementAndGet();
+    return this;
+  }
+
+  public void release() {
+    if (users.decrementAndGet() == 0) {
+      runs().filter(Run::release).forEach(onUnused);
+    }
+  }
+}

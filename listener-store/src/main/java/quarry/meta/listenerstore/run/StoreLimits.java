@@ -1,0 +1,47 @@
+package quarry.meta.listenerstore.run;
+
+/**
+ * The sizes of a store. Tests make them tiny, so that everything happens all the time.
+ *
+ * @param bufferBytes heap at which a write buffer is full. See {@link #MAX_FULL_BUFFERS}
+ * @param runBytes where a run of the base ends. Those above end at a quarter of that, since each is
+ *     merged with several of the base, and no flush can start meanwhile
+ * @param pageRows the most rows in a page
+ * @param deadRows how many deleted keys a cursor steps over before it searches for the next live
+ *     one
+ * @param spareBytes disk that must stay free beside a merge's output, or pins are expired
+ */
+public record StoreLimits(
+    long bufferBytes, long runBytes, int pageRows, int deadRows, long spareBytes) {
+  /** Beside the one being filled. With this many, the writer does the merging itself. */
+  public static final int MAX_FULL_BUFFERS = 2;
+
+  /** Larger buffers merge less, but a crash replays up to three, at about a second each. */
+  public static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  /**
+   * Pins that outlive their write buffers each get a copy on disk. New ones are refused while that
+   * work adds up to this many buffers, which is a few seconds' worth.
+   */
+  public static final int MAX_PINNED_BUFFERS = 16;
+
+  /**
+   * Pins may keep replaced runs of this many times the store's size, and {@link #spareBytes} more.
+   * One pin never needs more than the store's size when it was opened.
+   */
+  public static final double MAX_DEAD_SHARE = 1.25;
+
+  /** Two billion keys then take about 4,500 files. A search costs as much as 256 steps. */
+  public static final StoreLimits DEFAULT =
+      new StoreLimits(MAX_BUFFER_BYTES, 32 << 20, Integer.MAX_VALUE, 256, 1 << 30);
+
+  public StoreLimits {
+    if (bufferBytes < 1 || runBytes < 1 || pageRows < 1 || deadRows < 1 || spareBytes < 0) {
+      throw new IllegalArgumentException("a store's limits must be positive");
+    }
+  }
+
+  public StoreLimits withBufferBytes(long bytes) {
+    return new StoreLimits(bytes, runBytes, pageRows, deadRows, spareBytes);
+  }
+}

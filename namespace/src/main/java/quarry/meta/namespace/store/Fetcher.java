@@ -1,0 +1,10 @@
+package quarry.meta.namespace.store;
+
+/** One event loop's way to read a store without waiting for the disk. Called on that loop. */
+public interface Fetcher {
+  /** Starts one read of a view, which must stay open until the read has ended. */
+  Fetch start(StoreView view);
+
+  /** Sends every {@link Fetch#load} since the last call to the disk, together. */
+  void submit();
+}

@@ -1,0 +1,82 @@
+package quarry.meta.namespace.store.buffer;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Finds the keys of a {@link RowArena} by their hashes. One thread inserts, and any thread finds
+ * what was published to it.
+ */
+public final class KeyTable {
+  private static final long HASH_MASK = -1L << Integer.SIZE;
+
+  private final RowArena arena;
+
+  /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
+  private final AtomicLongArray slots;
+
+  private final long[] homeSlots = new long[RowArena.FETCHED_TOGETHER];
+
+  /** The capacity is in keys, and a power of two. */
+  public KeyTable(RowArena arena, int capacity) {
+    this.arena = arena;
+    this.slots = new AtomicLongArray(2 * capacity);
+  }
+
+  public int capacity() {
+    return slots.length() / 2;
+  }
+
+  /** Returns the address of a key that was added below {@code end}, or {@link RowArena#NONE}. */
+  public int find(byte[] key, long hash, int end) {
+    int mask = slots.length() - 1;
+    long slot;
+    for (int i = home(hash) & mask; (slot = slots.getOpaque(i)) != 0; i = (i + 1) & mask) {
+      int address = (int) slot - 1;
+      if (home(slot) == home(hash) && address < end && arena.compare(address, key) == 0) {
+        return address;
+      }
+    }
+    return RowArena.NONE;
+  }
+
+  public void insert(long hash, int address) {
+    insert((hash & HASH_MASK) | (address + 1));
+  }
+
+  /** Asks for a group's slots, and then its known keys, before it waits for any. For the writer. */
+  public void prefetch(long[] hashes, int count) {
+    int mask = slots.length() - 1;
+    for (int i = 0; i < count; i++) {
+      homeSlots[i] = slots.getPlain(home(hashes[i]) & mask);
+    }
+    for (int i = 0; i < count; i++) {
+      if (homeSlots[i] != 0 && home(homeSlots[i]) == home(hashes[i])) {
+        arena.prefetch((int) homeSlots[i] - 1);
+      }
+    }
+  }
+
+  /** Returns a copy with twice the capacity. */
+  public KeyTable doubled() {
+    KeyTable larger = new KeyTable(arena, 2 * capacity());
+    for (int i = 0; i < slots.length(); i++) {
+      if (slots.getPlain(i) != 0) {
+        larger.insert(slots.getPlain(i));
+      }
+    }
+    return larger;
+  }
+
+  private void insert(long slot) {
+    int mask = slots.length() - 1;
+    int i = home(slot) & mask;
+    while (slots.getPlain(i) != 0) {
+      i = (i + 1) & mask;
+    }
+    slots.setOpaque(i, slot);
+  }
+
+  private static int home(long hashOrSlot) {
+    return (int) (hashOrSlot >>> Integer.SIZE);
+  }
+}
