@@ -66,19 +66,19 @@ final class ReadTable {
           Way.JSON,
           words(
               "create-bucket delete-bucket put delete rename batch add-voter remove-voter"
-                  + " transfer-leader"),
+                  + " transfer-leader add-storage-class remove-storage-class reset-time"),
           Way.JAVA,
           words(
               "createBucket deleteBucket put delete rename renameIfAbsent batch admin async at"
                   + " withMaxStaleness withTimeout withoutRetries index cursor send"
                   + " Snapshot.index Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges"
-                  + " Snapshot.close"),
+                  + " Snapshot.close Snapshot.digest Snapshot.settings Snapshot.isLimited"),
           Way.S3,
           words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,
           words(
               "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
-                  + " credentials restore ledgerview"));
+                  + " credentials restore ledgerview storage-class reset-time"));
 
   final List<Row> rows = new ArrayList<>();
 
