@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Receipt;
 import quarry.meta.client.RenameOp;
@@ -25,22 +26,56 @@ final class MoveCommand extends ClientCommand {
       description = "Only if the object has this version.")
   private @Nullable Long ifVersion;
 
+  @Option(
+      names = {"-r", "--recursive"},
+      description =
+          "Move every key under a folder, in batches of 1,000. Only each batch is atomic.")
+  private boolean recursive;
+
   @Override
   int run(QuarryClient client) {
-    ObjectPath from = ObjectPath.object(source);
-    ObjectPath to = ObjectPath.object(target);
+    ObjectPath from = recursive ? ObjectPath.folder(source) : ObjectPath.object(source);
+    ObjectPath to = recursive ? ObjectPath.folder(target) : ObjectPath.object(target);
     if (!from.bucket().equals(to.bucket())) {
       throw new IllegalArgumentException(from + " and " + to + " must be in the same bucket");
+    }
+    if (recursive) {
+      moveFolder(client, from, to);
+      return ExitCode.OK;
     }
     // Taken literally, each move "into a folder" would overwrite the one before.
     if (to.key().endsWith("/") && !from.key().endsWith("/")) {
       throw new IllegalArgumentException(to + " ends in a slash; give the whole new key");
     }
-    RenameOp rename = RenameOp.of(from.key(), to.key());
-    rename = ifAbsent ? rename.ifAbsent() : rename;
+    RenameOp rename = rename(from.key(), to.key());
     rename = ifVersion == null ? rename : rename.ifVersion(ifVersion);
     Receipt receipt = client.rename(from.bucket(), rename);
     output.printReceipt("Moved " + from + " to " + to, receipt);
     return ExitCode.OK;
+  }
+
+  private void moveFolder(QuarryClient client, ObjectPath from, ObjectPath to) {
+    if (ifVersion != null) {
+      throw new IllegalArgumentException("--if-version is on one object, so not for --recursive");
+    }
+    if (to.key().startsWith(from.key())) {
+      throw new IllegalArgumentException(to + " lies within " + from);
+    }
+    if (from.key().startsWith(to.key())) {
+      // Moving a/b/ to a/ would take a/b/b/x to a/b/x, where it would be moved again.
+      String inner = from.key() + from.key().substring(to.key().length());
+      if (!client.list(ListQuery.of(from.bucket()).prefix(inner).maxKeys(1)).objects().isEmpty()) {
+        throw new IllegalArgumentException(
+            "The keys under %s would land in %s again; move them by way of another folder"
+                .formatted(new ObjectPath(from.bucket(), inner), from));
+      }
+    }
+    new FolderBatches(client, output, from, "Moved")
+        .run(key -> rename(key, to.key() + key.substring(from.key().length())));
+  }
+
+  private RenameOp rename(String key, String to) {
+    RenameOp rename = RenameOp.of(key, to);
+    return ifAbsent ? rename.ifAbsent() : rename;
   }
 }

@@ -16,6 +16,9 @@ final class ObjectJson {
             .put("storageClass", object.storageClass())
             .put("modifiedMs", object.modified().toEpochMilli())
             .put("version", object.version());
+    if (object.isPartial()) {
+      return json;
+    }
     if (!object.location().isEmpty()) {
       json.put("location", object.location().toByteArray());
     }

@@ -26,6 +26,14 @@ record ObjectPath(String bucket, String key) {
     return path;
   }
 
+  /** Reads {@code BUCKET} or {@code BUCKET/FOLDER}, adding a slash so that a does not match ab/. */
+  static ObjectPath folder(String text) {
+    ObjectPath path = prefix(text);
+    return path.key.isEmpty() || path.key.endsWith("/")
+        ? path
+        : new ObjectPath(path.bucket, path.key + "/");
+  }
+
   static String bucket(String text) {
     ObjectPath path = prefix(text);
     if (!path.key.isEmpty()) {

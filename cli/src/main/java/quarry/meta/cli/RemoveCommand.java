@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Receipt;
 
@@ -22,14 +23,41 @@ final class RemoveCommand extends ClientCommand {
       description = "Only if the key has this version.")
   private @Nullable Long ifVersion;
 
+  @Option(
+      names = {"-r", "--recursive"},
+      description =
+          "Remove every key under a folder, in batches of 1,000. Only each batch is atomic.")
+  private boolean recursive;
+
   @Override
   int run(QuarryClient client) {
+    boolean conditional = ifMatch != null || ifVersion != null;
+    if (recursive) {
+      if (conditional) {
+        throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
+      }
+      new FolderBatches(client, output, ObjectPath.folder(target), "Removed").run(DeleteOp::of);
+      return ExitCode.OK;
+    }
     ObjectPath path = ObjectPath.object(target);
+    if (!conditional && client.stat(path.bucket(), path.key()).object().isEmpty()) {
+      output.print(
+          () -> "Nothing to do: there is no object " + path + hint(client, path),
+          () -> Output.object().put("index", client.index()).put("removed", false));
+      return ExitCode.OK;
+    }
     DeleteOp delete = DeleteOp.of(path.key());
     delete = ifMatch == null ? delete : delete.ifMatch(ifMatch);
     delete = ifVersion == null ? delete : delete.ifVersion(ifVersion);
     Receipt receipt = client.delete(path.bucket(), delete);
     output.printReceipt("Removed " + path, receipt);
     return ExitCode.OK;
+  }
+
+  private String hint(QuarryClient client, ObjectPath path) {
+    ListQuery under = ListQuery.of(path.bucket()).prefix(ObjectPath.folder(target).key());
+    return client.list(under.maxKeys(1)).objects().isEmpty()
+        ? ""
+        : ". For the keys under it, add --recursive";
   }
 }

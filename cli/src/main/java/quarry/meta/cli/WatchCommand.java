@@ -12,6 +12,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 
@@ -103,8 +104,13 @@ final class WatchCommand extends ClientCommand {
     remaining--;
     ObjectPath path = new ObjectPath(change.getBucket(), change.getKey().toStringUtf8());
     String size = change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
+    String moved =
+        change.getMovedTo().isEmpty()
+            ? ""
+            : "  moved to " + Texts.escape(change.getMovedTo().toStringUtf8());
+    String by = change.getBy().isEmpty() ? "" : "  by " + Texts.escape(change.getBy());
     output.print(
-        () -> "%d  %-13s  %s%s".formatted(index, kind(change), path, size),
+        () -> "%d  %-13s  %s%s%s%s".formatted(index, kind(change), path, size, moved, by),
         () -> json(index, position, path, change));
   }
 
@@ -117,6 +123,12 @@ final class WatchCommand extends ClientCommand {
     ObjectNode json = json(index, position, kind(change)).put("bucket", path.bucket());
     if (change.getKind() == Change.Kind.OBJECT) {
       json.put("key", path.key());
+    }
+    if (!change.getMovedTo().isEmpty()) {
+      json.put("movedTo", change.getMovedTo().toStringUtf8());
+    }
+    if (!change.getBy().isEmpty()) {
+      json.put("by", change.getBy());
     }
     if (change.hasBefore()) {
       json.set("before", ObjectJson.of(new ObjectInfo(path.key(), change.getBefore())));

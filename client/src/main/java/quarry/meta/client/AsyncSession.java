@@ -1,5 +1,7 @@
 package quarry.meta.client;
 
+import static quarry.meta.client.WriteCalls.to;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,8 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import quarry.meta.protocol.wire.Batch;
-import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -24,10 +24,8 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
-import quarry.meta.protocol.wire.StatResult;
 import quarry.meta.protocol.wire.StatResults;
 import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.WriteResult;
 
 /**
  * The calls of a {@link Session}, without blocking. Thread-safe.
@@ -157,13 +155,18 @@ public final class AsyncSession {
 
   /** See {@link Session#batch}. */
   public CompletableFuture<Receipt> batch(String bucket, List<? extends Op> ops) {
-    Batch.Builder batch = Batch.newBuilder();
-    for (Op op : ops) {
-      BatchOp.Builder each = BatchOp.newBuilder();
-      batch.addOps(
-          op instanceof PutOp put ? each.setPut(put.wire) : each.setDelete(((DeleteOp) op).wire));
-    }
-    return write(to(bucket).setBatch(batch));
+    return write(WriteCalls.batch(bucket, ops));
+  }
+
+  /** See {@link Session#writeReturningPrevious}. */
+  public CompletableFuture<Displaced> writeReturningPrevious(String bucket, Op op) {
+    return returningPrevious(WriteCalls.single(bucket, op));
+  }
+
+  /** See {@link Session#batchReturningPrevious}. */
+  public CompletableFuture<Displaced> batchReturningPrevious(
+      String bucket, List<? extends Op> ops) {
+    return returningPrevious(WriteCalls.batch(bucket, ops));
   }
 
   /**
@@ -176,17 +179,13 @@ public final class AsyncSession {
   }
 
   private CompletableFuture<Receipt> write(Write.Builder write) {
-    return scope.call(scope.request().setWrite(write), (reply, from) -> receipt(reply));
+    return scope.call(scope.request().setWrite(write), (reply, from) -> WriteCalls.receipt(reply));
   }
 
-  private static Write.Builder to(String bucket) {
-    return Write.newBuilder().setBucket(bucket);
-  }
-
-  private static Receipt receipt(Reply reply) throws InvalidProtocolBufferException {
-    WriteResult result = WriteResult.parseFrom(reply.getBody());
-    return new Receipt(
-        reply.getIndex(), result.getVersion(), Instant.ofEpochMilli(result.getModifiedMs()));
+  private CompletableFuture<Displaced> returningPrevious(Write.Builder builder) {
+    Write write = builder.setReturnPrevious(true).build();
+    return scope.call(
+        scope.request().setWrite(write), (reply, from) -> WriteCalls.displaced(write, reply));
   }
 
   private static Optional<BucketInfo> bucket(Reply reply) throws InvalidProtocolBufferException {
@@ -206,15 +205,7 @@ public final class AsyncSession {
   private static Indexed<List<Optional<ObjectInfo>>> lookups(List<String> keys, Reply reply)
       throws InvalidProtocolBufferException {
     StatResults results = StatResults.parseFrom(reply.getBody());
-    List<Optional<ObjectInfo>> found = new ArrayList<>(keys.size());
-    for (int i = 0; i < keys.size(); i++) {
-      StatResult result = results.getResults(i);
-      found.add(
-          result.hasRecord()
-              ? Optional.of(new ObjectInfo(keys.get(i), result.getRecord()))
-              : Optional.empty());
-    }
-    return new Indexed<>(reply.getIndex(), Collections.unmodifiableList(found));
+    return new Indexed<>(reply.getIndex(), ObjectInfo.byKeys(keys, results.getResultsList()));
   }
 
   private static ListPage page(Reply reply) throws InvalidProtocolBufferException {

@@ -43,6 +43,11 @@ public final class ListQuery {
     return new ListQuery(wire.toBuilder().setContinuationToken(token));
   }
 
+  /** Lists whole records, as a stat gives them. A page then also ends at about 1 MiB. */
+  public ListQuery fullRecords() {
+    return new ListQuery(wire.toBuilder().setFullRecords(true));
+  }
+
   ListQuery pinned(long pinId) {
     return new ListQuery(wire.toBuilder().setPinId(pinId));
   }

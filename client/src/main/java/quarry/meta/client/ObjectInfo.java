@@ -2,23 +2,48 @@ package quarry.meta.client;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.StatResult;
 
 /**
- * An object's metadata. A listed object has no location, content type, user metadata or body; stat
- * it for those.
+ * An object's metadata. A plain listing leaves out the location, content type, user metadata and
+ * body, and asking a {@linkplain #isPartial partial} record for one of them throws.
  *
  * @param record the wire form, whose own key may be empty
  */
 public record ObjectInfo(String key, ObjectRecord record) {
+  static final String PARTIAL =
+      "The listing left out this object's location, content type, metadata or body;"
+          + " stat it, or list with fullRecords()";
+
   /** Wraps a record that carries its key, as those of a scan do. */
   public static ObjectInfo of(ObjectRecord record) {
     return new ObjectInfo(record.getKey().toStringUtf8(), record);
+  }
+
+  /** Pairs keys with the results that a reply has for them, in order. */
+  static List<Optional<ObjectInfo>> byKeys(List<String> keys, List<StatResult> results) {
+    List<Optional<ObjectInfo>> found = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      StatResult result = results.get(i);
+      found.add(
+          result.hasRecord()
+              ? Optional.of(new ObjectInfo(keys.get(i), result.getRecord()))
+              : Optional.empty());
+    }
+    return Collections.unmodifiableList(found);
+  }
+
+  /** Whether the object has a location, content type, user metadata or body that was left out. */
+  public boolean isPartial() {
+    return record.getPartial();
   }
 
   public long size() {
@@ -44,22 +69,29 @@ public record ObjectInfo(String key, ObjectRecord record) {
 
   /** Where Quarry's data layer keeps the bytes. */
   public ByteString location() {
-    return record.getLocation();
+    return whole().getLocation();
   }
 
   /** The media type, or empty if none was given. */
   public String contentType() {
-    return record.getContentType();
+    return whole().getContentType();
   }
 
   public Map<String, String> userMetadata() {
     Map<String, String> entries = new LinkedHashMap<>();
-    record.getUserMetadataList().forEach(entry -> entries.put(entry.getName(), entry.getValue()));
+    whole().getUserMetadataList().forEach(entry -> entries.put(entry.getName(), entry.getValue()));
     return Collections.unmodifiableMap(entries);
   }
 
   /** The object's data, if it is stored inline. */
   public Optional<ByteString> body() {
-    return record.hasBody() ? Optional.of(record.getBody()) : Optional.empty();
+    return whole().hasBody() ? Optional.of(record.getBody()) : Optional.empty();
+  }
+
+  private ObjectRecord whole() {
+    if (isPartial()) {
+      throw new IllegalStateException(PARTIAL);
+    }
+    return record;
   }
 }

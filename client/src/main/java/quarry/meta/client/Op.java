@@ -1,4 +1,4 @@
 package quarry.meta.client;
 
-/** A change to one key, on its own or in a batch. */
-public sealed interface Op permits PutOp, DeleteOp {}
+/** A change to one object, on its own or in a batch. */
+public sealed interface Op permits PutOp, DeleteOp, RenameOp {}

@@ -27,8 +27,15 @@ public final class PutOp implements Op {
             .build());
   }
 
-  /** Stores a record as a scan gave it. The service still sets its version and time. */
+  /**
+   * Stores a whole record. The service still sets its version and time.
+   *
+   * @throws IllegalArgumentException if it is {@linkplain ObjectInfo#isPartial partial}
+   */
   public static PutOp of(ObjectRecord record) {
+    if (record.getPartial()) {
+      throw new IllegalArgumentException(ObjectInfo.PARTIAL);
+    }
     return new PutOp(Put.newBuilder().setRecord(record));
   }
 

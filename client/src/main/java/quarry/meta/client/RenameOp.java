@@ -3,7 +3,7 @@ package quarry.meta.client;
 import quarry.meta.protocol.wire.Rename;
 
 /** Moves an object within its bucket, replacing the target. Immutable. */
-public final class RenameOp {
+public final class RenameOp implements Op {
   final Rename wire;
 
   private RenameOp(Rename.Builder wire) {

@@ -168,4 +168,14 @@ public sealed class Session permits QuarryClient {
   public Receipt batch(String bucket, List<? extends Op> ops) {
     return scope.await(() -> async.batch(bucket, ops));
   }
+
+  /** Puts, deletes or renames, and tells what that displaced, so that its data can be freed. */
+  public Displaced writeReturningPrevious(String bucket, Op op) {
+    return scope.await(() -> async.writeReturningPrevious(bucket, op));
+  }
+
+  /** As {@link #batch}, and tells what each operation displaced. */
+  public Displaced batchReturningPrevious(String bucket, List<? extends Op> ops) {
+    return scope.await(() -> async.batchReturningPrevious(bucket, ops));
+  }
 }

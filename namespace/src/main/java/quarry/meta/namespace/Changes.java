@@ -1,12 +1,14 @@
 package quarry.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -70,7 +72,17 @@ public final class Changes {
   private void writeEntry(long index, Payload payload) {
     out.varintField(ChangeEntry.INDEX_FIELD_NUMBER, index);
     out.varintField(ChangeEntry.TIME_MS_FIELD_NUMBER, payload.totals().timeMs());
-    for (Effect effect : payload.effects()) {
+    List<Effect> effects = payload.effects();
+    List<Annex.Author> authors = payload.annex().authors();
+    List<Integer> moves = payload.annex().moves();
+    byte[] by = {};
+    for (int i = 0, author = 0, move = 0; i < effects.size(); i++) {
+      Effect effect = effects.get(i);
+      if (author < authors.size() && authors.get(author).firstEffect() == i) {
+        by = authors.get(author++).name().getBytes(UTF_8);
+      }
+      boolean isMoved = move < moves.size() && moves.get(move) == i;
+      move += isMoved ? 1 : 0;
       if (!isVisible(effect)) {
         continue;
       }
@@ -79,6 +91,14 @@ public final class Changes {
         writeBucketChange(effect);
       } else {
         writeObjectChange(effect);
+      }
+      if (by.length > 0) {
+        out.bytesField(Change.BY_FIELD_NUMBER, by, 0, by.length);
+      }
+      if (isMoved) {
+        byte[] to = effects.get(i + 1).key().bytes();
+        int name = Keys.nameOffset(to, to.length);
+        out.bytesField(Change.MOVED_TO_FIELD_NUMBER, to, name, to.length - name);
       }
       out.endMessage(start);
     }

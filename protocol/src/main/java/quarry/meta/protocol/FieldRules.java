@@ -100,6 +100,10 @@ final class FieldRules {
 
   static void record(ObjectRecord record) throws InvalidRequest {
     key("key", record.getKey());
+    require(
+        !record.getPartial(),
+        "The record comes from a listing, which left out its location, content type, metadata or"
+            + " body; stat it, or list with fullRecords");
     require(record.getSize() >= 0, "size must be from 0 to 2^63 - 1");
     label("etag", record.getEtag(), Limits.ETAG_BYTES);
     label("storageClass", record.getStorageClass(), Limits.STORAGE_CLASS_BYTES);

@@ -42,6 +42,9 @@ public final class Limits {
   /** As in S3. */
   public static final int PAGE_KEYS = 1000;
 
+  /** A page of whole records ends with the first that begins past this. */
+  public static final int FULL_PAGE_BYTES = 1 << 20;
+
   public static final int PAGE_BUCKETS = 10_000;
 
   /** Holds a full batch of the largest records. */

@@ -31,10 +31,13 @@ final class WriteRules {
     if (!write.hasOpenSession() && !write.hasCloseSession()) {
       FieldRules.bucket(write.getBucket());
     }
+    require(
+        !write.getReturnPrevious() || !Writes.operations(write).isEmpty(),
+        "Only a put, delete, rename or batch can return the previous record");
     switch (write.getKindCase()) {
       case PUT -> put(write.getPut());
       case DELETE -> delete(write.getDelete());
-      case RENAME -> rename(known(write.getRename()));
+      case RENAME -> rename(write.getRename());
       case BATCH -> batch(known(write.getBatch()));
       case CREATE_BUCKET ->
           FieldRules.time(
@@ -46,7 +49,7 @@ final class WriteRules {
     }
   }
 
-  static ByteString put(Put put) throws InvalidRequest {
+  static void put(Put put) throws InvalidRequest {
     FieldRules.record(known(put).getRecord());
     require(!(put.getIfAbsent() && put.hasIfMatch()), "ifAbsent and ifMatch exclude each other");
     require(
@@ -56,18 +59,16 @@ final class WriteRules {
     if (put.getKeepModified()) {
       FieldRules.time("The modification time", put.getRecord().getModifiedMs());
     }
-    return put.getRecord().getKey();
   }
 
-  private static ByteString delete(Delete delete) throws InvalidRequest {
+  private static void delete(Delete delete) throws InvalidRequest {
     FieldRules.key("key", known(delete).getKey());
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
     version(delete.getIfVersion());
-    return delete.getKey();
   }
 
   private static void rename(Rename rename) throws InvalidRequest {
-    FieldRules.key("key", rename.getKey());
+    FieldRules.key("key", known(rename).getKey());
     FieldRules.key("to", rename.getTo());
     version(rename.getIfVersion());
   }
@@ -81,14 +82,22 @@ final class WriteRules {
     Set<ByteString> keys = new HashSet<>(2 * batch.getOpsCount());
     for (int i = 0; i < batch.getOpsCount(); i++) {
       try {
-        ByteString key = operation(batch.getOps(i));
-        if (!keys.add(key)) {
-          throw new InvalidRequest(
-              "the key " + Texts.quote(key.toStringUtf8()) + " is already in this batch");
+        BatchOp op = batch.getOps(i);
+        operation(op);
+        if (op.hasRename()) {
+          addDistinct(op.getRename().getKey(), keys);
         }
+        addDistinct(Writes.target(op), keys);
       } catch (InvalidRequest e) {
         throw e.within("ops[" + i + "]");
       }
+    }
+  }
+
+  private static void addDistinct(ByteString key, Set<ByteString> keys) throws InvalidRequest {
+    if (!keys.add(key)) {
+      throw new InvalidRequest(
+          "the key " + Texts.quote(key.toStringUtf8()) + " is already in this batch");
     }
   }
 
@@ -99,11 +108,12 @@ final class WriteRules {
     }
   }
 
-  private static ByteString operation(BatchOp op) throws InvalidRequest {
-    return switch (known(op).getOpCase()) {
+  private static void operation(BatchOp op) throws InvalidRequest {
+    switch (known(op).getOpCase()) {
       case PUT -> put(op.getPut());
       case DELETE -> delete(op.getDelete());
-      case OP_NOT_SET -> throw new InvalidRequest("neither a put nor a delete");
-    };
+      case RENAME -> rename(op.getRename());
+      case OP_NOT_SET -> throw new InvalidRequest("not a put, a delete or a rename");
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Log;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
@@ -68,6 +69,7 @@ public final class WritePath {
   private final Clock clock;
   private final WriteLimits limits;
   private final WriteInbox inbox;
+  private final DisplacedLookup displaced;
   private final AtomicLong unfinishedReads = new AtomicLong();
   private volatile boolean leading;
 
@@ -78,12 +80,13 @@ public final class WritePath {
   private long pauseEndNanos;
 
   public WritePath(
-      Supplier<Namespace> namespace, Threads threads, Clock clock, WriteLimits limits) {
+      Supplier<Namespace> namespace, Log log, Threads threads, Clock clock, WriteLimits limits) {
     this.namespace = namespace;
     this.threads = threads;
     this.clock = clock;
     this.limits = limits;
     this.inbox = new WriteInbox(() -> threads.decide(() -> {}));
+    this.displaced = new DisplacedLookup(log, threads);
     this.bulk = new BulkPace(clock.nanos());
     this.pauseEndNanos = clock.nanos();
   }
@@ -117,10 +120,12 @@ public final class WritePath {
 
   /** Starts a validated write. A NOT_LEADER reply has no body yet. */
   public void write(Request request, Consumer<Reply> done) {
-    if (leading) {
-      offer(new Attempt(request, done));
-    } else {
+    if (!leading) {
       done.accept(NOT_LEADER);
+    } else if (request.getWrite().getReturnPrevious()) {
+      offer(new Attempt(request, reply -> displaced.complete(request, reply, done)));
+    } else {
+      offer(new Attempt(request, done));
     }
   }
 

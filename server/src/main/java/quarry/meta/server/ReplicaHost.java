@@ -60,7 +60,10 @@ final class ReplicaHost {
       lifetime.keep(new WarmUp(state, this::fail));
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
-    writes = lifetime.keep(new WriteThreads(state, core, new SystemClock(), this::fail)).path();
+    writes =
+        lifetime
+            .keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail))
+            .path();
     if (sizing.isVoter()) {
       lifetime.keep(new Rehearsal(state, writes));
     }

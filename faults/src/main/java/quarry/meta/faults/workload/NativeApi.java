@@ -114,7 +114,7 @@ final class NativeApi implements Api {
         object.etag(),
         object.size(),
         object.storageClass(),
-        Base64.getEncoder().encodeToString(object.location().toByteArray()),
+        Base64.getEncoder().encodeToString(object.record().getLocation().toByteArray()),
         object.version());
   }
 

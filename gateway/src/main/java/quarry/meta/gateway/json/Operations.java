@@ -23,10 +23,10 @@ final class Operations {
   static {
     write("create-bucket", (in, out) -> out.setCreateBucket(CreateBucket.getDefaultInstance()));
     write("delete-bucket", (in, out) -> out.setDeleteBucket(DeleteBucket.getDefaultInstance()));
-    write("put", (in, out) -> out.setPut(WriteRequests.put(in)));
-    write("delete", (in, out) -> out.setDelete(WriteRequests.delete(in)));
-    write("rename", (in, out) -> out.setRename(WriteRequests.rename(in)));
-    write("batch", (in, out) -> out.setBatch(WriteRequests.batch(in)));
+    objectWrite("put", (in, out) -> out.setPut(WriteRequests.put(in)));
+    objectWrite("delete", (in, out) -> out.setDelete(WriteRequests.delete(in)));
+    objectWrite("rename", (in, out) -> out.setRename(WriteRequests.rename(in)));
+    objectWrite("batch", (in, out) -> out.setBatch(WriteRequests.batch(in)));
 
     read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));
     read("stat-many", (in, out) -> out.setStatMany(ReadRequests.statMany(in)));
@@ -89,6 +89,10 @@ final class Operations {
         name,
         (in, request) ->
             operation.accept(in, request.getWriteBuilder().setBucket(in.text("bucket"))));
+  }
+
+  private static void objectWrite(String name, BiConsumer<Fields, Write.Builder> operation) {
+    write(name, operation.andThen((in, out) -> out.setReturnPrevious(in.flag("returnPrevious"))));
   }
 
   private static void admin(String name, BiConsumer<Fields, Admin.Builder> operation) {

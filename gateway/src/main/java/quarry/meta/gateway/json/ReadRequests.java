@@ -36,7 +36,8 @@ final class ReadRequests {
             .setDelimiter(in.utf8OrEmpty("delimiter"))
             .setStartAfter(in.utf8OrEmpty("startAfter"))
             .setContinuationToken(in.textOrEmpty("continuationToken"))
-            .setPinId(pinOrZero(in));
+            .setPinId(pinOrZero(in))
+            .setFullRecords(in.flag("fullRecords"));
     if (in.has("maxKeys")) {
       list.setMaxKeys(in.boundOrZero("maxKeys"));
     }

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -22,6 +23,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.protocol.wire.StatResult;
 import quarry.meta.protocol.wire.StatResults;
+import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
 /** Writes one successful reply's fields into an open JSON object. */
@@ -39,29 +41,44 @@ final class ReplyWriter {
   void write(Request request, ByteString body) throws IOException {
     switch (request.getOperationCase()) {
       case STAT -> record("object", request.getStat().getKey(), ObjectRecord.parseFrom(body));
-      case STAT_MANY -> statMany(request.getStatMany().getKeysList(), StatResults.parseFrom(body));
+      case STAT_MANY ->
+          recordsOrNulls(
+              "objects",
+              request.getStatMany().getKeysList(),
+              StatResults.parseFrom(body).getResultsList());
       case LIST_OBJECTS -> page(ObjectPage.parseFrom(body));
       case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
       case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
       case READ_CHANGES -> changes(ChangePage.parseFrom(body));
-      case WRITE -> written(WriteResult.parseFrom(body));
+      case WRITE -> written(request.getWrite(), WriteResult.parseFrom(body));
       default -> {} // The index says it all.
     }
   }
 
-  private void written(WriteResult result) throws IOException {
+  private void written(Write write, WriteResult result) throws IOException {
     if (result.getVersion() != 0) {
       out.writeNumberField("version", result.getVersion());
       out.writeNumberField("modifiedMs", result.getModifiedMs());
     }
+    if (result.getPreviousGone()) {
+      out.writeBooleanField("previousGone", true);
+    } else if (write.getReturnPrevious()) {
+      List<ByteString> keys = Writes.operations(write).stream().map(Writes::target).toList();
+      if (write.hasBatch()) {
+        recordsOrNulls("previous", keys, result.getPreviousList());
+      } else if (result.getPrevious(0).hasRecord()) {
+        record("previous", keys.getFirst(), result.getPrevious(0).getRecord());
+      }
+    }
   }
 
-  private void statMany(List<ByteString> keys, StatResults results) throws IOException {
-    out.writeArrayFieldStart("objects");
+  private void recordsOrNulls(String name, List<ByteString> keys, List<StatResult> results)
+      throws IOException {
+    out.writeArrayFieldStart(name);
     for (int i = 0; i < keys.size(); i++) {
-      StatResult result = results.getResults(i);
+      StatResult result = results.get(i);
       if (result.hasRecord()) {
         record(keys.get(i), result.getRecord());
       } else {
@@ -134,6 +151,13 @@ final class ReplyWriter {
     if (change.getKind() == Change.Kind.OBJECT) {
       out.writeFieldName("key");
       text(change.getKey());
+    }
+    if (!change.getMovedTo().isEmpty()) {
+      out.writeFieldName("movedTo");
+      text(change.getMovedTo());
+    }
+    if (!change.getBy().isEmpty()) {
+      out.writeStringField("by", change.getBy());
     }
     if (change.hasBefore()) {
       record("before", change.getKey(), change.getBefore());

@@ -74,7 +74,8 @@ final class WriteRequests {
     return switch (in.text("op")) {
       case "put" -> BatchOp.newBuilder().setPut(put(in)).build();
       case "delete" -> BatchOp.newBuilder().setDelete(delete(in)).build();
-      default -> throw Fields.wrong(in.name("op"), "\"put\" or \"delete\"");
+      case "rename" -> BatchOp.newBuilder().setRename(rename(in)).build();
+      default -> throw Fields.wrong(in.name("op"), "\"put\", \"delete\" or \"rename\"");
     };
   }
 }

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param authors ascending by their first effects
  * @param moves ascending positions of the effects that delete a rename's source. The next effect
  *     writes its target
+ * @param spans of the writes whose retries must learn what they displaced
  */
-public record Annex(List<Setting> settings, List<Author> authors, List<Integer> moves) {
-  public static final Annex EMPTY = new Annex(List.of(), List.of(), List.of());
+public record Annex(
+    List<Setting> settings, List<Author> authors, List<Integer> moves, List<Span> spans) {
+  public static final Annex EMPTY = new Annex(List.of(), List.of(), List.of(), List.of());
 
   private static final int SETTINGS = 1;
   private static final int AUTHORS = 2;
   private static final int MOVES = 3;
+  private static final int SPANS = 4;
 
   /** A cluster-wide setting gets a value, or with null is removed. */
   public record Setting(String name, @Nullable ByteString value) {}
@@ -27,19 +30,32 @@ public record Annex(List<Setting> settings, List<Author> authors, List<Integer> 
   /** The credential that made the effects from this one up to the next author's; may be empty. */
   public record Author(int firstEffect, String name) {}
 
+  /** The effects of one write. */
+  public record Span(long session, long sequence, int firstEffect, int effects) {}
+
   boolean isEmpty() {
-    return settings.isEmpty() && authors.isEmpty() && moves.isEmpty();
+    return settings.isEmpty() && authors.isEmpty() && moves.isEmpty() && spans.isEmpty();
   }
 
   void write(ByteWriter out) {
     section(SETTINGS, settings, out, setting -> writeSetting(setting, out));
     section(AUTHORS, authors, out, author -> out.varint(author.firstEffect).text(author.name));
     section(MOVES, moves, out, move -> out.varint(move));
+    section(
+        SPANS,
+        spans,
+        out,
+        span ->
+            out.varint(span.session)
+                .varint(span.sequence)
+                .varint(span.firstEffect)
+                .varint(span.effects));
   }
 
   /** Reads to the end. */
   static Annex read(ByteReader in) {
-    Annex annex = new Annex(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Annex annex =
+        new Annex(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     while (in.remaining() > 0) {
       int tag = in.u8();
       for (int left = in.count(); left > 0; left--) {
@@ -47,6 +63,9 @@ public record Annex(List<Setting> settings, List<Author> authors, List<Integer> 
           case SETTINGS -> annex.settings.add(readSetting(in));
           case AUTHORS -> annex.authors.add(new Author((int) in.varint(), in.text()));
           case MOVES -> annex.moves.add((int) in.varint());
+          case SPANS ->
+              annex.spans.add(
+                  new Span(in.varint(), in.varint(), (int) in.varint(), (int) in.varint()));
           default -> throw new MalformedException("a log entry has the unknown section " + tag);
         }
       }

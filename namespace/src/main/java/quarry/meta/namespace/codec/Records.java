@@ -102,6 +102,9 @@ public final class Records {
       byte[] name = className(flags >>> CLASS_SHIFT, in);
       out.bytesField(ObjectRecord.STORAGE_CLASS_FIELD_NUMBER, name, 0, name.length);
     }
+    if (!full && (flags & (HAS_ATTRIBUTES | HAS_BODY)) != 0) {
+      out.varintTag(ObjectRecord.PARTIAL_FIELD_NUMBER).u8(1);
+    }
     if (full && (flags & HAS_ATTRIBUTES) != 0) {
       int size = in.count();
       out.raw(stored, in.skip(size), size);

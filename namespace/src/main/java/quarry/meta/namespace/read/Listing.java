@@ -60,14 +60,16 @@ final class Listing {
   }
 
   private void fill(Cursor cursor, ByteWriter out) {
+    boolean full = request.getFullRecords();
     boolean more = cursor.next();
     for (int count = 1; more; count++) {
       byte[] key = cursor.keyBuffer();
       int groupEnd = groupEnd(key, cursor.keyLength());
       int nameLength = (groupEnd < 0 ? cursor.keyLength() : groupEnd) - nameOffset;
-      ByteString last = count == maxKeys ? ByteString.copyFrom(key, nameOffset, nameLength) : null;
+      boolean isLast = count == maxKeys || (full && out.size() > Limits.FULL_PAGE_BYTES);
+      ByteString last = isLast ? ByteString.copyFrom(key, nameOffset, nameLength) : null;
       if (groupEnd < 0) {
-        writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, cursor, nameOffset, false, out);
+        writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
         more = cursor.next();
       } else {
         out.bytesField(ObjectPage.PREFIXES_FIELD_NUMBER, key, nameOffset, nameLength);

@@ -15,6 +15,7 @@ import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -44,10 +45,12 @@ public final class Attempt {
   private final Write.KindCase kind;
   private Consumer<Reply> done;
 
-  /** The bucket's key, then the objects' in the order that the request names them. */
+  final List<BatchOp> ops;
+
+  /** The bucket's key, then the objects' in the order of the operations; two for a rename. */
   final RowKey[] keys;
 
-  /** For each key that is put: its record, with no version or time yet. */
+  /** For each operation that is a put: its record, with no version or time yet. */
   private final byte[] @Nullable [] records;
 
   /** As {@link RowCache#get} returns them, until they are {@link #resolved}. */
@@ -80,8 +83,9 @@ public final class Attempt {
     this.done = done;
     this.bytes = request.getSerializedSize();
     this.kind = request.getWrite().getKindCase();
+    this.ops = Writes.operations(request.getWrite());
     this.keys = keysOf(request.getWrite());
-    this.records = recordsOf(request.getWrite(), keys.length);
+    this.records = encodeRecords();
     this.values = new byte[keys.length][];
     this.resolved = new boolean[keys.length];
   }
@@ -119,9 +123,9 @@ public final class Attempt {
     return kind;
   }
 
-  /** Returns the record to put at {@code keys[position]}. */
-  byte[] record(int position, long version, long modifiedMs) {
-    return Records.restamp(requireNonNull(records[position]), version, modifiedMs);
+  /** Returns the record that an operation puts. */
+  byte[] record(int op, long version, long modifiedMs) {
+    return Records.restamp(requireNonNull(records[op]), version, modifiedMs);
   }
 
   /** Returns what the store held for {@code keys[position]}. */
@@ -186,16 +190,12 @@ public final class Attempt {
     return resolved[0];
   }
 
-  private byte[] @Nullable [] recordsOf(Write write, int keyCount) {
-    byte[] @Nullable [] records = new byte[keyCount][];
-    if (write.hasPut()) {
-      records[1] = encode(write.getPut().getRecord());
+  private byte[] @Nullable [] encodeRecords() {
+    byte[] @Nullable [] encoded = new byte[ops.size()][];
+    for (int i = 0; i < encoded.length; i++) {
+      encoded[i] = ops.get(i).hasPut() ? encode(ops.get(i).getPut().getRecord()) : null;
     }
-    for (int i = 0; i < write.getBatch().getOpsCount(); i++) {
-      BatchOp op = write.getBatch().getOps(i);
-      records[1 + i] = op.hasPut() ? encode(op.getPut().getRecord()) : null;
-    }
-    return records;
+    return encoded;
   }
 
   private byte[] encode(ObjectRecord record) {
@@ -205,32 +205,19 @@ public final class Attempt {
     return Records.encode(record, 0, 0);
   }
 
-  private static RowKey[] keysOf(Write write) {
-    if (write.getKindCase() == Write.KindCase.KIND_NOT_SET
-        || write.hasOpenSession()
-        || write.hasCloseSession()) {
+  private RowKey[] keysOf(Write write) {
+    if (ops.isEmpty() && !write.hasCreateBucket() && !write.hasDeleteBucket()) {
       return new RowKey[0];
     }
-    List<ByteString> names = objectNames(write);
     ByteString bucket = write.getBucketBytes();
-    RowKey[] keys = new RowKey[1 + names.size()];
-    keys[0] = new RowKey(Keys.bucket(bucket));
-    for (int i = 0; i < names.size(); i++) {
-      keys[1 + i] = new RowKey(Keys.object(bucket, names.get(i)));
+    List<RowKey> named = new ArrayList<>(1 + ops.size());
+    named.add(new RowKey(Keys.bucket(bucket)));
+    for (BatchOp op : ops) {
+      if (op.hasRename()) {
+        named.add(new RowKey(Keys.object(bucket, op.getRename().getKey())));
+      }
+      named.add(new RowKey(Keys.object(bucket, Writes.target(op))));
     }
-    return keys;
-  }
-
-  private static List<ByteString> objectNames(Write write) {
-    return switch (write.getKindCase()) {
-      case PUT -> List.of(write.getPut().getRecord().getKey());
-      case DELETE -> List.of(write.getDelete().getKey());
-      case RENAME -> List.of(write.getRename().getKey(), write.getRename().getTo());
-      case BATCH ->
-          write.getBatch().getOpsList().stream()
-              .map(op -> op.hasPut() ? op.getPut().getRecord().getKey() : op.getDelete().getKey())
-              .toList();
-      case CREATE_BUCKET, DELETE_BUCKET, OPEN_SESSION, CLOSE_SESSION, KIND_NOT_SET -> List.of();
-    };
+    return named.toArray(new RowKey[named.size()]);
   }
 }

@@ -1,15 +1,20 @@
 package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import quarry.meta.namespace.codec.Annex;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.Answer;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteId;
 
 /** Settles each attempt of one epoch in turn: as a retry, as a refusal, or as a new write. */
 final class Decider {
@@ -76,7 +81,10 @@ final class Decider {
     Answer earlier =
         request.hasWriteId() ? sessions.screen(request.getWriteId(), request.getSender()) : null;
     if (earlier != null) {
-      return WriteReplies.of(attempt.kind(), earlier);
+      Draft.Result again = WriteReplies.of(attempt.kind(), earlier);
+      return request.getWrite().getReturnPrevious()
+          ? index -> Displaced.gone(again.at(index))
+          : again;
     }
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
       return TOO_LATE;
@@ -100,15 +108,25 @@ final class Decider {
   private Draft.Result decideNew(Attempt attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
     int firstEffect = draft.effects().size();
-    Outcome outcome = new Decision(attempt, pending, draft).decide();
+    Outcome outcome = new Decision(attempt, pending, draft, isSecondLevel).decide();
+    List<Effect> effects = draft.effects().subList(firstEffect, draft.effects().size());
     if (isSecondLevel) {
-      classes.onWritten(draft.effects().subList(firstEffect, draft.effects().size()), draft);
+      classes.onWritten(effects, draft);
     }
     Answer answer = new Answer(request.getWriteId().getSequence(), outcome, 0);
     if (request.hasWriteId()) {
       sessions.claim(request.getWriteId().getSession(), request.getSender(), draft, isSecondLevel);
       sessions.remember(request.getWriteId(), answer, draft);
     }
-    return WriteReplies.of(attempt.kind(), answer);
+    Draft.Result result = WriteReplies.of(attempt.kind(), answer);
+    if (!request.getWrite().getReturnPrevious() || outcome.error() != ErrorCode.OK) {
+      return result;
+    }
+    if (request.hasWriteId()) {
+      WriteId id = request.getWriteId();
+      draft.add(new Annex.Span(id.getSession(), id.getSequence(), firstEffect, effects.size()));
+    }
+    List<Effect> own = List.copyOf(effects);
+    return index -> Displaced.with(result.at(index), request.getWrite(), own);
   }
 }

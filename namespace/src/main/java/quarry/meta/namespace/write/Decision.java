@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
@@ -20,8 +22,10 @@ final class Decision {
   private final Attempt attempt;
   private final PendingRows pending;
   private final Draft draft;
+  private final boolean isSecondLevel;
 
-  Decision(Attempt attempt, PendingRows pending, Draft draft) {
+  Decision(Attempt attempt, PendingRows pending, Draft draft, boolean isSecondLevel) {
+    this.isSecondLevel = isSecondLevel;
     this.attempt = attempt;
     this.pending = pending;
     this.draft = draft;
@@ -37,10 +41,7 @@ final class Decision {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
     return switch (write.getKindCase()) {
-      case PUT -> put(write.getPut());
-      case DELETE -> delete(write.getDelete());
-      case RENAME -> rename(write.getRename());
-      case BATCH -> batch(write.getBatch().getOpsList());
+      case PUT, DELETE, RENAME, BATCH -> operate(write);
       case DELETE_BUCKET -> deleteBucket();
       case CREATE_BUCKET, OPEN_SESSION, CLOSE_SESSION, KIND_NOT_SET ->
           Outcome.refused(ErrorCode.INVALID_ARGUMENT);
@@ -64,60 +65,54 @@ final class Decision {
     return done(0, draft.timeMs());
   }
 
-  private Outcome put(Put put) {
-    ErrorCode error = check(FIRST_OBJECT, put);
-    if (error != ErrorCode.OK) {
-      return Outcome.refused(error);
-    }
-    long version = draft.nextSerial();
-    write(FIRST_OBJECT, put, version);
-    return done(version, modifiedMs(put));
-  }
-
-  private Outcome delete(Delete delete) {
-    ErrorCode error = check(FIRST_OBJECT, delete);
-    if (error != ErrorCode.OK) {
-      return Outcome.refused(error);
-    }
-    set(FIRST_OBJECT, null);
-    return done(draft.nextSerial(), draft.timeMs());
-  }
-
-  private Outcome rename(Rename rename) {
-    int target = FIRST_OBJECT + 1;
-    byte[] source = current(FIRST_OBJECT);
-    if (source == null) {
-      return Outcome.refused(ErrorCode.NO_SUCH_KEY);
-    }
-    if ((rename.getIfAbsent() && current(target) != null)
-        || (rename.hasIfVersion() && Records.version(source) != rename.getIfVersion())) {
-      return Outcome.refused(ErrorCode.PRECONDITION_FAILED);
-    }
-    long version = draft.nextSerial();
-    set(FIRST_OBJECT, null);
-    set(target, Records.restamp(source, version, draft.timeMs()));
-    return done(version, draft.timeMs());
-  }
-
-  private Outcome batch(List<BatchOp> ops) {
-    for (int i = 0; i < ops.size(); i++) {
-      BatchOp op = ops.get(i);
-      int position = FIRST_OBJECT + i;
-      ErrorCode error =
-          op.hasPut() ? check(position, op.getPut()) : check(position, op.getDelete());
+  private Outcome operate(Write write) {
+    List<BatchOp> ops = attempt.ops;
+    for (int i = 0, position = FIRST_OBJECT; i < ops.size(); position += keyCount(ops.get(i++))) {
+      ErrorCode error = check(position, ops.get(i));
       if (error != ErrorCode.OK) {
-        return new Outcome(error, i + 1, 0);
+        return new Outcome(error, write.hasBatch() ? i + 1 : 0, 0);
       }
     }
     long version = draft.nextSerial();
-    for (int i = 0; i < ops.size(); i++) {
-      if (ops.get(i).hasPut()) {
-        write(FIRST_OBJECT + i, ops.get(i).getPut(), version);
+    for (int i = 0, position = FIRST_OBJECT; i < ops.size(); position += keyCount(ops.get(i++))) {
+      BatchOp op = ops.get(i);
+      if (op.hasRename()) {
+        move(position, version);
       } else {
-        set(FIRST_OBJECT + i, null);
+        set(position, op.hasPut() ? attempt.record(i, version, modifiedMs(op.getPut())) : null);
       }
     }
-    return done(version, draft.timeMs());
+    return done(version, modifiedMs(write.getPut()));
+  }
+
+  private static int keyCount(BatchOp op) {
+    return op.hasRename() ? 2 : 1;
+  }
+
+  private void move(int source, long version) {
+    byte[] record = requireNonNull(current(source));
+    if (isSecondLevel) {
+      draft.markMove();
+    }
+    set(source, null);
+    set(source + 1, Records.restamp(record, version, draft.timeMs()));
+  }
+
+  private ErrorCode check(int position, BatchOp op) {
+    if (op.hasRename()) {
+      return check(position, op.getRename());
+    }
+    return op.hasPut() ? check(position, op.getPut()) : check(position, op.getDelete());
+  }
+
+  private ErrorCode check(int source, Rename rename) {
+    if (current(source) == null) {
+      return ErrorCode.NO_SUCH_KEY;
+    }
+    if (rename.getIfAbsent() && current(source + 1) != null) {
+      return ErrorCode.PRECONDITION_FAILED;
+    }
+    return checkStored(source, null, rename.hasIfVersion() ? rename.getIfVersion() : null);
   }
 
   private ErrorCode check(int position, Put put) {
@@ -152,10 +147,6 @@ final class Decision {
     return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
   }
 
-  private void write(int position, Put put, long version) {
-    set(position, attempt.record(position, version, modifiedMs(put)));
-  }
-
   private long modifiedMs(Put put) {
     return put.getKeepModified() ? put.getRecord().getModifiedMs() : draft.timeMs();
   }
@@ -167,6 +158,9 @@ final class Decision {
   private void set(int position, byte @Nullable [] after) {
     byte[] before = current(position);
     if (before != null || after != null) {
+      if (isSecondLevel) {
+        draft.markAuthor(attempt.request.getCaller());
+      }
       pending.add(draft.change(attempt.keys[position], before, after));
     }
   }

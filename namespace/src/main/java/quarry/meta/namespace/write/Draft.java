@@ -30,7 +30,9 @@ final class Draft {
   private final List<Effect> effects = new ArrayList<>();
   private final List<SessionEvent> events = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
-  private final Annex annex = new Annex(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
+  private final Annex annex =
+      new Annex(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
+  private String author = "";
   private long serial;
   private long objects;
   private long digest;
@@ -90,6 +92,24 @@ final class Draft {
         new Effect(key, isObject && before != null ? Records.withoutBody(before) : before, after);
     effects.add(effect);
     return effect;
+  }
+
+  /** Names the credential of the next effect and of those after it. */
+  void markAuthor(String name) {
+    if (!name.equals(author)) {
+      author = name;
+      annex.authors().add(new Annex.Author(effects.size(), name));
+      bytes += name.length();
+    }
+  }
+
+  /** Says that the next two effects are a rename. */
+  void markMove() {
+    annex.moves().add(effects.size());
+  }
+
+  void add(Annex.Span span) {
+    annex.spans().add(span);
   }
 
   void add(SessionEvent event) {

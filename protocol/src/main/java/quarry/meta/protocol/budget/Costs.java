@@ -85,6 +85,9 @@ public final class Costs {
 
   private static long ofPage(ListObjects list) {
     long asked = list.hasMaxKeys() ? Integer.toUnsignedLong(list.getMaxKeys()) : Limits.PAGE_KEYS;
-    return Math.min(asked, Limits.PAGE_KEYS) * LISTED_RECORD_BYTES;
+    long keys = Math.min(asked, Limits.PAGE_KEYS);
+    return list.getFullRecords()
+        ? Math.min(keys * FULL_RECORD_BYTES, Limits.FULL_PAGE_BYTES + 2L * FULL_RECORD_BYTES)
+        : keys * LISTED_RECORD_BYTES;
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Log;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.PolledLoop;
@@ -33,12 +34,13 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   private final WritePath path;
   private final LongSupplier poll;
 
-  public WriteThreads(LiveState state, Executor core, Clock clock, Consumer<Throwable> onFailure) {
+  public WriteThreads(
+      LiveState state, Log log, Executor core, Clock clock, Consumer<Throwable> onFailure) {
     this.core = core;
     this.onFailure = onFailure;
     this.decider =
         new PolledLoop(new DefaultEventLoop(new DefaultThreadFactory("decide", true)), onFailure);
-    this.path = new WritePath(state::namespace, this, clock, WriteLimits.DEFAULT);
+    this.path = new WritePath(state::namespace, log, this, clock, WriteLimits.DEFAULT);
     this.poll = path::poll;
   }
 

@@ -247,7 +247,7 @@ class SurvivorTest {
                 new Annex.Setting("credentials/" + index, ByteString.EMPTY))
             : List.of();
     Totals totals = new Totals(index, 1000 * index, index, tally.objects(), tally.digest());
-    Annex annex = new Annex(settings, List.of(), List.of());
+    Annex annex = new Annex(settings, List.of(), List.of(), List.of());
     Entry entry =
         Chain.next(
             last, 1, Entry.Kind.DATA, new Payload(totals, effects, List.of(), annex).encode());

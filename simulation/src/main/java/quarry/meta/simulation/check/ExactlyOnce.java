@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.world.Violation;
 
@@ -24,6 +28,7 @@ public final class ExactlyOnce {
   private final History history;
   private final Map<String, Put> putsByEtag = new HashMap<>();
   private final Map<String, Long> indexByEtag = new HashMap<>();
+  private final Map<String, String> callerByEtag = new HashMap<>();
   private final Set<String> refusedEtags = new HashSet<>();
 
   /** Puts are numbered in the order that they began. */
@@ -34,12 +39,16 @@ public final class ExactlyOnce {
 
   private int highestCommitted = -1;
 
+  /** Not at once at format level 2, since the leader must first apply the raise. */
+  private boolean authorsLogged;
+
   ExactlyOnce(History history) {
     this.history = history;
   }
 
-  public void onSubmitted(Write write) {
-    for (Put put : puts(write)) {
+  public void onSubmitted(Request request) {
+    for (Put put : puts(request.getWrite())) {
+      callerByEtag.put(put.getRecord().getEtag(), request.getCaller());
       putsByEtag.put(put.getRecord().getEtag(), put);
       numberByEtag.putIfAbsent(put.getRecord().getEtag(), numberByEtag.size());
     }
@@ -58,6 +67,9 @@ public final class ExactlyOnce {
       case UNAVAILABLE, NOT_LEADER -> requireNoEffect(write);
       case OK -> {
         requireDecision(write, reply);
+        if (write.getReturnPrevious()) {
+          Displacements.check(write, reply, history.step(reply.getIndex()));
+        }
         for (Put put : puts(write)) {
           Long index = indexByEtag.get(put.getRecord().getEtag());
           Violation.unless(
@@ -74,9 +86,11 @@ public final class ExactlyOnce {
   }
 
   void onCommitted(long index, History.Step step) {
+    Displacements.checkMoves(step);
     for (Change change : step.changes()) {
       String etag = change.getAfter().getEtag();
       Put put = putsByEtag.get(etag);
+      authorsLogged |= !change.getBy().isEmpty();
       // A rename carries the etag to another key.
       if (put != null && put.getRecord().getKey().equals(change.getKey())) {
         Violation.unless(
@@ -84,13 +98,18 @@ public final class ExactlyOnce {
         Violation.unless(
             !refusedEtags.contains(etag), NAME, () -> "put " + etag + " was refused, yet happened");
         Violation.unless(
-            decide(put, change.getBefore().getEtag()) == ErrorCode.OK,
+            decide(put, change.getBefore()) == ErrorCode.OK,
             NAME,
             () -> "put " + etag + " took effect against its condition");
         Violation.unless(
             highestCommitted < firstLaterByEtag.getOrDefault(etag, Integer.MAX_VALUE),
             NAME,
             () -> "put " + etag + " got 504, and took effect after a put that began later");
+        Violation.unless(
+            change.getBy().equals(callerByEtag.get(etag))
+                || (change.getBy().isEmpty() && !authorsLogged),
+            NAME,
+            () -> "put " + etag + " is logged as made by '" + change.getBy() + "'");
         highestCommitted = Math.max(highestCommitted, numberByEtag.getOrDefault(etag, -1));
       }
     }
@@ -126,33 +145,41 @@ public final class ExactlyOnce {
     if (write.hasDeleteBucket() && !contents.in(bucket).isEmpty()) {
       return ErrorCode.BUCKET_NOT_EMPTY;
     }
-    if (write.hasRename() && contents.etag(bucket, write.getRename().getKey()).isEmpty()) {
-      return ErrorCode.NO_SUCH_KEY;
-    }
-    return puts(write).stream()
-        .map(put -> decide(put, contents.etag(bucket, put.getRecord().getKey())))
+    return Writes.operations(write).stream()
+        .map(op -> decide(op, bucket, contents))
         .filter(code -> code != ErrorCode.OK)
         .findFirst()
         .orElse(ErrorCode.OK);
   }
 
-  private static ErrorCode decide(Put put, String currentEtag) {
-    if (put.hasIfMatch() && currentEtag.isEmpty()) {
-      return ErrorCode.NO_SUCH_KEY;
+  private static ErrorCode decide(BatchOp op, String bucket, History.Contents contents) {
+    if (op.hasRename()) {
+      Rename rename = op.getRename();
+      long version = contents.get(bucket, rename.getKey()).getVersion();
+      if (version == 0) {
+        return ErrorCode.NO_SUCH_KEY;
+      }
+      return !rename.hasIfVersion() || rename.getIfVersion() == version
+          ? ErrorCode.OK
+          : ErrorCode.PRECONDITION_FAILED;
+    }
+    return op.hasPut()
+        ? decide(op.getPut(), contents.get(bucket, Writes.target(op)))
+        : ErrorCode.OK;
+  }
+
+  private static ErrorCode decide(Put put, ObjectRecord current) {
+    if (current.getVersion() == 0) {
+      return put.hasIfMatch() || put.hasIfVersion() ? ErrorCode.NO_SUCH_KEY : ErrorCode.OK;
     }
     boolean holds =
-        put.hasIfMatch()
-            ? put.getIfMatch().equals(currentEtag)
-            : !put.getIfAbsent() || currentEtag.isEmpty();
+        !put.getIfAbsent()
+            && (!put.hasIfMatch() || put.getIfMatch().equals(current.getEtag()))
+            && (!put.hasIfVersion() || put.getIfVersion() == current.getVersion());
     return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
   }
 
   private static List<Put> puts(Write write) {
-    return write.hasPut()
-        ? List.of(write.getPut())
-        : write.getBatch().getOpsList().stream()
-            .filter(BatchOp::hasPut)
-            .map(BatchOp::getPut)
-            .toList();
+    return Writes.operations(write).stream().filter(BatchOp::hasPut).map(BatchOp::getPut).toList();
   }
 }

@@ -11,6 +11,8 @@ import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.namespace.Changes;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
@@ -43,7 +45,12 @@ public final class History {
 
     /** Empty for a missing object. */
     String etag(String bucket, ByteString key) {
-      return objects.getOrDefault(path(bucket, key), ObjectRecord.getDefaultInstance()).getEtag();
+      return get(bucket, key).getEtag();
+    }
+
+    /** The default record, whose version is 0, for a missing object. */
+    public ObjectRecord get(String bucket, ByteString key) {
+      return objects.getOrDefault(path(bucket, key), ObjectRecord.getDefaultInstance());
     }
   }
 
@@ -81,6 +88,10 @@ public final class History {
     return step(index).hash();
   }
 
+  public boolean isAtSecondLevel() {
+    return membership.getFormatLevel() >= FormatLevel.SECOND;
+  }
+
   public Contents contentsAt(long index) {
     return step(index).stages().getLast();
   }
@@ -101,6 +112,12 @@ public final class History {
   }
 
   Step add(Entry entry) {
+    Violation.unless(
+        isAtSecondLevel()
+            || entry.getKind() != Entry.Kind.DATA
+            || !Payload.decode(entry.getPayload()).needsSecondLevel(),
+        OneHistory.NAME,
+        () -> "entry " + entry.getIndex() + " needs format level 2, which has not begun");
     List<Change> changes =
         entry.getKind() == Entry.Kind.DATA
             ? Changes.decode(entry.getIndex(), entry.getPayload()).getChangesList()

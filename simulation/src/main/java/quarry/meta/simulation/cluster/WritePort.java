@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.VoterClocks;
+import quarry.meta.namespace.write.Displaced;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -39,7 +40,12 @@ final class WritePort implements WritePath.Threads, Leadership {
     core = new WorkQueue(world, node.process(), () -> world.dice().around(hopNanos / 2));
     readNanos = world.dice().scale(20 * World.MICROS, 60 * World.MILLIS);
     path =
-        new WritePath(node::namespace, this, node.machine().clock(), cluster.setup().writeLimits());
+        new WritePath(
+            node::namespace,
+            node.log(),
+            this,
+            node.machine().clock(),
+            cluster.setup().writeLimits());
   }
 
   boolean isLeading() {
@@ -70,6 +76,11 @@ final class WritePort implements WritePath.Threads, Leadership {
         reply -> {
           if (reply.getIndex() > 0 && reply.getIndex() <= committedBefore) {
             world.hit(Probe.RETRY_ANSWERED_FROM_EARLIER_ATTEMPT, node.machine().id());
+            if (request.getWrite().getReturnPrevious()
+                && reply.getError() == ErrorCode.OK
+                && !Displaced.isGone(reply)) {
+              world.hit(Probe.PREVIOUS_FOUND_IN_LOG, node.machine().id());
+            }
           } else if (reply.getCause() == Cause.TOO_LATE
               && request.getDecideBy().getClock() == reply.getLeaderTime().getClock()) {
             world.hit(Probe.LATE_WRITE_REFUSED, node.machine().id());

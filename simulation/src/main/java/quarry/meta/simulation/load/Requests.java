@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import quarry.meta.namespace.write.Attempt;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -25,6 +26,7 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.simulation.check.History;
 import quarry.meta.simulation.world.Dice;
 
 /** Makes requests on a few keys, so that they conflict. Each put has its own etag and size. */
@@ -65,7 +67,38 @@ public final class Requests {
     return request(Write.newBuilder().setBucket(BUCKET).setPut(put(key(), false)));
   }
 
-  Request anyWrite() {
+  /**
+   * @param isSecondLevel whether the write may use what format level 2 adds
+   * @param objects a recent state, from which to take versions
+   */
+  Request anyWrite(boolean isSecondLevel, History.Contents objects) {
+    Write.Builder write = anyFirstLevelWrite();
+    if (isSecondLevel) {
+      addSecondLevel(write, objects);
+    }
+    return request(write).toBuilder().setCaller(dice.pick(List.of("", "ann", "bob"))).build();
+  }
+
+  private void addSecondLevel(Write.Builder write, History.Contents objects) {
+    if (write.hasBatch() && dice.chance(0.5)) {
+      write
+          .getBatchBuilder()
+          .addOpsBuilder()
+          .getRenameBuilder()
+          .setKey(bytes("renamed"))
+          .setTo(bytes("moved"));
+    } else if (write.hasPut() && !write.getPut().getIfAbsent() && dice.chance(0.3)) {
+      ByteString key = write.getPut().getRecord().getKey();
+      write.getPutBuilder().setIfVersion(objects.get(write.getBucket(), key).getVersion());
+    } else if (write.hasRename() && dice.chance(0.3)) {
+      write
+          .getRenameBuilder()
+          .setIfVersion(objects.get(BUCKET, write.getRename().getKey()).getVersion());
+    }
+    write.setReturnPrevious(!Writes.operations(write.build()).isEmpty() && dice.chance(0.5));
+  }
+
+  private Write.Builder anyFirstLevelWrite() {
     Write.Builder write = Write.newBuilder().setBucket(BUCKET);
     switch (dice.between(0, 11)) {
       case 0, 1 -> write.setDelete(Delete.newBuilder().setKey(key()));
@@ -81,7 +114,7 @@ public final class Requests {
       case 4 -> onPassingBucket(write.setBucket(PASSING_BUCKET));
       default -> write.setPut(put(key(), dice.chance(0.5)));
     }
-    return request(write);
+    return write;
   }
 
   /** A read of any kind, default or bounded-stale, for a session that has seen an index. */

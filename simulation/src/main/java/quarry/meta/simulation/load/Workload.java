@@ -83,7 +83,11 @@ public final class Workload {
   }
 
   private void write() {
-    Request request = hasBucket() ? requests.anyWrite() : Requests.createBucket();
+    History history = cluster.checkers().history();
+    Request request =
+        hasBucket()
+            ? requests.anyWrite(history.isAtSecondLevel(), history.contentsAt(history.lastIndex()))
+            : Requests.createBucket();
     List<Node> leaders = cluster.leaders();
     // Two nodes are enough, and each costs a client's polling.
     Node front =
@@ -118,7 +122,7 @@ public final class Workload {
   }
 
   private Consumer<Reply> checked(Request request, Consumer<Reply> done) {
-    cluster.checkers().writes().onSubmitted(request.getWrite());
+    cluster.checkers().writes().onSubmitted(request);
     return reply -> {
       cluster.checkers().writes().onOutcome(request.getWrite(), reply);
       if (reply.getError() == ErrorCode.OUTCOME_UNKNOWN) {

@@ -1,0 +1,201 @@
+package quarry.meta.acceptance;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.Displaced;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.RenameOp;
+
+/** What an object store needs from writes, through Java, JSON and the commands. */
+@ExtendWith(SharedCluster.Extension.class)
+class WritingTest {
+  private final SharedCluster cluster;
+  private final QuarryClient client;
+  private final Cli cli;
+  private final String bucket;
+
+  WritingTest(SharedCluster cluster) {
+    this.cluster = cluster;
+    client = cluster.client();
+    cli = new Cli(cluster.dir());
+    bucket = cluster.newBucket();
+  }
+
+  @Test
+  void racingWritersAreToldOfEachDisplacedLocationOnce() {
+    var writes =
+        IntStream.range(0, 400)
+            .mapToObj(i -> client.async().writeReturningPrevious(bucket, located("k", "blob" + i)))
+            .toList();
+    List<Displaced> results = writes.stream().map(write -> write.join()).toList();
+    Displaced last = client.writeReturningPrevious(bucket, DeleteOp.of("k"));
+
+    assertThat(
+            Stream.concat(results.stream(), Stream.of(last))
+                .flatMap(each -> each.previous().stream()))
+        .extracting(ObjectInfo::location)
+        .hasSize(400)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aBatchRenamesAndTellsWhatItDisplaced() {
+    client.batch(bucket, List.of(located("tmp", "new"), located("part", "old")));
+
+    Displaced result =
+        client.batchReturningPrevious(
+            bucket, List.of(RenameOp.of("tmp", "part"), DeleteOp.of("x")));
+
+    assertThat(result.records().get(0).orElseThrow().key()).isEqualTo("part");
+    assertThat(result.records().get(0).orElseThrow().location()).isEqualTo(copyFromUtf8("old"));
+    assertThat(result.records().get(1)).isEmpty();
+    assertThat(client.list(ListQuery.of(bucket).fullRecords()).objects())
+        .extracting(ObjectInfo::location)
+        .containsExactly(copyFromUtf8("new"));
+  }
+
+  @Test
+  void aListedRecordCannotLoseItsLocationInSilence() {
+    client.put(bucket, located("k", "blob"));
+    ObjectInfo listed = client.list(ListQuery.of(bucket)).objects().getFirst();
+
+    assertThatIllegalStateException().isThrownBy(listed::location);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PutOp.of(listed.record().toBuilder().setKey(copyFromUtf8("to")).build()));
+    assertThat(cli.ok("ls", bucket, "--json").json().has("location")).isFalse();
+  }
+
+  @Test
+  void jsonCarriesVersionsContentTypesPreviousRecordsAndMoves() throws Exception {
+    JsonNode first =
+        post(
+            "put",
+            "'key':'a','size':1,'etag':'e','location':'AQ==','contentType':'text/csv','returnPrevious':true");
+    long version = first.path("version").asLong();
+    assertThat(first.has("previous")).isFalse();
+    assertThat(post("delete", "'key':'a','ifVersion':" + (version + 1)).path("error").asText())
+        .isEqualTo("PreconditionFailed");
+
+    String rename = "{'op':'rename','key':'a','to':'b','ifVersion':" + version + "}";
+    JsonNode batch = post("batch", "'returnPrevious':true,'ops':[" + rename + "]");
+    assertThat(batch.path("previous").toString()).isEqualTo("[null]");
+    assertThat(post("list", "'fullRecords':true").at("/objects/0/location").asText())
+        .isEqualTo("AQ==");
+    JsonNode previous = post("delete", "'key':'b','returnPrevious':true").path("previous");
+    assertThat(previous.path("key").asText()).isEqualTo("b");
+    assertThat(previous.path("contentType").asText()).isEqualTo("text/csv");
+
+    long before = batch.path("index").asLong() - 1;
+    assertThat(call("changes", "{'afterIndex':" + before + "}").findValuesAsText("movedTo"))
+        .contains("b");
+    assertThat(cli.ok("watch", bucket, "--after", before, "--limit", 1).out())
+        .contains("moved to b");
+  }
+
+  @Test
+  void aStorageClassIsRefusedUntilAnAdminAddsIt() throws Exception {
+    String put = "'key':'k','size':1,'etag':'e','storageClass':'TAPE_7'";
+    assertThat(post("put", put).path("error").asText()).isEqualTo("InvalidStorageClass");
+
+    cli.ok("storage-class", "add", "TAPE_7");
+    assertThat(cli.ok("storage-class", "list").out().lines()).contains("GLACIER", "TAPE_7");
+    assertThat(post("put", put).has("version")).isTrue();
+
+    cli.ok("storage-class", "remove", "TAPE_7");
+    assertThat(post("put", put).path("error").asText()).isEqualTo("InvalidStorageClass");
+    cli.ok("rm", bucket + "/k");
+  }
+
+  @Test
+  void resettingTheTimeOfAHealthyClusterChangesNothing() {
+    assertThat(cli.ok("reset-time").out()).contains("nothing changed");
+  }
+
+  @Test
+  void rmSaysWhenNothingWasRemoved() {
+    client.put(bucket, located("dir/a", "blob"));
+
+    assertThat(cli.ok("rm", bucket + "/dir/").out())
+        .doesNotContain("Removed")
+        .contains("--recursive");
+    assertThat(cli.ok("rm", bucket + "/none", "--json").json().path("removed").asBoolean(true))
+        .isFalse();
+    assertThat(cli.ok("rm", "-r", bucket + "/none/").out()).doesNotContain("Removed");
+    assertThat(keys()).containsExactly("dir/a");
+  }
+
+  @Test
+  void mvAndRmTakeAFolderOfSeveralBatchesAndLeaveItsNeighbours() {
+    for (int part = 0; part < 3; part++) {
+      String folder = "in/" + part + "/";
+      client.batch(
+          bucket, IntStream.range(0, 700).mapToObj(i -> located(folder + i, "at" + i)).toList());
+    }
+    client.batch(
+        bucket, List.of(located("in", "x"), located("inner/a", "x"), located("outer", "x")));
+
+    Cli.Run moved = cli.ok("mv", "--recursive", bucket + "/in", bucket + "/out/");
+    assertThat(moved.out()).contains("Moved 2,100 objects", "atomic by batch");
+    assertThat(client.stat(bucket, "out/2/699").object().orElseThrow().location())
+        .isEqualTo(copyFromUtf8("at699"));
+
+    assertThat(cli.ok("rm", "-r", bucket + "/out", "--json").json().path("objects").asInt())
+        .isEqualTo(2100);
+    assertThat(keys()).containsExactly("in", "inner/a", "outer");
+  }
+
+  @Test
+  void mvRefusesFoldersThatWouldBeMovedTwice() {
+    client.batch(bucket, List.of(located("a/b/b/x", "1"), located("a/b/x", "2")));
+
+    assertThat(cli.run("mv", "-r", bucket + "/a/", bucket + "/a/c/").code()).isNotZero();
+    assertThat(cli.run("mv", "-r", bucket + "/a/b/", bucket + "/a/").code()).isNotZero();
+    assertThat(keys()).containsExactly("a/b/b/x", "a/b/x");
+    cli.ok("mv", "-r", bucket + "/a/", bucket);
+    assertThat(keys()).containsExactly("b/b/x", "b/x");
+  }
+
+  private List<String> keys() {
+    return client.list(ListQuery.of(bucket)).objects().stream().map(ObjectInfo::key).toList();
+  }
+
+  private static PutOp located(String key, String location) {
+    return PutOp.of(key, 1, "e").location(copyFromUtf8(location));
+  }
+
+  private JsonNode post(String operation, String fields) throws Exception {
+    return call(operation, "{'bucket':'" + bucket + "'," + fields + "}");
+  }
+
+  /** Goes to a listener, and takes single quotes for double ones. */
+  private JsonNode call(String operation, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(cluster.describe().nodes().getLast().http() + "/v1/" + operation))
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return new JsonMapper()
+          .readTree(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package quarry.meta.cli;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import quarry.meta.client.ListPage;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Op;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** Does one operation to every object in a folder: a page of its listing at a time, as a batch. */
+final class FolderBatches {
+  private static final Duration PROGRESS_GAP = Duration.ofSeconds(2);
+
+  /** A batch fails if another writer has removed one of its keys, and is then listed again. */
+  private static final int TRIES_PER_BATCH = 10;
+
+  private final Session session;
+  private final Output output;
+  private final ObjectPath folder;
+  private final String verb;
+  private String lastKey = "";
+  private long objects;
+
+  /**
+   * @param verb such as "Removed"
+   */
+  FolderBatches(Session session, Output output, ObjectPath folder, String verb) {
+    this.session = session;
+    this.output = output;
+    this.folder = folder;
+    this.verb = verb;
+  }
+
+  /** Goes through the folder once, in order, and prints the result. */
+  void run(Function<String, Op> operation) {
+    long shownAt = System.nanoTime();
+    try {
+      for (int batches = 1; nextBatch(operation); batches++) {
+        if (batches == 2) {
+          output.err().println("Each batch of up to 1,000 keys is atomic, but the whole is not.");
+        }
+        if (System.nanoTime() - shownAt > PROGRESS_GAP.toNanos()) {
+          output.err().println(done() + " so far");
+          shownAt = System.nanoTime();
+        }
+      }
+    } catch (QuarryException e) {
+      if (objects > 0) {
+        output.err().println(done() + ", and stopped. Run the command again for the rest.");
+      }
+      throw e;
+    }
+    output.print(
+        () ->
+            objects == 0
+                ? "There is nothing under " + folder
+                : done() + ", atomic by batch, by index " + session.index(),
+        () -> Output.object().put("objects", objects).put("index", session.index()));
+  }
+
+  /** Returns false if there was nothing left. */
+  private boolean nextBatch(Function<String, Op> operation) {
+    ListQuery query = ListQuery.of(folder.bucket()).prefix(folder.key()).startAfter(lastKey);
+    for (int tries = 1; ; tries++) {
+      List<String> keys = firstKeys(query);
+      if (keys.isEmpty()) {
+        return false;
+      }
+      try {
+        session.batch(folder.bucket(), keys.stream().map(operation).toList());
+        objects += keys.size();
+        lastKey = keys.getLast();
+        return true;
+      } catch (QuarryException e) {
+        if (e.code() != ErrorCode.NO_SUCH_KEY || tries == TRIES_PER_BATCH) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** A page may be empty though more follow. */
+  private List<String> firstKeys(ListQuery query) {
+    for (ListPage page : session.listAll(query)) {
+      if (!page.objects().isEmpty()) {
+        return page.objects().stream().map(ObjectInfo::key).toList();
+      }
+    }
+    return List.of();
+  }
+
+  private String done() {
+    String count = String.format(Locale.ROOT, "%,d object%s", objects, objects == 1 ? "" : "s");
+    return verb + " " + count + " from " + folder;
+  }
+}

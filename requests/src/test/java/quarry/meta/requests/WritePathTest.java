@@ -1,0 +1,194 @@
+package quarry.meta.requests;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.VoterClocks;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.LoggedPayload;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.OpenSession;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** A lone leader whose tasks all run on the test's thread. */
+class WritePathTest implements WritePath.Threads, Leadership, Clock {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final ListLog log = new ListLog();
+  private final Namespace namespace =
+      new Namespace(new MemoryStore(), new NamespaceOptions("c", 1 << 20, 0, () -> 0, () -> 1));
+  private final WritePath path =
+      new WritePath(() -> namespace, log, this, this, WriteLimits.DEFAULT);
+  private int formatLevel = FormatLevel.NEWEST;
+  private long nanos;
+  private long pollAt;
+  private long session;
+
+  @BeforeEach
+  void lead() throws InvalidProtocolBufferException {
+    path.lead(1, this);
+    send(request(Write.newBuilder().setCreateBucket(CreateBucket.getDefaultInstance())));
+    Write.Builder open = Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
+    session = WriteResult.parseFrom(send(request(open)).join().getBody()).getSession();
+    send(put(1, "first"));
+  }
+
+  @Test
+  void aRetryUnderTheNextLeaderGetsThePreviousRecordFromTheLog() throws Exception {
+    Reply first = send(put(2, "second")).join();
+    send(put(3, "third"));
+    path.lead(2, this);
+
+    assertThat(WriteResult.parseFrom(first.getBody()).getPrevious(0).getRecord().getEtag())
+        .isEqualTo("first");
+    assertThat(send(put(2, "second")).join()).isEqualTo(first);
+    log.cold = true;
+    var fromDisk = send(put(2, "second"));
+    log.fetches.removeFirst().run();
+    run();
+    assertThat(fromDisk.join()).isEqualTo(first);
+  }
+
+  @Test
+  void aRetryIsToldWhenThePreviousRecordHasLeftTheLog() throws Exception {
+    Reply first = send(put(2, "second")).join();
+    log.compact(first.getIndex(), 0);
+
+    WriteResult again = WriteResult.parseFrom(send(put(2, "second")).join().getBody());
+
+    assertThat(again.getPreviousGone()).isTrue();
+    assertThat(again.getPreviousList()).isEmpty();
+    assertThat(again.getVersion()).isEqualTo(WriteResult.parseFrom(first.getBody()).getVersion());
+  }
+
+  @Test
+  void onlySoManyRetriesWaitForTheDiskAndTheRestAreNeverToldThatNothingHappened() {
+    log.cold = true;
+    var retries = Stream.generate(() -> send(put(1, "first"))).limit(100).toList();
+
+    assertThat(log.fetches).hasSize(64);
+    assertThat(retries.getLast().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    log.fetches.forEach(Runnable::run);
+    run();
+    log.cold = false;
+    assertThat(send(put(1, "first")).join().getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void writesThatPileUpBeforeTheDeciderAreRefusedAtOnce() {
+    Request large = put(2, "e".repeat(1 << 20));
+    CompletableFuture<Reply> refusal = new CompletableFuture<>();
+    for (int i = 0; i < 33; i++) {
+      path.write(large, refusal::complete);
+    }
+
+    assertThat(refusal)
+        .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void anIdleLeaderWatchesForTheRaiseOfTheFormatLevel() {
+    formatLevel = FormatLevel.FIRST;
+    run();
+    assertThat(pollAt - nanos).isLessThan(1_000_000_000L);
+    formatLevel = FormatLevel.NEWEST;
+    run();
+    assertThat(pollAt - nanos).isGreaterThan(60_000_000_000L);
+  }
+
+  private Request put(long sequence, String etag) {
+    Write.Builder write = Write.newBuilder().setReturnPrevious(true);
+    write.getPutBuilder().getRecordBuilder().setKey(copyFromUtf8("k")).setEtag(etag);
+    Request.Builder request = request(write).toBuilder();
+    request.getWriteIdBuilder().setSession(session).setSequence(sequence);
+    return request.build();
+  }
+
+  private static Request request(Write.Builder write) {
+    return Request.newBuilder().setWrite(write.setBucket("bucket")).build();
+  }
+
+  private CompletableFuture<Reply> send(Request request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    path.write(request, reply::complete);
+    run();
+    return reply;
+  }
+
+  private void run() {
+    do {
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      nanos += 10_000_000;
+      pollAt = path.poll();
+    } while (!tasks.isEmpty());
+  }
+
+  @Override
+  public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+    log.add(Entry.Kind.DATA, payload);
+    long index = log.last().getIndex();
+    namespace.apply(List.of(new LoggedPayload(index, payload)), index, new byte[0]);
+    onCommitted.accept(index);
+  }
+
+  @Override
+  public int formatLevel() {
+    return formatLevel;
+  }
+
+  @Override
+  public VoterClocks clocks() {
+    return new VoterClocks("only", this);
+  }
+
+  @Override
+  public void decide(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void read(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void encode(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void core(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 1;
+  }
+}
