@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
@@ -20,6 +21,9 @@ import quarry.meta.protocol.wire.ErrorCode;
  * must have a place, and each with an unknown outcome may have one.
  */
 final class EntrySearch {
+  /** Writes that agree in this can take each other's place. */
+  private record Likeness(List<Step> steps, @Nullable List<Item> displaced) {}
+
   private final List<Change> changes;
   private final List<Event.Write> answered;
   private final List<Event.Write> candidates = new ArrayList<>();
@@ -67,7 +71,7 @@ final class EntrySearch {
       return 0;
     }
     Step step = write.steps().getFirst();
-    if (step.ifMatch() != null) {
+    if (step.namesStored()) {
       return 1;
     }
     if (write.call().answered()) {
@@ -84,10 +88,12 @@ final class EntrySearch {
     }
     Rules.Objects state = states.getLast();
     // Trying one of several equal deletes is enough, and keeps the search from growing factorially.
-    Set<List<Step>> tried = new HashSet<>();
+    Set<Likeness> tried = new HashSet<>();
     for (Event.Write write : candidates) {
       Map<String, Optional<Item>> effects = matchingEffects(write, state, position);
-      if (effects.isEmpty() || chosen.contains(write) || !tried.add(write.steps())) {
+      if (effects.isEmpty()
+          || chosen.contains(write)
+          || !tried.add(new Likeness(write.steps(), write.displaced()))) {
         continue;
       }
       chosen.add(write);
@@ -104,7 +110,7 @@ final class EntrySearch {
   /** The write's effects if they are the next changes, and otherwise nothing. */
   private Map<String, Optional<Item>> matchingEffects(
       Event.Write write, Rules.Objects state, int position) {
-    if (!Rules.refusals(write, state).isEmpty()) {
+    if (!Rules.refusals(write, state).isEmpty() || !Rules.displacesAsTold(write, state)) {
       return Map.of();
     }
     int count = Rules.effects(write, state, 0).size();

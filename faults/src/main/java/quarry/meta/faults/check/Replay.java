@@ -40,6 +40,9 @@ final class Replay {
   private final Facts facts;
   private final Map<Folder, List<Event.Write>> unknown = new HashMap<>();
 
+  /** Of the writes that were answered in the entries replayed so far. */
+  private long latestStartUs = Long.MIN_VALUE;
+
   Replay(Facts facts) {
     this.facts = facts;
     TreeMap<Long, List<Event.Write>> answered = new TreeMap<>();
@@ -68,6 +71,7 @@ final class Replay {
           changes.getOrDefault(folder, List.of()),
           writes.getOrDefault(folder, List.of()));
     }
+    answered.forEach(write -> latestStartUs = Math.max(latestStartUs, write.call().startUs()));
   }
 
   private void replayFolder(
@@ -78,7 +82,10 @@ final class Replay {
     }
     List<Event.Write> unspent = unknown.computeIfAbsent(folder, _ -> new ArrayList<>());
     List<Event.Write> begun =
-        unspent.stream().filter(w -> facts.frontier.before(w.call().startUs()) < index).toList();
+        unspent.stream()
+            .filter(w -> facts.frontier.before(w.call().startUs()) < index)
+            .filter(w -> !w.got504() || latestStartUs <= w.call().endUs())
+            .toList();
     EntrySearch search = new EntrySearch(before, changes, answered, begun);
     if (search.run()) {
       int count = unspent.size();

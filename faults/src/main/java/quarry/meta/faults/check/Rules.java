@@ -2,6 +2,7 @@ package quarry.meta.faults.check;
 
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,12 +25,15 @@ final class Rules {
     for (Step step : write.steps()) {
       Optional<Item> found = objects.apply(step.key());
       String target = step.to() == null ? step.key() : step.to();
-      if (found.isEmpty() && (step.ifMatch() != null || step.to() != null)) {
+      if (found.isEmpty() && (step.namesStored() || step.to() != null)) {
         reasons.add(ErrorCode.NO_SUCH_KEY);
       }
       boolean otherEtag =
           step.ifMatch() != null && found.isPresent() && !found.get().etag().equals(step.ifMatch());
-      if (otherEtag || (step.ifAbsent() && objects.apply(target).isPresent())) {
+      Long version = step.ifVersion();
+      boolean otherVersion =
+          version != null && found.isPresent() && found.get().version() != version;
+      if (otherEtag || otherVersion || (step.ifAbsent() && objects.apply(target).isPresent())) {
         reasons.add(ErrorCode.PRECONDITION_FAILED);
       }
     }
@@ -54,11 +58,23 @@ final class Rules {
     return effects;
   }
 
+  /** Whether these objects bear out what the caller was told that the write displaced. */
+  static boolean displacesAsTold(Event.Write write, Objects objects) {
+    List<Item> told = write.displaced();
+    return told == null
+        || told.equals(
+            write.steps().stream()
+                .flatMap(step -> objects.apply(step.to() == null ? step.key() : step.to()).stream())
+                .toList());
+  }
+
   /** Whether the write, decided against these objects, gives its outcome and changes nothing. */
   static boolean isIdle(Event.Write write, Objects objects) {
     Set<ErrorCode> reasons = refusals(write, objects);
     return write.call().outcome() == ErrorCode.OK
-        ? reasons.isEmpty() && effects(write, objects, 0).isEmpty()
+        ? reasons.isEmpty()
+            && displacesAsTold(write, objects)
+            && effects(write, objects, 0).isEmpty()
         : reasons.contains(write.call().outcome());
   }
 }

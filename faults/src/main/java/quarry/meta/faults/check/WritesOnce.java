@@ -6,6 +6,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 /**
  * P7: every change is the one effect of a write that succeeded or whose outcome was unknown. A
  * write that is applied twice, or after its caller was told that it failed, leaves a change over.
+ * So does one that got 504, and is applied after a write that began later.
  */
 final class WritesOnce extends Checker {
   private final Replay replay;

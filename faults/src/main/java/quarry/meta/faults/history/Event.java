@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are microseconds on the recording process's monotonic clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -39,8 +40,20 @@ public sealed interface Event {
     Freshness freshness();
   }
 
-  /** One step, or a batch of several. All its keys are in one top-level folder. */
-  record Write(Call call, String bucket, List<Step> steps, long version) implements Operation {}
+  /**
+   * One step, or a batch of several. All its keys are in one top-level folder.
+   *
+   * @param displaced the records that it replaced or deleted, in order, if the caller was told
+   * @param got504 whether the outcome is unknown because a node said so over HTTP
+   */
+  record Write(
+      Call call,
+      String bucket,
+      List<Step> steps,
+      long version,
+      @Nullable List<Item> displaced,
+      boolean got504)
+      implements Operation {}
 
   /** A stat of one or many keys. With none it is a read that gives only an index. */
   record Stat(Call call, Freshness freshness, String bucket, List<String> keys, List<Item> found)

@@ -20,6 +20,9 @@ final class Connection {
   private final String nodeId;
   private volatile String callerId = Network.CLIENTS;
 
+  /** While set, nothing passes, whatever the rules say. */
+  volatile boolean held;
+
   Connection(Network network, Socket caller, String nodeId) {
     this.network = network;
     this.caller = caller;

@@ -34,6 +34,7 @@ public enum FaultKind {
   TANGLE,
   SLOW_LINKS,
   LOST_REPLIES,
+  HELD_WRITES,
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BITS,
@@ -85,6 +86,7 @@ public enum FaultKind {
       case TANGLE -> LinkFaults.tangle(on);
       case SLOW_LINKS -> LinkFaults.slow(on);
       case LOST_REPLIES -> LinkFaults.lostReplies(on);
+      case HELD_WRITES -> LinkFaults.heldWrites(on);
       case EMPTY_DISK -> DiskFaults.spoil(on, DiskFaults::empty);
       case OLD_DISK -> DiskFaults.spoil(on, DiskFaults::old);
       case FLIPPED_BITS -> DiskFaults.spoil(on, DiskFaults::flipped);

@@ -9,6 +9,12 @@ import java.util.function.BiPredicate;
 final class LinkFaults {
   private static final int LONGEST_DELAY_MS = 300;
 
+  /** After which a node answers 504, as docs/json-api.md says. */
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Time for callers to give up on their silent connections, and to write on new ones. */
+  private static final Duration OVERTAKING = Duration.ofSeconds(4);
+
   private LinkFaults() {}
 
   /** Separates a minority of the voters and any listeners from the rest. */
@@ -82,6 +88,16 @@ final class LinkFaults {
           network.reset(rule);
           network.heal(rule);
         });
+  }
+
+  /** Writes to the leader are held until their callers have given up, and newer ones pass them. */
+  static Injury heldWrites(Episode episode) throws InterruptedException {
+    String leader = episode.leader();
+    Network network = episode.rig.network;
+    Network.Rule rule =
+        network.cut((from, to) -> from.equals(Network.CLIENTS) && to.equals(leader));
+    Thread.sleep(FORWARD_TIMEOUT);
+    return Injury.outage(List.of(leader), () -> network.healOpenOnesLate(rule, OVERTAKING));
   }
 
   private static Injury cutOff(

@@ -70,6 +70,18 @@ public final class Network implements AutoCloseable {
     connections.stream().filter(each -> each.joins(rule.covers)).forEach(Connection::close);
   }
 
+  /** Heals a cut for new connections, and for those that it has held only after a delay. */
+  void healOpenOnesLate(Rule rule, Duration delay) throws InterruptedException {
+    List<Connection> open = connections.stream().filter(each -> each.joins(rule.covers)).toList();
+    open.forEach(each -> each.held = true);
+    heal(rule);
+    try {
+      Thread.sleep(delay);
+    } finally {
+      open.forEach(each -> each.held = false);
+    }
+  }
+
   public void heal(Rule rule) {
     cuts.remove(rule);
     delays.remove(rule);
@@ -82,7 +94,8 @@ public final class Network implements AutoCloseable {
         Thread.sleep(rule.delay);
       }
     }
-    while (connection.isOpen() && cuts.stream().anyMatch(rule -> rule.covers.test(from, to))) {
+    while (connection.isOpen()
+        && (connection.held || cuts.stream().anyMatch(rule -> rule.covers.test(from, to)))) {
       Thread.sleep(POLL);
     }
   }

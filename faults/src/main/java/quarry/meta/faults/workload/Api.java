@@ -1,6 +1,7 @@
 package quarry.meta.faults.workload;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Freshness;
@@ -14,11 +15,13 @@ interface Api {
   /** A page, and the token for the next. */
   record Page(Listed listed, String token) {}
 
+  /** A write's version and, if it asked and was told, the records that it displaced. */
+  record Written(long version, @Nullable List<Item> displaced) {}
+
   /** Sends later reads to one node, or with an empty address to any. */
   void readFrom(String address);
 
-  /** Returns the version. */
-  Indexed<Long> write(String bucket, List<Step> steps);
+  Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious);
 
   /** Returns the objects that exist. */
   Indexed<List<Item>> stat(String bucket, List<String> keys, Freshness freshness);

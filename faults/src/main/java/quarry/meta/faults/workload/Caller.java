@@ -1,10 +1,12 @@
 package quarry.meta.faults.workload;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.Indexed;
+import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
@@ -42,11 +44,21 @@ final class Caller {
     api.readFrom(node == null ? "" : node.address());
   }
 
-  Result<Long> write(String bucket, List<Step> steps) {
+  Result<Api.Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
+    AtomicBoolean got504 = new AtomicBoolean();
     return record(
-        () -> api.write(bucket, steps),
-        0L,
-        (call, version) -> new Event.Write(call, bucket, steps, version));
+        () -> {
+          try {
+            return api.write(bucket, steps, returnPrevious);
+          } catch (OutcomeUnknownException e) {
+            got504.set(JsonTransport.GATEWAY_TIMEOUT.equals(e.getMessage()));
+            throw e;
+          }
+        },
+        new Api.Written(0, null),
+        (call, written) ->
+            new Event.Write(
+                call, bucket, steps, written.version(), written.displaced(), got504.get()));
   }
 
   Result<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {

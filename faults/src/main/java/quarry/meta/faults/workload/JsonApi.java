@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Freshness;
@@ -32,7 +33,7 @@ final class JsonApi implements Api {
   }
 
   @Override
-  public Indexed<Long> write(String bucket, List<Step> steps) {
+  public Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
     Map<String, Object> fields = new HashMap<>();
     if (steps.size() == 1) {
       fields.putAll(fields(steps.getFirst()));
@@ -40,8 +41,14 @@ final class JsonApi implements Api {
       fields.put("op", "batch");
       fields.put("ops", steps.stream().map(JsonApi::fields).toList());
     }
+    if (returnPrevious) {
+      fields.put("returnPrevious", true);
+    }
     JsonNode reply = post(String.valueOf(fields.remove("op")), bucket, fields, Freshness.DEFAULT);
-    return indexed(reply, reply.path("version").asLong());
+    JsonNode previous = reply.path("previous");
+    List<Item> displaced = items(previous.isArray() ? previous.valueStream() : Stream.of(previous));
+    boolean told = returnPrevious && !reply.has("previousGone");
+    return indexed(reply, new Written(reply.path("version").asLong(), told ? displaced : null));
   }
 
   @Override
@@ -118,6 +125,9 @@ final class JsonApi implements Api {
     if (step.ifMatch() != null) {
       fields.put("ifMatch", step.ifMatch());
     }
+    if (step.ifVersion() != null) {
+      fields.put("ifVersion", step.ifVersion());
+    }
     if (step.ifAbsent()) {
       fields.put("ifAbsent", true);
     }
@@ -129,12 +139,11 @@ final class JsonApi implements Api {
   }
 
   private static List<Item> items(JsonNode reply) {
-    return reply
-        .path("objects")
-        .valueStream()
-        .filter(JsonNode::isObject)
-        .map(JsonApi::item)
-        .toList();
+    return items(reply.path("objects").valueStream());
+  }
+
+  private static List<Item> items(Stream<JsonNode> objects) {
+    return objects.filter(JsonNode::isObject).map(JsonApi::item).toList();
   }
 
   private static Item item(JsonNode object) {

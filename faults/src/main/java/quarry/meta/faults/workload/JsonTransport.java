@@ -23,12 +23,16 @@ import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.History;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Authority;
 
 /** Posts to the JSON API once, as any HTTP caller would. Thread-safe. */
 final class JsonTransport implements AutoCloseable {
+  /** The message of the exception for a 504, which promises more than silence does. */
+  static final String GATEWAY_TIMEOUT = "504";
+
   private final HttpClient http;
   private final @Nullable String token;
 
@@ -55,9 +59,11 @@ final class JsonTransport implements AutoCloseable {
       if (token != null) {
         request.header("Authorization", "Bearer " + token);
       }
-      JsonNode reply =
-          History.JSON.readTree(
-              http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()).body());
+      var response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      if (response.statusCode() == 504) {
+        throw QuarryException.of(Replies.error(ErrorCode.OUTCOME_UNKNOWN, GATEWAY_TIMEOUT));
+      }
+      JsonNode reply = History.JSON.readTree(response.body());
       if (reply.has("error")) {
         throw failure(code(reply.get("error").asText()), reply.path("index").asLong());
       }

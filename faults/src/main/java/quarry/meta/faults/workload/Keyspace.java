@@ -36,7 +36,9 @@ sealed class Keyspace permits WideKeyspace {
   private final AtomicLong etags = new AtomicLong();
 
   /** Guesses, so that some conditional writes succeed. */
-  private final Map<String, String> recentEtags = new ConcurrentHashMap<>();
+  private final Map<String, Item> recent = new ConcurrentHashMap<>();
+
+  private volatile boolean secondLevel;
 
   Keyspace(String runId) {
     this(
@@ -60,6 +62,15 @@ sealed class Keyspace permits WideKeyspace {
     return choices.get(random.nextInt(choices.size()));
   }
 
+  /** Lets writes use what format level 2 adds. */
+  void useSecondLevel() {
+    secondLevel = true;
+  }
+
+  boolean isSecondLevel() {
+    return secondLevel;
+  }
+
   Folder folder(RandomGenerator random) {
     return folders.get(random.nextInt(random.nextInt(3) == 0 ? folders.size() : HOT_FOLDERS));
   }
@@ -79,7 +90,7 @@ sealed class Keyspace permits WideKeyspace {
     List<String> keys = keys(folder, random.nextInt(2, 6), random);
     Step rename = Step.rename(keys.get(0), keys.get(1));
     return switch (random.nextInt(10)) {
-      case 0 -> List.of(rename);
+      case 0 -> List.of(secondLevel && random.nextBoolean() ? ifRecentVersion(rename) : rename);
       case 1 -> List.of(rename.onlyIfAbsent());
       case 2, 3 -> batch(keys, random);
       default -> List.of(step(keys.getFirst(), random.nextBoolean(), random));
@@ -94,7 +105,7 @@ sealed class Keyspace permits WideKeyspace {
   }
 
   void saw(Item item) {
-    recentEtags.put(item.key(), item.etag());
+    recent.put(item.key(), item);
   }
 
   String storageClass(String key, RandomGenerator random) {
@@ -104,7 +115,13 @@ sealed class Keyspace permits WideKeyspace {
   /** Always holds a put, whose etag tells the batch from every other. */
   private List<Step> batch(List<String> keys, RandomGenerator random) {
     List<Step> steps = new ArrayList<>(List.of(put(keys.getFirst(), random)));
-    keys.stream().skip(1).forEach(key -> steps.add(step(key, random.nextInt(5) == 0, random)));
+    boolean renames = secondLevel && keys.size() > 2 && random.nextBoolean();
+    if (renames) {
+      steps.add(Step.rename(keys.get(1), keys.get(2)));
+    }
+    keys.stream()
+        .skip(renames ? 3 : 1)
+        .forEach(key -> steps.add(step(key, random.nextInt(5) == 0, random)));
     Collections.shuffle(steps, random);
     return steps;
   }
@@ -114,9 +131,18 @@ sealed class Keyspace permits WideKeyspace {
     if (!conditional) {
       return step;
     }
-    return step.item() != null && random.nextBoolean()
-        ? step.onlyIfAbsent()
-        : step.onlyIfMatch(recentEtags.getOrDefault(key, "none"));
+    if (step.item() != null && random.nextBoolean()) {
+      return step.onlyIfAbsent();
+    }
+    Item seen = recent.get(key);
+    return secondLevel && random.nextBoolean()
+        ? ifRecentVersion(step)
+        : step.onlyIfMatch(seen == null ? "none" : seen.etag());
+  }
+
+  private Step ifRecentVersion(Step step) {
+    Item seen = recent.get(step.key());
+    return step.onlyIfVersion(seen == null ? 0 : seen.version());
   }
 
   final Step put(String key, RandomGenerator random) {

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.Displaced;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
@@ -15,6 +16,7 @@ import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Receipt;
+import quarry.meta.client.RenameOp;
 import quarry.meta.client.Session;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Item;
@@ -50,12 +52,23 @@ final class NativeApi implements Api {
   }
 
   @Override
-  public Indexed<Long> write(String bucket, List<Step> steps) {
-    Receipt receipt =
-        steps.size() == 1
-            ? write(bucket, steps.getFirst())
-            : session.batch(bucket, steps.stream().map(NativeApi::op).toList());
-    return new Indexed<>(receipt.index(), receipt.version());
+  public Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
+    List<Op> ops = steps.stream().map(NativeApi::op).toList();
+    if (!returnPrevious) {
+      Receipt receipt =
+          ops.size() == 1 ? write(bucket, ops.getFirst()) : session.batch(bucket, ops);
+      return new Indexed<>(receipt.index(), new Written(receipt.version(), null));
+    }
+    Displaced result =
+        ops.size() == 1
+            ? session.writeReturningPrevious(bucket, ops.getFirst())
+            : session.batchReturningPrevious(bucket, ops);
+    List<Item> displaced =
+        result.isGone()
+            ? null
+            : result.records().stream().flatMap(Optional::stream).map(NativeApi::item).toList();
+    return new Indexed<>(
+        result.receipt().index(), new Written(result.receipt().version(), displaced));
   }
 
   @Override
@@ -118,24 +131,28 @@ final class NativeApi implements Api {
         object.version());
   }
 
-  private Receipt write(String bucket, Step step) {
-    String to = step.to();
-    if (to != null) {
-      return step.ifAbsent()
-          ? session.renameIfAbsent(bucket, step.key(), to)
-          : session.rename(bucket, step.key(), to);
-    }
-    Op op = op(step);
-    return op instanceof PutOp put
-        ? session.put(bucket, put)
-        : session.delete(bucket, (DeleteOp) op);
+  private Receipt write(String bucket, Op op) {
+    return switch (op) {
+      case PutOp put -> session.put(bucket, put);
+      case DeleteOp delete -> session.delete(bucket, delete);
+      case RenameOp rename -> session.rename(bucket, rename);
+    };
   }
 
   private static Op op(Step step) {
     Item item = step.item();
     String etag = step.ifMatch();
+    Long version = step.ifVersion();
+    String to = step.to();
+    if (to != null) {
+      RenameOp rename = RenameOp.of(step.key(), to);
+      rename = version == null ? rename : rename.ifVersion(version);
+      return step.ifAbsent() ? rename.ifAbsent() : rename;
+    }
     if (item == null) {
-      return etag == null ? DeleteOp.of(step.key()) : DeleteOp.of(step.key()).ifMatch(etag);
+      DeleteOp delete = DeleteOp.of(step.key());
+      delete = version == null ? delete : delete.ifVersion(version);
+      return etag == null ? delete : delete.ifMatch(etag);
     }
     PutOp put =
         PutOp.of(item.key(), item.size(), item.etag())
@@ -146,6 +163,7 @@ final class NativeApi implements Api {
           put.metadata(
               "padding", "x".repeat(Math.floorMod(item.location().hashCode(), MAX_PADDING_BYTES)));
     }
+    put = version == null ? put : put.ifVersion(version);
     if (etag != null) {
       return put.ifMatch(etag);
     }

@@ -58,7 +58,7 @@ final class Sweeper implements Actor {
     Task task = tasks.getFirst();
     Keyspace.Folder folder = task.folder;
     var steps = task.fills ? keyspace.fill(folder, random) : keyspace.clear(folder, random);
-    if (caller.write(folder.bucket(), steps).ok() && tasks.removeFirst().restsAfter) {
+    if (caller.write(folder.bucket(), steps, false).ok() && tasks.removeFirst().restsAfter) {
       wakeNanos = System.nanoTime() + Duration.ofMillis(random.nextInt(LONGEST_REST_MS)).toNanos();
     }
   }

@@ -66,6 +66,10 @@ final class Worker implements Actor {
       }
       unwitnessed.removeFirst();
     }
-    unwitnessed.addLast(caller.write(folder.bucket(), steps).call().index());
+    unwitnessed.addLast(
+        caller
+            .write(folder.bucket(), steps, keyspace.isSecondLevel() && random.nextBoolean())
+            .call()
+            .index());
   }
 }

@@ -9,11 +9,13 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.protocol.FormatLevel;
 
 /** All the clients of one run. They work from {@link #start} until {@link #finish}. */
 public final class Workload implements AutoCloseable {
@@ -82,6 +84,11 @@ public final class Workload implements AutoCloseable {
     witness = new Witness(changes, client.readIndex());
     recorder.start(witness.cursor(), target.lagLimitMs());
     buckets.forEach(client.withTimeout(Duration.ofMinutes(1))::createBucket);
+    ClusterAdmin admin = client.admin();
+    String leader = admin.directory().getLeader().getAddress();
+    if (!leader.isEmpty() && admin.status(leader).getFormatLevel() >= FormatLevel.SECOND) {
+      keyspaces.forEach(Keyspace::useSecondLevel);
+    }
     String database = target.ledgerview();
     views =
         database == null

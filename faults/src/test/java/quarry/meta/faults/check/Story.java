@@ -50,7 +50,18 @@ final class Story {
   }
 
   void write(ErrorCode outcome, long index, long version, Step... steps) {
-    add(new Event.Write(call(outcome, index), BUCKET, List.of(steps), version));
+    add(new Event.Write(call(outcome, index), BUCKET, List.of(steps), version, null, false));
+  }
+
+  /** A write that succeeded, and was told what it displaced. */
+  void displacing(long index, long version, Step step, Item... displaced) {
+    add(
+        new Event.Write(
+            call(OK, index), BUCKET, List.of(step), version, List.of(displaced), false));
+  }
+
+  void got504(Step step) {
+    add(new Event.Write(call(ErrorCode.OUTCOME_UNKNOWN, 0), BUCKET, List.of(step), 0, null, true));
   }
 
   void logged(long index, String key, @Nullable Item after) {

@@ -158,4 +158,50 @@ class WriteCheckersTest {
     story.write(INTERNAL, 0, 0, Step.put(FIRST));
     assertThat(story.broken()).containsExactly("P7");
   }
+
+  @Test
+  void aWriteThatGot504CannotLandAfterALaterWrite() throws IOException {
+    story.got504(Step.put(FIRST));
+    story.put(1, SECOND);
+    story.logged(2, "f/a", FIRST.at("f/a", 3));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void aWriteThatGot504MayLandAfterOneThatOverlappedIt() throws IOException {
+    story.concurrent = true;
+    story.got504(Step.put(FIRST));
+    story.put(1, SECOND);
+    story.logged(2, "f/a", FIRST.at("f/a", 3));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void aWriteWithAnotherVersionCannotSucceed() throws IOException {
+    story.put(1, FIRST);
+    story.write(OK, 2, 2, Step.put(SECOND).onlyIfVersion(7));
+    story.logged(2, "f/a", SECOND);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void aDisplacedRecordCannotBeLeftOut() throws IOException {
+    story.put(1, FIRST);
+    story.displacing(2, 2, Step.put(SECOND));
+    story.logged(2, "f/a", SECOND);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void ofTwoDeletesOnlyOneDisplacesTheRecord() throws IOException {
+    story.put(1, FIRST);
+    story.concurrent = true;
+    story.write(OK, 2, 2, Step.delete("f/a"));
+    story.displacing(2, 3, Step.delete("f/a"), FIRST);
+    story.logged(2, "f/a", null);
+    assertThat(story.broken()).isEmpty();
+
+    story.displacing(2, 4, Step.delete("f/a"), FIRST);
+    assertThat(story.broken()).containsExactly("P1");
+  }
 }
