@@ -14,12 +14,14 @@ final class Arrivals implements Callable<Long> {
   private static final long SHORTEST_SLEEP_NANOS = 1_000_000;
 
   private final Schedule schedule;
+  private final Schedule.Curve curve;
   private final double perSecond;
   private final SplittableRandom random;
   private final LongConsumer send;
 
-  Arrivals(Schedule schedule, double perSecond, SplittableRandom random, LongConsumer send) {
+  Arrivals(Schedule schedule, Schedule.Curve curve, double perSecond, SplittableRandom random, LongConsumer send) {
     this.schedule = schedule;
+    this.curve = curve;
     this.perSecond = perSecond;
     this.random = random;
     this.send = send;
@@ -46,8 +48,8 @@ final class Arrivals implements Callable<Long> {
   private long after(long previous) {
     long due = previous;
     do {
-      due += Math.round(random.nextExponential() * Schedule.SECOND_NANOS / (2 * perSecond));
-    } while (2 * random.nextDouble() >= schedule.rateFactor(due));
+      due += Math.round(random.nextExponential() * Schedule.SECOND_NANOS / (curve.top() * perSecond));
+    } while (curve.top() * random.nextDouble() >= curve.factor().applyAsDouble(due));
     return due;
   }
 }

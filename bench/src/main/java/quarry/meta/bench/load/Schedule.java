@@ -1,5 +1,7 @@
 package quarry.meta.bench.load;
 
+import java.util.function.LongToDoubleFunction;
+
 /**
  * A run's timing, on the {@link System#nanoTime} clock: a warm-up, then the timed seconds.
  *
@@ -13,6 +15,29 @@ record Schedule(long beginNanos, int warmUpSeconds, int seconds) {
 
   /** The share of the rate at which the warm-up begins. Cold JVMs could not keep up with more. */
   private static final double FIRST_SHARE = 0.02;
+
+  /** From half of a cluster's peak, this is three times the peak. */
+  private static final int SURGE_FACTOR = 6;
+
+  private static final int SURGE_FROM_SECOND = 5;
+  private static final int SURGE_SECONDS = 30;
+
+  /** A rate's multiple over time, which is never above {@code top}. */
+  record Curve(double top, LongToDoubleFunction factor) {}
+
+  Curve bursts() {
+    return new Curve(2, this::rateFactor);
+  }
+
+  /** One long surge in place of the bursts. */
+  Curve surge() {
+    return new Curve(
+        SURGE_FACTOR,
+        nanos -> {
+          long second = Math.floorDiv(nanos - startNanos(), SECOND_NANOS) - SURGE_FROM_SECOND;
+          return second >= 0 && second < SURGE_SECONDS ? SURGE_FACTOR : Math.min(1, rateFactor(nanos));
+        });
+  }
 
   long startNanos() {
     return beginNanos + warmUpSeconds * SECOND_NANOS;
