@@ -83,7 +83,7 @@ final class AdminChange {
       String address = admin.directory().getLeader().getAddress();
       NodeStatus status = address.isEmpty() ? null : admin.status(address);
       return status != null && status.getRole().equals("leader") ? status : null;
-    } catch (UnavailableException betweenLeaders) {
+    } catch (UnavailableException | InterruptedCallException unseen) {
       return null;
     }
   }

@@ -77,7 +77,10 @@ public final class QuarryClient extends Session implements AutoCloseable {
     return async().send(request);
   }
 
-  /** Fails the calls in flight, and closes all connections. Sessions end with their client. */
+  /**
+   * Fails the calls in flight, and closes all connections. Sessions end with their client. Returns
+   * within about a second, even if a callback is blocking an I/O thread.
+   */
   @Override
   public void close() {
     scope.lanes().close();

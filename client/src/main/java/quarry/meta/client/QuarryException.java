@@ -8,7 +8,7 @@ import quarry.meta.protocol.wire.Reply;
  * never will.
  */
 public sealed class QuarryException extends RuntimeException
-    permits UnavailableException, OutcomeUnknownException {
+    permits UnavailableException, OutcomeUnknownException, InterruptedCallException {
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;

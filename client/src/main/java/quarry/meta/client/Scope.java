@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.Exchange;
 import quarry.meta.client.transport.Lanes;
+import quarry.meta.client.transport.PendingResult;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -149,14 +150,22 @@ record Scope(
     return reply;
   }
 
-  /** Starts a call and waits for it, which its deadline bounds. An interrupt is kept for later. */
+  /** Starts one call and waits for it, until its deadline or an interrupt. */
   <T> T await(Supplier<CompletableFuture<T>> call) {
     if (lanes.isEventLoop()) {
       throw new IllegalStateException("A blocking call was made from a callback; use async()");
     }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedCallException().withCallersStack();
+    }
+    PendingResult<T> result = (PendingResult<T>) call.get();
+    result.await();
     try {
-      return call.get().join();
+      return result.join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof UnavailableException && Thread.currentThread().isInterrupted()) {
+        throw new InterruptedCallException().withCallersStack();
+      }
       throw e.getCause() instanceof QuarryException failure ? failure.withCallersStack() : e;
     }
   }

@@ -1,6 +1,7 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.MessageLite;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -26,6 +27,6 @@ public final class Replies {
 
   /** Refuses for load, which a client answers by waiting and not by asking a voter. */
   public static Reply overloaded(String message) {
-    return unavailable(message).toBuilder().setOverloaded(true).build();
+    return unavailable(message).toBuilder().setCause(Cause.OVERLOADED).build();
   }
 }

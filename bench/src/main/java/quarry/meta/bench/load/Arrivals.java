@@ -19,7 +19,12 @@ final class Arrivals implements Callable<Long> {
   private final SplittableRandom random;
   private final LongConsumer send;
 
-  Arrivals(Schedule schedule, Schedule.Curve curve, double perSecond, SplittableRandom random, LongConsumer send) {
+  Arrivals(
+      Schedule schedule,
+      Schedule.Curve curve,
+      double perSecond,
+      SplittableRandom random,
+      LongConsumer send) {
     this.schedule = schedule;
     this.curve = curve;
     this.perSecond = perSecond;
@@ -48,7 +53,8 @@ final class Arrivals implements Callable<Long> {
   private long after(long previous) {
     long due = previous;
     do {
-      due += Math.round(random.nextExponential() * Schedule.SECOND_NANOS / (curve.top() * perSecond));
+      due +=
+          Math.round(random.nextExponential() * Schedule.SECOND_NANOS / (curve.top() * perSecond));
     } while (curve.top() * random.nextDouble() >= curve.factor().applyAsDouble(due));
     return due;
   }

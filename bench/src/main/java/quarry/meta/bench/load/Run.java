@@ -120,11 +120,24 @@ public final class Run {
       KeyPicker picker = traffic.newPicker();
       double rate = plan.reads() / shards / plan.senders();
       tasks.add(
-          new Arrivals(traffic.schedule, plan.workload() == Workload.OVERLOAD ? traffic.schedule.surge() : traffic.schedule.bursts(), rate, picker.random, new Reads(traffic, picker)::send));
+          new Arrivals(
+              traffic.schedule,
+              plan.workload() == Workload.OVERLOAD
+                  ? traffic.schedule.surge()
+                  : traffic.schedule.bursts(),
+              rate,
+              picker.random,
+              new Reads(traffic, picker)::send));
     }
     if (plan.writes() > 0) {
       double rate = plan.writes() / shards;
-      tasks.add(new Arrivals(traffic.schedule, traffic.schedule.bursts(), rate, traffic.newPicker().random, writes::send));
+      tasks.add(
+          new Arrivals(
+              traffic.schedule,
+              traffic.schedule.bursts(),
+              rate,
+              traffic.newPicker().random,
+              writes::send));
     }
     for (var subject : plan.workload().subjects) {
       tasks.add(

@@ -35,7 +35,9 @@ record Schedule(long beginNanos, int warmUpSeconds, int seconds) {
         SURGE_FACTOR,
         nanos -> {
           long second = Math.floorDiv(nanos - startNanos(), SECOND_NANOS) - SURGE_FROM_SECOND;
-          return second >= 0 && second < SURGE_SECONDS ? SURGE_FACTOR : Math.min(1, rateFactor(nanos));
+          return second >= 0 && second < SURGE_SECONDS
+              ? SURGE_FACTOR
+              : Math.min(1, rateFactor(nanos));
         });
   }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node for a read: of a few from a bounded subset of the listeners, the one likely to
  * answer soonest. Followers serve only while no listener can, and the leader only while no follower
- * can.
+ * can. A node that is overloaded still counts as one that can, so an overload stays where it is.
  */
 final class Balancer {
   /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
@@ -18,13 +18,7 @@ final class Balancer {
   /** About the time between a listener's checks, so that the replies share a packet too. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /**
-   * A node is given no more while it owes this many reads. A backlog then waits here, in order and
-   * for whichever node is free first, instead of overflowing one node after another.
-   */
-  private static final int MAX_OWED = 4096;
-
-  /** The same for a voter that stands in for listeners. It reads slowly, and commits need it. */
+  /** A voter that stands in for listeners owes no more. It reads slowly, and commits need it. */
   private static final int MAX_OWED_BY_STAND_IN = 64;
 
   /**
@@ -96,6 +90,14 @@ final class Balancer {
     return remote == null || hedging.isStalled(remote, now) ? null : remote.nextLink();
   }
 
+  /**
+   * Whether reads wait because their nodes have too much to do, and not because those have failed.
+   */
+  boolean isOverloaded(long now) {
+    List<Remote> serving = subset.isEmpty() ? remotes.all() : subset;
+    return serving.stream().anyMatch(node -> node.isBusy(now));
+  }
+
   /** Why a read may have found no node. */
   String problem() {
     return subset.isEmpty() ? discovery.problem() : subset.get(0).problem();
@@ -108,7 +110,7 @@ final class Balancer {
     }
     Remote best = bestOf(subset, avoid, options.connectionsPerNode(), now);
     if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
-      return unlessOwing(best, MAX_OWED);
+      return unlessOwing(best, Integer.MAX_VALUE);
     }
     if (now - updatedAt > REPLACE_GAP_NANOS) {
       updateSubset(now);
@@ -124,15 +126,16 @@ final class Balancer {
     if (best == null && leader != null && !isWorthWaitingFor(followers, now)) {
       best = bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
     }
-    return unlessOwing(best, subset.isEmpty() ? MAX_OWED : MAX_OWED_BY_STAND_IN);
+    return unlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
   }
 
   private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {
-    return node == null || node.owedReads() >= reads ? null : node;
+    return node == null || node.owedReads() >= Math.min(reads, node.window.size()) ? null : node;
   }
 
   private static boolean isWorthWaitingFor(List<Remote> nodes, long now) {
-    return nodes.stream().anyMatch(node -> node.isStarting(now) || canServe(node, now));
+    return nodes.stream()
+        .anyMatch(node -> node.isStarting(now) || node.isBusy(now) || canServe(node, now));
   }
 
   private static boolean canServe(Remote node, long now) {

@@ -1,6 +1,8 @@
 package quarry.meta.client.routing;
 
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -71,6 +73,17 @@ public abstract class Call {
    * @param address the node that answered, or empty if the dispatcher gave up
    */
   protected abstract void complete(Reply reply, String address);
+
+  /** When its time began to run, on the dispatcher's clock. */
+  protected long startedAt(long submittedAt) {
+    return submittedAt;
+  }
+
+  /** The reply for a write that may have happened. */
+  protected static Reply outcomeUnknown(String why) {
+    return Replies.error(
+        ErrorCode.OUTCOME_UNKNOWN, "The change may or may not have been made. " + why);
+  }
 
   final void finish(Reply reply, String address) {
     if (!done) {

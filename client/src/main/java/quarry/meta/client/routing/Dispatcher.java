@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -22,6 +24,9 @@ public final class Dispatcher {
 
   /** A leader that has answered no write for this long may have been replaced. */
   private static final long LEADER_STALL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final Reply SHED =
+      Replies.overloaded("Reads are arriving faster than the nodes can answer them");
 
   private final LongSupplier nanoClock;
   private final ClusterIdentity identity;
@@ -79,10 +84,11 @@ public final class Dispatcher {
       endLateCalls();
     }
     if (hedging.beginSearch(nodes, now)) {
-      hedge();
+      router.hedge();
     }
     router.session.dropSettled();
     remotes.forgetIdle(router.balancer::uses, now);
+    router.shed().forEach(call -> call.finish(SHED, ""));
     advance();
     Remote leader = router.leader();
     if (router.needsDiscovery()
@@ -92,6 +98,16 @@ public final class Dispatcher {
       router.discovery.refresh(now);
     }
     return busy || router.hasWaiting() ? BUSY_POLL_NANOS : IDLE_POLL_NANOS;
+  }
+
+  /** Ends a call early. It is sent no more, and its outcome says whether it may have happened. */
+  public void cancel(Call call, String why) {
+    call.finish(Verdict.giveUp(call, why), "");
+  }
+
+  /** The host has refused a call for having too many. */
+  public void onTurnedAway() {
+    router.shedding.onTurnedAway();
   }
 
   /** Ends every call and closes every connection. */
@@ -122,20 +138,6 @@ public final class Dispatcher {
 
   private boolean isLate(Call call) {
     return router.deadlines.isLate(call, now);
-  }
-
-  private void hedge() {
-    long slowSince = now - hedging.delayNanos();
-    for (Attempt attempt : inFlight.sentBy(slowSince, each -> hedging.wants(each, now))) {
-      // Asked again, because the hedges before it may have used up the budget.
-      if (hedging.wants(attempt, now)) {
-        Link second = router.balancer.pickInsteadOf(attempt.link.remote, now);
-        if (second != null) {
-          hedging.onHedged(attempt, now);
-          router.send(attempt.call, second);
-        }
-      }
-    }
   }
 
   /** Acts on news: takes writes away from a former leader, and sends what was waiting. */
@@ -211,6 +213,7 @@ public final class Dispatcher {
           remote.onServed(now);
         }
         if (call.kind == Call.Kind.QUICK_READ) {
+          remote.window.onAnswered(now - attempt.sentAt, remote.owedReads(), now);
           // Capped, so that one pause does not have the node shunned for long.
           remote.latency.add(Math.min(now - attempt.sentAt, hedging.delayNanos()), now);
           if (!call.done) {
@@ -247,6 +250,9 @@ public final class Dispatcher {
   private void onRefused(Call call, Remote remote, Reply reply) {
     if (reply.getError() == ErrorCode.NOT_LEADER) {
       router.discovery.redirect(remote.address, reply);
+    }
+    if (reply.getCause() == Cause.OVERLOADED && call.isRead()) {
+      remote.window.onBusy(now);
     }
     remote.onRefused(reasonIn(reply), now);
     retry(call, describe(remote, reply));

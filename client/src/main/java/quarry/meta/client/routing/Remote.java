@@ -19,6 +19,7 @@ final class Remote {
 
   final String address;
   final Latency latency = new Latency();
+  final ReadWindow window = new ReadWindow();
   private final Network network;
   private final Link.Observer observer;
   private final List<Link> links = new ArrayList<>();
@@ -165,6 +166,11 @@ final class Remote {
    */
   boolean isRefusing(long now) {
     return refusals.isPausing(now) || (refusals.isFailing() && load > 0);
+  }
+
+  /** Whether it is there and has lately had more reads than it can do, whatever it says now. */
+  boolean isBusy(long now) {
+    return window.isBusy(now) && !isDown();
   }
 
   /** Whether the last connection to it failed, and none is open. */

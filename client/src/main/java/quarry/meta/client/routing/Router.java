@@ -14,10 +14,12 @@ final class Router {
   final WriteSession session;
   final Balancer balancer;
   final Deadlines deadlines;
+  final Shedding shedding;
   final LeaderClock leaderClock = new LeaderClock();
 
   private final Remotes remotes;
   private final InFlight inFlight;
+  private final Hedging hedging;
 
   // Within each of the first two queues, all calls wait for the same thing.
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
@@ -39,6 +41,8 @@ final class Router {
     this.remotes = remotes;
     this.inFlight = inFlight;
     this.now = now;
+    this.hedging = hedging;
+    this.shedding = new Shedding(now);
     this.deadlines = new Deadlines(now);
     this.discovery = new Discovery(options.seeds(), random, this::start);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
@@ -50,7 +54,7 @@ final class Router {
   }
 
   void start(Call call) {
-    call.deadline = now + call.timeoutNanos;
+    call.deadline = call.startedAt(now) + call.timeoutNanos;
     deadlines.add(call);
     route(call);
   }
@@ -109,13 +113,33 @@ final class Router {
     link.send(inFlight.add(call, link, now));
   }
 
+  /** Sends slow reads to a second node as well. */
+  void hedge() {
+    long slowSince = now - hedging.delayNanos();
+    for (Attempt attempt : inFlight.sentBy(slowSince, each -> hedging.wants(each, now))) {
+      // Asked again, because the hedges before it may have used up the budget.
+      if (hedging.wants(attempt, now)) {
+        Link second = balancer.pickInsteadOf(attempt.link.remote, now);
+        if (second != null) {
+          hedging.onHedged(attempt, now);
+          send(attempt.call, second);
+        }
+      }
+    }
+  }
+
+  /** Takes out the waiting reads that an overload leaves no hope for. */
+  List<Call> shed() {
+    return shedding.shed(reads, !reads.isEmpty() && balancer.isOverloaded(now), now);
+  }
+
   boolean hasWaiting() {
     return !reads.isEmpty() || !writes.isEmpty() || !others.isEmpty();
   }
 
   /** Whether calls wait that a better picture of the cluster could help. */
   boolean needsDiscovery() {
-    return !reads.isEmpty()
+    return (!reads.isEmpty() && !balancer.isOverloaded(now))
         || !writes.isEmpty()
         || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null));
   }

@@ -64,8 +64,7 @@ enum Verdict {
   /** The reply for a call that ends without an answer. */
   static Reply giveUp(Call call, String why) {
     if (call.mayHappen()) {
-      return Replies.error(
-          ErrorCode.OUTCOME_UNKNOWN, "The change may or may not have been made. " + why);
+      return Call.outcomeUnknown(why);
     }
     return Replies.unavailable(why);
   }

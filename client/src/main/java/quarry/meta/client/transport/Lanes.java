@@ -5,8 +5,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ public final class Lanes implements AutoCloseable {
   private final ClusterIdentity identity = new ClusterIdentity();
   private final EventLoopGroup group;
   private final Lane[] lanes;
+  private final Watchdog watchdog;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /**
@@ -42,10 +45,16 @@ public final class Lanes implements AutoCloseable {
     group =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("quarry-client", true), NioIoHandler.newFactory());
+    ExecutorService helpers =
+        Executors.newCachedThreadPool(new DefaultThreadFactory("quarry-client-helper", true));
+    Targets targets = new Targets(helpers, tls);
     lanes = new Lane[threads];
     for (int i = 0; i < threads; i++) {
-      lanes[i] = new Lane(group.next(), options, identity, tls, Math.max(1, maxInFlight / threads));
+      lanes[i] =
+          new Lane(group.next(), options, identity, targets, Math.max(1, maxInFlight / threads));
     }
+    watchdog = new Watchdog(List.of(lanes), group, helpers);
+    helpers.execute(watchdog);
   }
 
   public ClusterIdentity identity() {
@@ -53,16 +62,17 @@ public final class Lanes implements AutoCloseable {
   }
 
   /** Starts the call without blocking. */
-  public <T> CompletableFuture<T> start(Exchange<T> call) {
+  public <T> PendingResult<T> start(Exchange<T> call) {
+    PendingResult<T> result = Objects.requireNonNull(call.result);
     if (closed.get()) {
-      call.refuse("The client is closed");
+      call.refuse(Lane.CLOSED);
     } else if (call.bytes > Limits.REQUEST_BYTES - ENVELOPE_BYTES) {
       String message = "The request has " + call.bytes + " bytes; the limit is 16 MiB";
       call.complete(Replies.error(ErrorCode.INVALID_ARGUMENT, message), "");
     } else if (!offer(call)) {
       call.refuse("The client has too many calls in flight; try again when some have finished");
     }
-    return call.result;
+    return result;
   }
 
   private boolean offer(Exchange<?> call) {
@@ -106,9 +116,10 @@ public final class Lanes implements AutoCloseable {
     for (Lane lane : lanes) {
       lane.close();
     }
-    Future<?> stopped = group.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+    group.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+    watchdog.close();
     if (!isEventLoop()) {
-      stopped.awaitUninterruptibly();
+      watchdog.awaitLoops();
     }
   }
 }

@@ -12,11 +12,10 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
-import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
@@ -42,24 +41,26 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   NettyConnection(
       Bootstrap bootstrap,
-      String address,
-      @Nullable Supplier<SslContext> tls,
+      CompletableFuture<Targets.Target> target,
       Network.Events events,
       Consumer<NettyConnection> flushSoon) {
     this.bootstrap = bootstrap;
     this.events = events;
     this.flushSoon = flushSoon;
     // As a task of its own, since a connection can fail at once and events must come later.
-    bootstrap.config().group().execute(() -> connect(address, tls));
+    target.whenCompleteAsync(this::connect, bootstrap.config().group());
   }
 
-  private void connect(String address, @Nullable Supplier<SslContext> tls) {
+  private void connect(Targets.Target target, @Nullable Throwable lookupFailure) {
+    if (lookupFailure != null) {
+      fail(lookupFailure);
+    }
     if (closed) {
       return;
     }
     try {
-      InetSocketAddress target = Addresses.parse(address);
-      ChannelFuture connected = bootstrap.handler(pipeline(target, tls)).connect(target);
+      ChannelFuture connected =
+          bootstrap.handler(pipeline(target.address(), target.tls())).connect(target.address());
       channel = connected.channel();
       connected.addListener(
           result -> {
@@ -73,8 +74,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private ChannelInitializer<Channel> pipeline(
-      InetSocketAddress target, @Nullable Supplier<SslContext> tls) {
-    SslContext context = tls == null ? null : tls.get();
+      InetSocketAddress target, @Nullable SslContext context) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel socket) {

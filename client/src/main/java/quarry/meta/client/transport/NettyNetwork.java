@@ -4,11 +4,8 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
 
 /**
@@ -17,13 +14,13 @@ import quarry.meta.client.routing.Network;
  */
 final class NettyNetwork implements Network {
   private final EventLoop loop;
-  private final @Nullable Supplier<SslContext> tls;
+  private final Targets targets;
   private final List<NettyConnection> unflushed = new ArrayList<>();
   private final Runnable flushTask = this::flush;
 
-  NettyNetwork(EventLoop loop, @Nullable Supplier<SslContext> tls) {
+  NettyNetwork(EventLoop loop, Targets targets) {
     this.loop = loop;
-    this.tls = tls;
+    this.targets = targets;
   }
 
   @Override
@@ -33,7 +30,7 @@ final class NettyNetwork implements Network {
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true);
-    return new NettyConnection(bootstrap, address, tls, events, this::flushSoon);
+    return new NettyConnection(bootstrap, targets.find(address), events, this::flushSoon);
   }
 
   private void flushSoon(NettyConnection connection) {

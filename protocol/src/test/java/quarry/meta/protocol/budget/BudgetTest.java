@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -63,7 +64,7 @@ class BudgetTest {
   @Test
   void aRefusalSaysWhetherWaitingCanHelp() {
     ConnectionBudget connection = new Caller("a").connection;
-    assertThat(connection.refusal(52L * MIB).getOverloaded()).isTrue();
+    assertThat(connection.refusal(52L * MIB).getCause()).isEqualTo(Cause.OVERLOADED);
     assertThat(connection.refusal(53L * MIB))
         .returns(ErrorCode.INVALID_ARGUMENT, Reply::getError)
         .extracting(Reply::getMessage)
@@ -136,7 +137,9 @@ class BudgetTest {
     runTicks(8);
     assertThat(late.replies).isEmpty();
     runTicks(1);
-    assertThat(late.replies).hasSize(2).allMatch(Reply::getOverloaded);
+    assertThat(late.replies)
+        .extracting(Reply::getCause)
+        .containsExactly(Cause.OVERLOADED, Cause.OVERLOADED);
   }
 
   @Test

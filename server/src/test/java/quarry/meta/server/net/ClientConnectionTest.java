@@ -23,6 +23,7 @@ import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -74,7 +75,7 @@ class ClientConnectionTest {
     send(channel, frames(stat(300, 15 << 20), stat(301, Limits.REQUEST_BYTES)), READ_BYTES);
     List<Reply> refusals = replies(channel);
     assertThat(refusals).extracting(Reply::getId).containsExactly(300L, 301L);
-    assertThat(refusals.get(0).getOverloaded()).isTrue();
+    assertThat(refusals.get(0).getCause()).isEqualTo(Cause.OVERLOADED);
     assertThat(refusals.get(1).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     assertThat(budget.usedBytes()).isEqualTo(held).isGreaterThan(29 << 20);
 
@@ -110,7 +111,9 @@ class ClientConnectionTest {
     send(channel, frames(stat(1, 1), write), READ_BYTES);
     unanswered.forEach(done -> done.accept(page));
     List<Reply> replies = replies(channel);
-    assertThat(replies).extracting(Reply::getOverloaded).containsExactly(true, false);
+    assertThat(replies)
+        .extracting(Reply::getCause)
+        .containsExactly(Cause.OVERLOADED, Cause.NO_CAUSE);
     assertThat(replies.get(1)).isEqualTo(page.toBuilder().setId(2).build());
   }
 

@@ -1,0 +1,47 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * How many reads one node may owe, and whether it has all the work that it can do. A backlog then
+ * waits in the client, for whichever node is free first, and can be refused there at no cost to the
+ * node.
+ */
+final class ReadWindow {
+  private static final int MAX_READS = 4096;
+
+  /** A thousand clients at this many still give a listener under half a second of work. */
+  private static final int MIN_READS = 32;
+
+  /** Answers slower than this halve the window in one round trip, and others double it. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
+
+  /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
+  private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
+
+  private double size = MAX_READS;
+  private boolean wasBusy;
+  private long busyAt;
+
+  int size() {
+    return (int) size;
+  }
+
+  /** {@code owed} is how many other reads the node still owes. */
+  void onAnswered(long latencyNanos, int owed, long now) {
+    if (owed >= size * 3 / 4) {
+      onBusy(now);
+    }
+    size =
+        latencyNanos > SLOW_NANOS ? Math.max(MIN_READS, size - 0.5) : Math.min(MAX_READS, size + 1);
+  }
+
+  void onBusy(long now) {
+    wasBusy = true;
+    busyAt = now;
+  }
+
+  boolean isBusy(long now) {
+    return wasBusy && now - busyAt < BUSY_NANOS;
+  }
+}

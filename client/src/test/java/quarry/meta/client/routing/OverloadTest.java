@@ -1,0 +1,104 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quarry.meta.client.routing.ScriptedCluster.Node;
+import quarry.meta.client.routing.ScriptedCluster.Result;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+/** A client of one listener that answers four reads a millisecond. */
+class OverloadTest {
+  private static final int PEAK_PER_MS = 4;
+  private static final Request STAT =
+      Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("v2")));
+  private final Node listener = cluster.node("l1");
+
+  @BeforeEach
+  void connect() {
+    listener.answersAtOnce = PEAK_PER_MS;
+    cluster.stream(STAT, 100, 1);
+  }
+
+  @Test
+  void atThreeTimesThePeakItKeepsThePeakRefusesTheRestQuicklyAndRecoversInTwoSeconds() {
+    offer(4000, 3 * PEAK_PER_MS);
+    List<Result> during = offer(6000, 3 * PEAK_PER_MS);
+    offer(2000, PEAK_PER_MS / 2);
+    List<Result> after = cluster.stream(STAT, 1000, PEAK_PER_MS / 2);
+
+    assertThat(during.stream().filter(OverloadTest::succeeded))
+        .hasSizeGreaterThan(6000 * PEAK_PER_MS * 95 / 100)
+        .allMatch(result -> result.tookMs < 1200);
+    assertThat(during).allMatch(result -> succeeded(result) || result.tookMs <= 110);
+    assertThat(after).allMatch(result -> succeeded(result) && result.tookMs <= 2);
+    assertVotersWereSpared();
+  }
+
+  @Test
+  void aBurstThatFitsItsDeadlineLosesNothing() {
+    List<Result> burst = cluster.stream(STAT, 100, 160);
+    assertThat(burst).allMatch(OverloadTest::succeeded).anyMatch(result -> result.tookMs > 3500);
+  }
+
+  @Test
+  void refusalsForLoadAreWaitedOutAndNotTakenToTheVoters() {
+    listener.script = request -> Replies.overloaded("full");
+    listener.reads.clear();
+    List<Result> refused = offer(800, 2);
+    assertThat(listener.reads).hasSizeLessThan(30);
+
+    listener.script = request -> Replies.ok(1);
+    refused.forEach(cluster::finish);
+    assertThat(refused).allMatch(OverloadTest::succeeded);
+    assertVotersWereSpared();
+  }
+
+  @Test
+  void aListenerThatFallsBehindUnderLoadIsWaitedForButNotForLong() {
+    offer(1000, 3 * PEAK_PER_MS);
+    listener.answersAtOnce = Integer.MAX_VALUE;
+    listener.script = request -> Replies.unavailable("too far behind");
+    offer(1500, 1);
+    assertVotersWereSpared();
+    offer(1000, 1);
+    assertThat(cluster.call(STAT).from).isIn("v2", "v3");
+  }
+
+  @Test
+  void aBusyListenerThatDiesIsNotWaitedFor() {
+    listener.script = request -> Replies.overloaded("full");
+    Result result = cluster.start(STAT);
+    cluster.run(10);
+    listener.kill();
+    assertThat(cluster.finish(result).from).isIn("v2", "v3");
+    assertThat(result.tookMs).isLessThan(20);
+  }
+
+  private List<Result> offer(int millis, int perMilli) {
+    List<Result> results = new ArrayList<>();
+    for (int ms = 0; ms < millis; ms++) {
+      Stream.generate(() -> cluster.start(STAT)).limit(perMilli).forEach(results::add);
+      cluster.run(1);
+    }
+    return results;
+  }
+
+  private static boolean succeeded(Result result) {
+    return result.code() == ErrorCode.OK;
+  }
+
+  private void assertVotersWereSpared() {
+    assertThat(Stream.of("v1", "v2", "v3").mapToInt(name -> cluster.node(name).reads.size()).sum())
+        .isZero();
+  }
+}
