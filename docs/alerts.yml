@@ -77,3 +77,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps falling behind the log. Raise the log retention, or give it a faster disk."
+
+      - alert: QuarryLedgerviewNotFollowing
+        expr: max by (view) (quarry_ledgerview_following) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.view }} is stalled, damaged or unbuilt, so it is no basis for bills. `ledgerview status` says which."
+
+      - alert: QuarryLedgerviewAbsent
+        expr: absent(quarry_ledgerview_following)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No mirror is running. If one has exited, its last line says why.
+
+      - alert: QuarryLedgerviewLagging
+        expr: min by (view) (quarry_ledgerview_lag_seconds) > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.view }} is over a minute behind the log."

@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.PutOp;
 
 /** The commands that read the database of the mirror that {@code up} starts. */
@@ -58,6 +66,83 @@ class LedgerviewCommandsTest {
     assertRefused("must look like", "status", "--database", "jdbc:postgresql://u:secret@h/d");
     assertRefused("must be a file's path", "status", "--database", "postgres://u:secret@h/d");
     assertThat(absent).doesNotExist();
+  }
+
+  @Test
+  void anEmptyBucketHasNoUsageAndAMistypedOneIsRefused() {
+    String bucket = cluster.newBucket();
+    for (String option : List.of("--fresh", "--timeout=30")) {
+      assertThat(cli.ok("ledgerview", "usage", option, "--bucket", bucket).out())
+          .contains("0 objects and 0 bytes");
+      assertThat(cli.run("ledgerview", "usage", option, "--bucket", bucket + "x").code())
+          .isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "UPDATE ledgerview_rows_bucket_usage SET bytes = bytes + 1 | checksum",
+        "DELETE FROM ledgerview_generations WHERE view_name = 'bucket_usage' | not been built",
+        "UPDATE ledgerview_generations SET applied_index = 99999999999 | the cluster only at"
+      })
+  void noCommandPassesABadDatabase(String edit, String message) throws Exception {
+    Path copy = editedCopy(edit);
+    for (Cli.Run run :
+        List.of(
+            cli.run("ledgerview", "usage", "--fresh", "--database", copy),
+            cli.run("ledgerview", "export", "--output", folder.resolve("cut"), "--database", copy),
+            cli.run("ledgerview", "verify", "--scratch", folder, "--database", copy))) {
+      assertThat(run.code()).as(run.out()).isOne();
+      assertThat(run.out() + run.err()).contains(message);
+    }
+  }
+
+  @Test
+  void aPlainExportNeedsTheBillingView() throws Exception {
+    Path copy =
+        editedCopy(
+            "DROP TABLE ledgerview_rows_bucket_usage;"
+                + "DELETE FROM ledgerview_generations WHERE view_name = 'bucket_usage'");
+    assertRefused(
+        "bucket_usage has not been built",
+        "export",
+        "--output",
+        folder.resolve("cut"),
+        "--database",
+        copy);
+  }
+
+  @Test
+  void theLagOfAStalledViewComesFromTheClusterOrIsUnknown() throws Exception {
+    Path copy = editedCopy("UPDATE ledgerview_generations SET committed_at_ms = 1");
+    long index = cluster.client().put(cluster.newBucket(), PutOp.of("k", 1, "e")).index();
+    JsonNode view =
+        cli.ok("ledgerview", "status", "--json", "--database", copy).json().at("/views/0");
+    assertThat(view.get("state").asText()).isEqualTo("stalled");
+    assertThat(view.get("index").asLong() + view.get("lagEntries").asLong())
+        .isGreaterThanOrEqualTo(index);
+    assertThat(Cli.PLAIN.ok("ledgerview", "status", "--database", copy).out())
+        .containsPattern("bucket_usage +stalled +\\d+ +unknown");
+  }
+
+  private Path editedCopy(String edit) throws Exception {
+    long index = cluster.client().put(cluster.newBucket(), PutOp.of("k", 1, "e")).index();
+    MirrorWatch.awaitViews(cli, 3, index);
+    Path copy = folder.resolve("copy.db");
+    String live = Objects.requireNonNull(cluster.describe().ledgerview()).database();
+    update(live, "VACUUM INTO '" + copy + "'");
+    update(copy.toString(), edit);
+    return copy;
+  }
+
+  private static void update(String file, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(sql);
+    }
   }
 
   private void assertRefused(String message, Object... arguments) {

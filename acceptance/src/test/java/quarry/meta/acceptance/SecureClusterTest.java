@@ -98,6 +98,25 @@ class SecureClusterTest {
   }
 
   @Test
+  void ledgerviewRefusesACredentialThatSeesOnlySomeBuckets(@TempDir Path temp) {
+    cluster.credentials("add", "partial", "--role", "read", "--bucket", "photos");
+    Path database = temp.resolve("views.db");
+    Path credential = cluster.folder("partial");
+    Cli.Run run =
+        Cli.PLAIN.run(
+            "ledgerview",
+            "run",
+            "--database",
+            database,
+            "--credentials",
+            credential,
+            "-s",
+            cluster.listener());
+    assertThat(run.err()).contains("only some buckets");
+    assertThat(database).doesNotExist();
+  }
+
+  @Test
   void aRevocationReachesAListenerAndEndsItsOpenConnections() throws Exception {
     cluster.credentials("add", "leaver", "--role", "read");
     String token = cluster.token("leaver");

@@ -19,7 +19,8 @@ import quarry.meta.ledgerview.view.View;
     name = "export",
     description = {
       "Write the views at one index, which covers every write acknowledged before now.",
-      "The inventory is left out unless --views names it."
+      "The inventory is left out unless --views names it, and your own views unless --view-class"
+          + " does."
     })
 final class LedgerviewExportCommand extends LedgerviewSubcommand {
   @Mixin private ViewOptions viewOptions;
@@ -35,10 +36,10 @@ final class LedgerviewExportCommand extends LedgerviewSubcommand {
   private ExportFormat format;
 
   @Override
-  public Integer call() throws IOException {
+  int run() throws IOException {
     try (ClientSource source = connect();
         DatabaseSnapshot snapshot = readDatabase()) {
-      List<View> views = viewOptions.storedTotals(snapshot);
+      List<View> views = viewOptions.toExport(snapshot);
       SourceReader reader = new SourceReader(source);
       Cut cut = new Cut(snapshot, views, reader, reader.freshIndex());
       print(

@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.ledgerview.host.ViewStatus;
@@ -17,7 +18,8 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
     name = "rebuild",
     description = {
       "Have the running mirror build a view afresh and swap it in.",
-      "The old rows stay readable, and keep following, until then."
+      "The old rows stay readable, and keep following, until then.",
+      "With --prefix-depth or --view-class, it also changes the view to that definition."
     })
 final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
   private static final Duration POLL = Duration.ofMillis(250);
@@ -28,21 +30,28 @@ final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
   @Parameters(paramLabel = "VIEW", description = "A view that `ledgerview status` lists.")
   private String view;
 
+  @Mixin private ViewOptions.Defining viewOptions;
+
   @Option(names = "--no-wait", description = "Return as soon as the request is stored.")
   private boolean noWait;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  int run() throws IOException, InterruptedException {
     Generation old = state().newest();
-    if (old == null) {
-      throw new IllegalStateException(view + " has no generation to rebuild");
+    String definition = viewOptions.definitionOf(view);
+    if (definition == null && old != null) {
+      definition = old.definition();
+    }
+    if (definition == null) {
+      throw new IllegalStateException(view + " has no generation; `ledgerview run` builds one");
     }
     try (Database writer = new Database(database())) {
-      writer.startBuild(view, old.definition());
+      writer.startBuild(view, definition);
     }
     ViewStatus status;
     try (ProgressBar bar = new ProgressBar(output.err())) {
-      status = ViewStatus.of(view, noWait ? state() : awaitBuild(bar), System.currentTimeMillis());
+      ViewState state = noWait ? state() : awaitBuild(bar);
+      status = ViewStatus.of(view, state, state.readAtMs());
     }
     print(
         status,
@@ -66,7 +75,9 @@ final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
       idlePolls = before.equals(state.building()) ? idlePolls + 1 : 0;
       if (idlePolls == IDLE_POLLS) {
         throw new IllegalStateException(
-            "no mirror is building " + view + "; the request stays for `ledgerview run`");
+            state.problem() != null
+                ? state.problem()
+                : "no mirror is building " + view + "; the request stays for `ledgerview run`");
       }
     }
     return state;

@@ -3,7 +3,9 @@ package quarry.meta.cli;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +20,10 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
 
-/** Runs the mirror. It has no orderly stop, since being killed at any moment is just as good. */
+/**
+ * Runs the mirror. It may be killed at any moment, but a signal first lets it close the database,
+ * which leaves an SQLite file whole without its write-ahead log.
+ */
 @Command(
     name = "run",
     description = {
@@ -29,17 +34,13 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
   private static final long RETRY_MS = 200;
 
-  @Mixin private ViewOptions viewOptions;
+  /** Enough for a commit and a checkpoint. A view that hangs must not keep the process alive. */
+  private static final long STOP_TIMEOUT_S = 8;
+
+  @Mixin private ViewOptions.Defining viewOptions;
 
   @Option(names = "--inventory", description = "Also keep `objects`, with one row per object.")
   private boolean inventory;
-
-  @Option(
-      names = "--prefix-depth",
-      paramLabel = "N",
-      defaultValue = "1",
-      description = "Path segments in prefix_usage; a change rebuilds it. Default: 1.")
-  private int prefixDepth;
 
   @Option(names = "--metrics-port", paramLabel = "PORT", description = "Serve /metrics here.")
   private @Nullable Integer metricsPort;
@@ -52,17 +53,37 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   private String metricsHost;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
-    List<View> views = viewOptions.toRun(prefixDepth, inventory);
+  int run() throws IOException, ExecutionException {
+    List<View> views = viewOptions.toRun(inventory);
     Dialect dialect = database();
-    MirrorMetrics metrics = new MirrorMetrics();
+    MirrorMetrics metrics = new MirrorMetrics(views);
+    CountDownLatch closed = new CountDownLatch(1);
+    Thread main = Thread.currentThread();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main, closed)));
     try (Closeable _ = metricsPort == null ? null : metrics.serve(metricsHost, metricsPort);
         ClientSource source = awaitCluster();
         Database database = new Database(dialect)) {
       LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
       MirrorThreads.run(views, source, database, metrics);
+    } catch (InterruptedException e) {
+      LOG.info("Stopped");
+    } finally {
+      closed.countDown();
     }
     return ExitCode.OK;
+  }
+
+  private static void stop(Thread main, CountDownLatch closed) {
+    if (closed.getCount() > 0) {
+      main.interrupt();
+    }
+    try {
+      if (!closed.await(STOP_TIMEOUT_S, TimeUnit.SECONDS)) {
+        LOG.warn("Stopping without closing the database");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private ClientSource awaitCluster() throws IOException, InterruptedException {

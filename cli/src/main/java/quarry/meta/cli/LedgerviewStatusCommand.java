@@ -3,9 +3,14 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.host.ViewStatus;
+import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.protocol.Texts;
 
 /** Shows what the mirror last recorded. Needs neither the cluster nor a running mirror. */
 @Command(name = "status", description = "Show each view's index, lag and rebuild progress.")
@@ -14,17 +19,47 @@ final class LedgerviewStatusCommand extends LedgerviewSubcommand {
   record Status(String clusterId, List<ViewStatus> views) {}
 
   @Override
-  public Integer call() throws IOException {
+  int run() throws IOException {
+    List<ViewStatus> views = new ArrayList<>();
+    String clusterId;
     try (DatabaseSnapshot snapshot = readDatabase()) {
-      long nowMs = System.currentTimeMillis();
-      List<ViewStatus> views = new ArrayList<>();
-      snapshot.states().forEach((name, state) -> views.add(ViewStatus.of(name, state, nowMs)));
-      Table table = new Table().row("VIEW", "STATE", "INDEX", "LAG (ENTRIES)", "LAG (MS)", "BUILD");
-      for (ViewStatus v : views) {
-        table.row(v.view(), v.state(), v.index(), v.lagEntries(), v.lagMs(), v.describeBuild());
-      }
-      print(new Status(snapshot.clusterId(), views), table.toString());
+      clusterId = snapshot.clusterId();
+      snapshot.states().forEach((name, s) -> views.add(ViewStatus.of(name, s, s.readAtMs())));
     }
+    if (views.stream().anyMatch(view -> view.lagEntries() == null)) {
+      askForLag(clusterId, views);
+    }
+    Table table = new Table().row("VIEW", "STATE", "INDEX", "LAG (ENTRIES)", "LAG (MS)", "BUILD");
+    StringBuilder problems = new StringBuilder();
+    for (ViewStatus v : views) {
+      table.row(
+          v.view(),
+          v.state(),
+          v.index(),
+          known(v.lagEntries()),
+          known(v.lagMs()),
+          v.describeBuild());
+      if (v.problem() != null) {
+        problems.append('\n').append(v.view()).append(": ").append(Texts.escape(v.problem()));
+      }
+    }
+    print(new Status(clusterId, views), table.toString() + problems);
     return ExitCode.OK;
+  }
+
+  /** Without a mirror at work, only the cluster knows how far it has gone on. */
+  private void askForLag(String clusterId, List<ViewStatus> views) {
+    try (ClientSource source = connectIfNamed()) {
+      if (source != null && source.clusterId().equals(clusterId)) {
+        long index = new SourceReader(source).freshIndex();
+        views.replaceAll(view -> view.behind(index));
+      }
+    } catch (IOException | QuarryException e) {
+      output.err().println("quarry-meta: cannot ask the cluster for the lag: " + e.getMessage());
+    }
+  }
+
+  private static Object known(@Nullable Long value) {
+    return value == null ? "unknown" : value;
   }
 }

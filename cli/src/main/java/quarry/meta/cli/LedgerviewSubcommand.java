@@ -4,17 +4,24 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.ledgerview.host.ClientSource;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.sql.DatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 
 /** What the {@code ledgerview} commands share. Each connects only to what it needs. */
 abstract class LedgerviewSubcommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration BRIEF_TIMEOUT = Duration.ofSeconds(2);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   @Mixin private ClientOptions cluster;
@@ -27,6 +34,28 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
           "An SQLite file, or jdbc:postgresql://HOST/NAME?user=USER. Default: that of --dir, or"
               + " $QUARRY_META_DATABASE, or ledgerview.db.")
   private @Nullable String location;
+
+  /**
+   * Users' views run in this process, and the PostgreSQL driver sends its time zone. What is stored
+   * must not differ between two machines' mirrors.
+   */
+  @Override
+  public final Integer call() throws Exception {
+    Locale.setDefault(Locale.ROOT);
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    try {
+      return run();
+    } catch (DatabaseException | ExecutionException e) {
+      Throwable failure = e instanceof ExecutionException ? e.getCause() : e;
+      if (failure instanceof DatabaseException lost && lost.connectionFailed()) {
+        return run();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the exit code. Is called once more if the connection to the database fails. */
+  abstract int run() throws IOException, InterruptedException, ExecutionException;
 
   Dialect database() throws IOException {
     if (location != null) {
@@ -44,7 +73,22 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   }
 
   ClientSource connect() throws IOException {
-    return ClientSource.connect(cluster.builder(TIMEOUT));
+    ClientSource source = ClientSource.connect(cluster.builder(TIMEOUT));
+    try {
+      if (cluster.credentials() != null && !new SourceReader(source).seesAllBuckets()) {
+        throw new IllegalArgumentException(
+            "this credential sees only some buckets, so totals made with it would be wrong");
+      }
+      return source;
+    } catch (RuntimeException e) {
+      source.close();
+      throw e;
+    }
+  }
+
+  /** For a command that can do without the cluster: null unless the user has said where it is. */
+  @Nullable ClientSource connectIfNamed() throws IOException {
+    return cluster.isNamed() ? ClientSource.connect(cluster.builder(BRIEF_TIMEOUT)) : null;
   }
 
   /** Prints a record as JSON, or else the text. */

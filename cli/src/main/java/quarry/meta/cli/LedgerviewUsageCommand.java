@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.Row;
@@ -15,6 +16,9 @@ import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** Prints {@code bucket_usage} with its index. */
 @Command(
@@ -36,10 +40,16 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
   record Line(String bucket, String storageClass, BigInteger objects, BigInteger bytes) {}
 
   @Override
-  public Integer call() throws IOException {
+  int run() throws IOException {
     if (!fresh) {
       try (DatabaseSnapshot snapshot = readDatabase()) {
-        printUsage(snapshot.published(VIEW.table().name()).index(), snapshot.rows(VIEW.table()));
+        List<Line> lines = lines(snapshot.rows(VIEW.table()));
+        if (lines.isEmpty() && bucket != null) {
+          try (ClientSource source = connectIfNamed()) {
+            checkExists(bucket, source, snapshot);
+          }
+        }
+        printUsage(snapshot.published(VIEW.table().name()).index(), lines);
       }
       return ExitCode.OK;
     }
@@ -47,24 +57,44 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
         DatabaseSnapshot snapshot = readDatabase()) {
       SourceReader reader = new SourceReader(source);
       Cut cut = new Cut(snapshot, List.of(VIEW), reader, reader.freshIndex());
-      printUsage(cut.index(), cut.rows(VIEW.table()));
+      List<Line> lines = lines(cut.rows(VIEW.table()));
+      if (lines.isEmpty() && bucket != null) {
+        checkExists(bucket, source, snapshot);
+      }
+      printUsage(cut.index(), lines);
     }
     return ExitCode.OK;
   }
 
-  private void printUsage(long index, RowCursor rows) {
-    List<Line> lines = new ArrayList<>();
+  /** The view has no row for an empty bucket, so only the cluster can tell one from a typo. */
+  private static void checkExists(
+      String name, @Nullable ClientSource source, DatabaseSnapshot snapshot) {
+    if (source == null) {
+      throw new IllegalStateException(
+          "no objects are in a bucket called %s; give --seeds to ask whether it exists"
+              .formatted(Texts.quote(name)));
+    }
+    snapshot.checkCluster(source.clusterId());
+    if (source.client().statBucket(name).isEmpty()) {
+      throw QuarryException.of(
+          Replies.error(ErrorCode.NO_SUCH_BUCKET, "no bucket is called " + Texts.quote(name)));
+    }
+  }
+
+  private List<Line> lines(RowCursor rows) {
+    // All are read first, since damage shows only at their end.
+    List<List<String>> chosen = new ArrayList<>();
     for (Row row = rows.next(); row != null; row = rows.next()) {
-      List<String> cells = row.cells().stream().map(Object::toString).toList();
-      if (bucket == null || bucket.equals(cells.getFirst())) {
-        lines.add(
-            new Line(
-                cells.get(0),
-                cells.get(1),
-                new BigInteger(cells.get(2)),
-                new BigInteger(cells.get(3))));
+      if (bucket == null || bucket.equals(row.key().getFirst())) {
+        chosen.add(row.cells().stream().map(Object::toString).toList());
       }
     }
+    return chosen.stream()
+        .map(c -> new Line(c.get(0), c.get(1), new BigInteger(c.get(2)), new BigInteger(c.get(3))))
+        .toList();
+  }
+
+  private void printUsage(long index, List<Line> lines) {
     BigInteger objects = lines.stream().map(Line::objects).reduce(BigInteger.ZERO, BigInteger::add);
     BigInteger bytes = lines.stream().map(Line::bytes).reduce(BigInteger.ZERO, BigInteger::add);
     Table table = new Table().row("BUCKET", "STORAGE CLASS", "OBJECTS", "BYTES");

@@ -1,5 +1,7 @@
 package quarry.meta.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,12 +50,12 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
       @Nullable Map<String, Object> expected) {}
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  int run() throws IOException, InterruptedException, ExecutionException {
     try (ClientSource source = connect();
         DatabaseSnapshot snapshot = readDatabase();
         Snapshot pin = source.client().snapshot();
         ProgressBar bar = new ProgressBar(output.err())) {
-      List<View> views = viewOptions.stored(snapshot);
+      List<View> views = viewOptions.toVerify(snapshot);
       Verifier.PinnedScan scan =
           new Verifier.PinnedScan(
               pin.index(), from -> pin.scanPage(new Snapshot.Range(from, ByteString.EMPTY), false));
@@ -63,15 +65,17 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
           new Verifier(views, new SourceReader(source), this::printDifference, progress)
               .verify(snapshot, scan, scratch);
       String verdict =
-          report.differences() == 0
+          report.passed()
               ? "No row differs"
-              : "Rows that differ: %,d. `ledgerview rebuild VIEW` repairs a view"
-                  .formatted(report.differences());
+              : "Rows that differ: %,d. %s`ledgerview rebuild VIEW` repairs a view"
+                  .formatted(
+                      report.differences(),
+                      report.damage().stream().map(what -> what + ". ").collect(joining()));
       print(
           report,
           "Compared %s rows with %,d objects at index %d. %s."
               .formatted(report.rows(), report.objects(), report.index(), verdict));
-      return report.differences() == 0 ? ExitCode.OK : ExitCode.FAILED;
+      return report.passed() ? ExitCode.OK : ExitCode.FAILED;
     }
   }
 

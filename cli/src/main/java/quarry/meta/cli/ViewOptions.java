@@ -1,27 +1,25 @@
 package quarry.meta.cli;
 
-import java.io.File;
-import java.net.MalformedURLException;
-import java.net.URL;
-import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.view.AdaptableView;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.BuiltInViews;
+import quarry.meta.ledgerview.view.CustomView;
 import quarry.meta.ledgerview.view.ObjectInventory;
 import quarry.meta.ledgerview.view.PrefixUsage;
-import quarry.meta.ledgerview.view.SizeHistogram;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
 /** Chooses the views that a command works on. */
-final class ViewOptions {
-  private static final String PREFIX_USAGE = "prefix_usage";
-
+class ViewOptions {
   @Option(
       names = "--views",
       split = ",",
@@ -40,42 +38,82 @@ final class ViewOptions {
       names = "--view-path",
       paramLabel = "JAR_OR_FOLDER",
       description = "Where to find --view-class.")
-  private List<File> classPath = new ArrayList<>();
+  private List<Path> classPath = new ArrayList<>();
 
-  /** The views to mirror: by default all but the built-in inventory. */
-  List<View> toRun(int prefixDepth, boolean inventory) {
-    return choose(
-        known(new PrefixUsage(prefixDepth)),
-        view -> inventory || !(view instanceof ObjectInventory));
+  /** The options of the commands that may also say how a view is defined. */
+  static final class Defining extends ViewOptions {
+    @Option(
+        names = "--prefix-depth",
+        paramLabel = "N",
+        description = "Path segments in prefix_usage. Default: as in the database, or else 1.")
+    private @Nullable Integer prefixDepth;
+
+    /** The views to mirror: by default all but the built-in inventory. */
+    List<View> toRun(boolean inventory) {
+      return choose(defined(), view -> inventory || !(view instanceof ObjectInventory));
+    }
+
+    /** Null if these options leave the view's definition open. */
+    @Nullable String definitionOf(String name) {
+      View view = defined().get(name);
+      return view == null || view instanceof AdaptableView ? null : view.definition();
+    }
+
+    private Map<String, View> defined() {
+      return known(
+          prefixDepth == null ? PrefixUsage.atStoredDepth() : new PrefixUsage(prefixDepth));
+    }
   }
 
-  /** The views to export: by default the totals that the database has. */
-  List<View> storedTotals(DatabaseSnapshot snapshot) {
-    return stored(snapshot, view -> view.table().kind() == Table.Kind.TOTALS);
+  /**
+   * By default, the totals whose classes were given, and the built-in ones that the database has. A
+   * plain export is for billing, so it must have {@code bucket_usage}.
+   */
+  final List<View> toExport(DatabaseSnapshot snapshot) {
+    List<View> views =
+        choose(
+            asStored(snapshot),
+            view ->
+                view.table().kind() == Table.Kind.TOTALS
+                    && (isExpected(view, snapshot)
+                        || (view instanceof BucketUsage && classNames.isEmpty())));
+    return requireSome(views);
   }
 
   /** By default, every view that the database has. */
-  List<View> stored(DatabaseSnapshot snapshot) {
-    return stored(snapshot, _ -> true);
-  }
-
-  private List<View> stored(DatabaseSnapshot snapshot, Predicate<View> byDefault) {
-    boolean hasPrefixes = snapshot.isPublished(PREFIX_USAGE);
-    Map<String, View> known =
-        known(
-            hasPrefixes
-                ? PrefixUsage.defined(snapshot.published(PREFIX_USAGE).definition())
-                : new PrefixUsage(1));
+  final List<View> toVerify(DatabaseSnapshot snapshot) {
+    Map<String, View> known = asStored(snapshot);
     for (String name : snapshot.states().keySet()) {
       if (names.isEmpty() && !known.containsKey(name)) {
         throw new IllegalArgumentException(
             "the database has the view " + name + ": give its --view-class, or choose --views");
       }
     }
-    return choose(known, byDefault.and(v -> snapshot.states().containsKey(v.table().name())));
+    return requireSome(choose(known, view -> isExpected(view, snapshot)));
   }
 
-  private List<View> choose(Map<String, View> known, Predicate<View> byDefault) {
+  private static boolean isExpected(View view, DatabaseSnapshot snapshot) {
+    return view instanceof CustomView || snapshot.states().containsKey(view.table().name());
+  }
+
+  private static List<View> requireSome(List<View> views) {
+    if (views.isEmpty()) {
+      throw new IllegalStateException("the database has no such views; see `ledgerview status`");
+    }
+    return views;
+  }
+
+  private Map<String, View> asStored(DatabaseSnapshot snapshot) {
+    Map<String, View> views = known(PrefixUsage.atStoredDepth());
+    views.replaceAll(
+        (name, view) ->
+            snapshot.isPublished(name)
+                ? AdaptableView.adapt(view, snapshot.published(name).definition())
+                : view);
+    return views;
+  }
+
+  final List<View> choose(Map<String, View> known, Predicate<View> byDefault) {
     if (names.isEmpty()) {
       return known.values().stream().filter(byDefault).toList();
     }
@@ -87,11 +125,9 @@ final class ViewOptions {
     return known.values().stream().filter(view -> names.contains(view.table().name())).toList();
   }
 
-  private Map<String, View> known(PrefixUsage prefixUsage) {
-    List<View> views =
-        new ArrayList<>(
-            List.of(new BucketUsage(), prefixUsage, new SizeHistogram(), new ObjectInventory()));
-    classNames.forEach(name -> views.add(instantiate(name)));
+  final Map<String, View> known(View prefixUsage) {
+    List<View> views = new ArrayList<>(BuiltInViews.with(prefixUsage));
+    classNames.forEach(name -> views.add(CustomView.load(name, classPath)));
     Map<String, View> byName = new LinkedHashMap<>();
     for (View view : views) {
       if (byName.put(view.table().name(), view) != null) {
@@ -99,19 +135,5 @@ final class ViewOptions {
       }
     }
     return byName;
-  }
-
-  /** The loader stays open, since the view may load more classes for as long as it runs. */
-  private View instantiate(String className) {
-    try {
-      URL[] urls = new URL[classPath.size()];
-      for (int i = 0; i < urls.length; i++) {
-        urls[i] = classPath.get(i).toURI().toURL();
-      }
-      ClassLoader loader = new URLClassLoader(urls, View.class.getClassLoader());
-      return loader.loadClass(className).asSubclass(View.class).getConstructor().newInstance();
-    } catch (ReflectiveOperationException | ClassCastException | MalformedURLException e) {
-      throw new IllegalArgumentException("cannot make a view of " + className + ": " + e, e);
-    }
   }
 }

@@ -38,6 +38,11 @@ public class ClusterOptions {
     }
   }
 
+  /** Whether an option or the environment says where the cluster is. */
+  public final boolean isNamed() {
+    return dir != null || addresses != null || System.getenv("QUARRY_META_SEEDS") != null;
+  }
+
   public final List<String> seeds() throws IOException {
     if (dir != null && addresses != null) {
       throw new IllegalArgumentException("give either --dir or --seeds, not both");

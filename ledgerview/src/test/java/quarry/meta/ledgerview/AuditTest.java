@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.audit.Cut;
@@ -37,7 +36,7 @@ class AuditTest extends OnEachEngine {
     Path out = folder.resolve("cut");
     Export.Manifest manifest = export(ExportFormat.JSON, out);
 
-    assertThat(manifest.index()).isEqualTo(rig.step().get("size_histogram"));
+    assertThat(manifest.index()).isEqualTo(cluster.head());
     assertThat(manifest.views()).hasSize(Rig.VIEWS.size());
     for (Export.ViewFile view : manifest.views()) {
       List<String> rows = new ArrayList<>();
@@ -128,19 +127,12 @@ class AuditTest extends OnEachEngine {
   }
 
   private Export.Manifest export(ExportFormat format, Path out) throws IOException {
-    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
-      Cut cut = new Cut(snapshot, Rig.VIEWS, new SourceReader(cluster), 0);
-      return Export.write(cut, Rig.VIEWS, format, out);
-    }
+    return rig.export(cluster, format, out);
   }
 
   private Verifier.Report verify() throws Exception {
-    Consumer<Verifier.Difference> observer =
-        row -> differences.add(cells(row.stored()) + " for " + cells(row.expected()));
-    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
-      return new Verifier(Rig.VIEWS, new SourceReader(cluster), observer, _ -> {})
-          .verify(snapshot, cluster.pin(() -> cluster.writeRandom(1)), folder);
-    }
+    return rig.verify(
+        row -> differences.add(cells(row.stored()) + " for " + cells(row.expected())), folder);
   }
 
   private static String cells(@Nullable Row row) {

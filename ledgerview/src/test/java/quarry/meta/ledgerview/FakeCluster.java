@@ -20,8 +20,10 @@ import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
@@ -60,7 +62,11 @@ final class FakeCluster implements Source {
   private final List<ChangeEntry> log = new ArrayList<>(List.of(ChangeEntry.getDefaultInstance()));
   private final List<NavigableMap<ByteString, Item>> states = new CopyOnWriteArrayList<>();
   private final List<Runnable> undelivered = new ArrayList<>();
+  private final List<Long> hashes = new ArrayList<>(List.of(0L));
   private long compactedIndex;
+
+  /** 0 as at format level 1. */
+  long historyId;
 
   /** Each answer comes from a replica that is up to this many entries behind. */
   int maxLag;
@@ -121,7 +127,8 @@ final class FakeCluster implements Source {
       }
       entry.addChanges(change);
     }
-    log.add(entry.build());
+    hashes.add(31 * hashes.getLast() + entry.build().hashCode());
+    log.add(entry.setHash(hashes.getLast()).build());
     states.add(objects);
   }
 
@@ -176,6 +183,12 @@ final class FakeCluster implements Source {
     if (!request.getClusterId().equals(clusterId)) {
       return Replies.error(ErrorCode.WRONG_CLUSTER, "another cluster");
     }
+    if (request.getHistoryId() != 0 && request.getHistoryId() != historyId) {
+      return Replies.error(ErrorCode.WRONG_CLUSTER, "another history");
+    }
+    if (request.getReadChanges().getAfterIndex() > head()) {
+      return Replies.error(ErrorCode.CURSOR_AHEAD, "beyond the log");
+    }
     if (random.nextDouble() < failures || request.getMinIndex() > head()) {
       return Replies.unavailable("the listener died");
     }
@@ -186,21 +199,30 @@ final class FakeCluster implements Source {
     long applied = Math.max(request.getMinIndex(), head() - random.nextInt(maxLag + 1));
     if (request.hasOpenPin()) {
       scansFromStart++;
-      return Replies.ok(applied, Pin.newBuilder().addAllSplits(SPLITS).build());
+      return Replies.ok(
+          applied, Pin.newBuilder().addAllSplits(SPLITS).setCursor(cursor(applied)).build());
     }
     if (request.hasScan()) {
       scannedRanges.add(request.getScan());
       return Replies.ok(applied, page(applied, request.getScan()));
     }
-    return changes(applied, request.getReadChanges().getAfterIndex());
+    return changes(applied, request.getReadChanges());
   }
 
-  private Reply changes(long applied, long after) {
+  private LogCursor cursor(long index) {
+    return LogCursor.newBuilder().setHistoryId(historyId).setHash(hashes.get((int) index)).build();
+  }
+
+  private Reply changes(long applied, ReadChanges read) {
+    long after = read.getAfterIndex();
     if (after < (random.nextDouble() < freshInstalls ? applied : compactedIndex)) {
       return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
     }
+    if (read.getAfterHash() != 0 && read.getAfterHash() != hashes.get((int) after)) {
+      return Replies.error(ErrorCode.WRONG_CLUSTER, "another log");
+    }
     long last = Math.min(applied, after + 1 + random.nextInt(PAGE_ITEMS));
-    ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last);
+    ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last).setCursor(cursor(last));
     log.subList((int) after + 1, (int) last + 1).stream()
         .filter(entry -> entry.getChangesCount() > 0)
         .forEach(page::addEntries);

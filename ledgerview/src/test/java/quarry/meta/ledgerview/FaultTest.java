@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
@@ -102,7 +103,7 @@ class FaultTest extends OnEachEngine {
       ViewStore store = database.store(Rig.VIEWS.getFirst().table());
       store.startBuild("");
       Generation empty = Generation.empty(2, "");
-      Generation early = new Generation(2, true, "", 0, null, empty.freshness());
+      Generation early = new Generation(2, true, "", 0, History.UNKNOWN, null, empty.freshness());
       assertThat(store.commit(empty, early, List.of())).isFalse();
       assertThat(store.load(cluster.clusterId()).building()).isEqualTo(empty);
     }
@@ -234,7 +235,7 @@ class FaultTest extends OnEachEngine {
 
   @Test
   void refusesAnUnknownFormat() throws Exception {
-    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 2");
+    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 3");
     assertThatThrownBy(() -> rig.step(rig.start()))
         .isInstanceOf(WrongDatabaseException.class)
         .hasMessageContaining("format");

@@ -5,7 +5,8 @@ import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.time.InstantSource;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.client.QuarryException;
@@ -16,6 +17,7 @@ import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.ledgerview.sql.Link;
 import quarry.meta.ledgerview.view.View;
 
 /** One run of the mirror, stepped by the test, with a hook at every step of every transaction. */
@@ -33,6 +35,8 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
   final List<ViewMirror> mirrors = new ArrayList<>();
   final List<RuntimeException> failures = new ArrayList<>();
   Hook hook = (_, _) -> {};
+  final List<String> refusals = new ArrayList<>();
+  Duration clockError = Duration.ZERO;
   int fenced;
   int builds;
 
@@ -47,7 +51,7 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
               new SourceReader(source),
               database.store(view.table()),
               SMALL_BATCHES,
-              InstantSource.system(),
+              () -> Instant.now().plus(clockError),
               this));
     }
   }
@@ -57,6 +61,11 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
     if (!(problem instanceof QuarryException)) {
       failures.add(problem);
     }
+  }
+
+  @Override
+  public void leftAlone(String reason) {
+    refusals.add(reason);
   }
 
   @Override
@@ -96,6 +105,7 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
               }
               return switch (result) {
                 case Dialect inventory -> hooked(Dialect.class, inventory);
+                case Link link -> hooked(Link.class, link);
                 case Connection connection -> hooked(Connection.class, connection);
                 case PreparedStatement statement -> hooked(PreparedStatement.class, statement);
                 case null, default -> result;

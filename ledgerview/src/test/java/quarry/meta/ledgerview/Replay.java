@@ -6,9 +6,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.meta.ledgerview.FakeCluster.Item;
+import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /** What each view must hold, worked out from the live objects with none of the mirror's code. */
@@ -40,6 +42,15 @@ final class Replay {
             lines.add(
                 line(group, all.size(), all.stream().reduce(BigInteger.ZERO, BigInteger::add))));
     return lines.stream().sorted().toList();
+  }
+
+  /** Stored rows in the same form. */
+  static List<String> lines(RowCursor rows) {
+    return Stream.generate(rows::next)
+        .takeWhile(Objects::nonNull)
+        .map(row -> line(row.cells().toArray()))
+        .sorted()
+        .toList();
   }
 
   static String line(Object... cells) {

@@ -3,15 +3,26 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import quarry.meta.ledgerview.audit.Cut;
+import quarry.meta.ledgerview.audit.Export;
+import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.host.ViewStatus;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.ObjectInventory;
@@ -109,13 +120,46 @@ final class Rig implements AutoCloseable {
         return;
       }
     }
-    fail("the views did not reach " + cluster.head() + ": " + processes.getLast().failures);
+    var failures = processes.getLast().failures.stream().map(Object::toString).distinct();
+    fail("the views did not reach " + cluster.head() + ": " + failures.toList());
   }
 
   List<String> query(String sql) throws SQLException {
     List<String> rows = reader.query(sql);
     reader.endTransaction();
     return rows;
+  }
+
+  /** What {@code status} says of a view. */
+  ViewStatus status(String view) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect())) {
+      ViewState state = Objects.requireNonNull(snapshot.states().get(view));
+      return ViewStatus.of(view, state, state.readAtMs());
+    }
+  }
+
+  /** Exports the views at the head of a cluster's log. */
+  Export.Manifest export(FakeCluster from, ExportFormat format, Path out) throws IOException {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect())) {
+      Cut cut = new Cut(snapshot, VIEWS, new SourceReader(from), from.head());
+      return Export.write(cut, VIEWS, format, out);
+    }
+  }
+
+  /** Verifies the views while traffic runs. */
+  Verifier.Report verify(Consumer<Verifier.Difference> observer, Path scratch) throws Exception {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect())) {
+      return new Verifier(VIEWS, new SourceReader(cluster), observer, _ -> {})
+          .verify(snapshot, cluster.pin(() -> cluster.writeRandom(1)), scratch);
+    }
+  }
+
+  /** Polls without reading the views, which may be wrong. */
+  void pollUnchecked(int steps, MirrorProcess process) {
+    for (int i = 0; i < steps; i++) {
+      nowMs += STEP_MS;
+      process.mirrors.forEach(mirror -> mirror.poll(nowMs));
+    }
   }
 
   void requestRebuild(View view) {

@@ -8,10 +8,6 @@ import example.UsageByExtension;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.mirror.SharedScans;
-import quarry.meta.ledgerview.view.PrefixUsage;
-import quarry.meta.ledgerview.view.StoredObject;
-import quarry.meta.ledgerview.view.Table;
-import quarry.meta.ledgerview.view.View;
 
 /** What the tables hold, and how views are added and changed. */
 class ViewsTest extends OnEachEngine {
@@ -127,37 +123,5 @@ class ViewsTest extends OnEachEngine {
         """);
     rig.settle(mirror);
     assertThat(rig.query("SELECT generation FROM ledgerview_rows_objects")).containsExactly("3");
-  }
-
-  @Test
-  void aNewDepthRebuildsPrefixUsageAndAMirrorWithTheOldOneLetsGo() throws Exception {
-    MirrorProcess old = rig.startBuilt();
-    MirrorProcess changed = rig.start(List.of(new PrefixUsage(1)));
-    rig.traffic(30, old, changed);
-    rig.settle(old, changed);
-    assertThat(rig.query("SELECT DISTINCT depth FROM prefix_usage")).containsExactly("1");
-    assertThat(old.failures).anyMatch(e -> e.toString().contains("redefined"));
-  }
-
-  @Test
-  void aViewThatThrowsPublishesNothingAndHoldsNoOtherBack() throws Exception {
-    View broken =
-        new View() {
-          @Override
-          public Table table() {
-            return new UsageByExtension().table();
-          }
-
-          @Override
-          public void map(StoredObject object, Rows rows) {
-            rows.emit(object.bucket());
-          }
-        };
-    cluster.writeRandom(20);
-    MirrorProcess failing = rig.start(List.of(broken));
-    MirrorProcess healthy = rig.start();
-    rig.traffic(20, failing, healthy);
-    assertThat(rig.step()).hasSize(Rig.VIEWS.size()).doesNotContainKey("usage_by_extension");
-    assertThat(failing.failures.getFirst()).hasMessageContaining("emitted 1 columns, not 3");
   }
 }

@@ -4,11 +4,15 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
@@ -30,22 +34,21 @@ public final class Cut {
   /**
    * Blocks while it reads the log.
    *
-   * @param minIndex the cut is at this index or at the foremost view's, whichever is higher
+   * @param index one that the cluster gave, to a linearizable read, after the snapshot was opened
    */
-  public Cut(DatabaseSnapshot snapshot, List<View> views, SourceReader source, long minIndex) {
+  public Cut(DatabaseSnapshot snapshot, List<View> views, SourceReader source, long index) {
     snapshot.checkCluster(source.clusterId());
     this.snapshot = snapshot;
-    this.index = Math.max(minIndex, highestIndex(snapshot, views));
+    this.index = index;
     for (View view : views) {
-      missing.put(view.table().name(), readMissing(view, source));
+      String name = view.table().name();
+      try {
+        missing.put(name, readMissing(view, snapshot.published(name), source));
+      } catch (QuarryException e) {
+        WrongDatabaseException.checkHistory(name, e);
+        throw e;
+      }
     }
-  }
-
-  private static long highestIndex(DatabaseSnapshot snapshot, List<View> views) {
-    return views.stream()
-        .mapToLong(view -> snapshot.published(view.table().name()).index())
-        .max()
-        .orElse(0);
   }
 
   public long index() {
@@ -56,15 +59,26 @@ public final class Cut {
     return snapshot.clusterId();
   }
 
-  /** The rows of one of the cut's views. The snapshot must still be open. */
+  /**
+   * The rows of one of the cut's views. The snapshot must still be open. The cursor throws, by its
+   * end at the latest, if the stored rows are damaged.
+   */
   public RowCursor rows(Table table) {
+    return withMissing(table, snapshot.rows(table));
+  }
+
+  /** The same, but tells {@code onDamage} instead of throwing. */
+  RowCursor rows(Table table, Consumer<String> onDamage) {
+    return withMissing(table, snapshot.rows(table, onDamage));
+  }
+
+  private RowCursor withMissing(Table table, RowCursor stored) {
     List<Row> changes = missing.get(table.name());
     if (changes == null) {
       throw new IllegalArgumentException(table.name() + " is not in this cut");
     }
     Iterator<Row> iterator = changes.iterator();
-    RowPairs pairs =
-        new RowPairs(snapshot.rows(table), () -> iterator.hasNext() ? iterator.next() : null);
+    RowPairs pairs = new RowPairs(stored, () -> iterator.hasNext() ? iterator.next() : null);
     return () -> {
       for (RowPairs.Pair pair = pairs.next(); pair != null; pair = pairs.next()) {
         Row row = merge(table, pair.left(), pair.right());
@@ -84,27 +98,34 @@ public final class Cut {
     return change == null || damagedTotal ? stored : change.appliedTo(stored, table);
   }
 
-  private List<Row> readMissing(View view, SourceReader source) {
+  private List<Row> readMissing(View view, Generation stored, SourceReader source) {
     String name = view.table().name();
-    String stored = snapshot.published(name).definition();
-    if (!stored.equals(view.definition())) {
+    if (!stored.definition().equals(view.definition())) {
       throw new IllegalStateException(
-          "%s is stored as '%s', not '%s'".formatted(name, stored, view.definition()));
+          "%s is stored as '%s', not '%s'".formatted(name, stored.definition(), view.definition()));
+    }
+    if (stored.index() > index) {
+      throw new WrongDatabaseException(
+          "%s is at index %s, and the cluster only at %s, so it was not made from this log"
+              .formatted(name, stored.index(), index));
     }
     RowChanges changes = new RowChanges(view);
-    long reached = snapshot.published(name).index();
-    while (reached < index) {
-      ChangePage page = source.changes(reached).get().body();
+    long reached = stored.index();
+    long hash = stored.history().hash();
+    // Even a view that lacks nothing asks once, to have its history checked.
+    do {
+      ChangePage page = source.in(stored.history()).resume(reached, hash).get().body();
       for (ChangeEntry entry : page.getEntriesList()) {
         if (entry.getIndex() > reached && entry.getIndex() <= index) {
           entry.getChangesList().forEach(changes::apply);
         }
       }
       reached = page.getLastIndex();
+      hash = page.getCursor().getHash();
       if (changes.size() > MAX_CHANGED_ROWS) {
         throw new IllegalStateException(name + " is too far behind; is `ledgerview run` running?");
       }
-    }
+    } while (reached < index);
     return changes.drain();
   }
 }

@@ -28,7 +28,10 @@ public final class Export {
 
   private Export() {}
 
-  /** Refuses a folder that is not empty, so that no earlier cut is overwritten or mixed in. */
+  /**
+   * Refuses a folder that is not empty, so that no earlier cut is overwritten or mixed in. A
+   * failure leaves it empty.
+   */
   public static Manifest write(Cut cut, List<View> views, ExportFormat format, Path folder)
       throws IOException {
     try (Stream<Path> present = Files.list(Files.createDirectories(folder))) {
@@ -36,6 +39,18 @@ public final class Export {
         throw new IllegalArgumentException(folder + " is not empty");
       }
     }
+    try {
+      return writeFiles(cut, views, format, folder);
+    } catch (IOException | RuntimeException e) {
+      for (View view : views) {
+        Files.deleteIfExists(folder.resolve(format.fileName(view.table())));
+      }
+      throw e;
+    }
+  }
+
+  private static Manifest writeFiles(Cut cut, List<View> views, ExportFormat format, Path folder)
+      throws IOException {
     List<ViewFile> files = new ArrayList<>();
     for (View view : views) {
       Table table = view.table();

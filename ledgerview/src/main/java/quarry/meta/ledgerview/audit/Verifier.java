@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowChanges;
@@ -45,8 +47,19 @@ public final class Verifier {
   /** A row that is wrong. {@code stored} is null if it is missing, {@code expected} if extra. */
   public record Difference(Table table, @Nullable Row stored, @Nullable Row expected) {}
 
-  /** The outcome, with the number of rows that were compared in each view. */
-  public record Report(long index, long objects, Map<String, Long> rows, long differences) {}
+  /**
+   * The outcome.
+   *
+   * @param rows how many were compared in each view
+   * @param damage what is wrong with views as they are stored, even if later writes have hidden it
+   */
+  public record Report(
+      long index, long objects, Map<String, Long> rows, long differences, List<String> damage) {
+
+    public boolean passed() {
+      return differences == 0 && damage.isEmpty();
+    }
+  }
 
   private final List<View> views;
   private final SourceReader source;
@@ -75,18 +88,14 @@ public final class Verifier {
   public Report verify(DatabaseSnapshot stored, PinnedScan pin, Path scratchParent)
       throws IOException, InterruptedException, ExecutionException {
     Cut cut = new Cut(stored, views, source, pin.index());
-    if (cut.index() != pin.index()) {
-      throw new IllegalStateException(
-          "a view is at index %d, and the cluster only at %d".formatted(cut.index(), pin.index()));
-    }
     Path scratch = Files.createTempDirectory(scratchParent, "ledgerview-verify-");
     try (ExecutorService copier = Executors.newSingleThreadExecutor()) {
-      Future<?> copied = copier.submit(() -> setAside(cut, stored, scratch));
+      Future<List<String>> copied = copier.submit(() -> setAside(cut, stored, scratch));
       Dialect expected = Dialect.of(scratch.resolve("expected.db").toString());
       long objects = recompute(pin, expected);
-      copied.get();
+      List<String> damage = copied.get();
       Map<String, Long> rows = compare(scratch, expected);
-      return new Report(pin.index(), objects, rows, differences);
+      return new Report(pin.index(), objects, rows, differences, damage);
     } finally {
       try (Stream<Path> files = Files.walk(scratch)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -96,13 +105,15 @@ public final class Verifier {
     }
   }
 
-  private Path setAside(Cut cut, DatabaseSnapshot stored, Path scratch) throws IOException {
+  /** Returns what is damaged. */
+  private List<String> setAside(Cut cut, DatabaseSnapshot stored, Path scratch) throws IOException {
+    List<String> damage = new ArrayList<>();
     try (stored) {
       for (View view : views) {
-        RowFile.write(scratch.resolve(view.table().name()), cut.rows(view.table()));
+        RowFile.write(scratch.resolve(view.table().name()), cut.rows(view.table(), damage::add));
       }
     }
-    return scratch;
+    return damage;
   }
 
   private long recompute(PinnedScan pin, Dialect expected)
@@ -167,7 +178,9 @@ public final class Verifier {
       changes.add(page);
       boolean last = page.getNext().isEmpty();
       Generation next =
-          last ? new Generation(1, true, "", 0, null, building.freshness()) : building;
+          last
+              ? new Generation(1, true, "", 0, History.UNKNOWN, null, building.freshness())
+              : building;
       if ((last || changes.size() >= batchRows) && !store.commit(building, next, changes.drain())) {
         throw new IllegalStateException("something else wrote to the scratch database");
       }

@@ -7,17 +7,23 @@ import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.view.View;
 
 /** A running mirror's Prometheus metrics, each labelled by view. Thread-safe. */
 public final class MirrorMetrics {
   private static final String PREFIX = "quarry_ledgerview_";
 
+  /** A view's state, and what to add to this machine's clock to get the store's. */
+  private record Seen(ViewState state, long clockOffsetMs) {}
+
   private final PrometheusRegistry registry = new PrometheusRegistry();
-  private final Map<String, ViewState> states = new ConcurrentHashMap<>();
+  private final Map<String, Seen> states = new ConcurrentHashMap<>();
   private final Counter changes = counter("changes", "Changes from the log that were committed");
   private final Counter failures = counter("failures", "Failures of the source, database or view");
   private final Counter builds = counter("builds", "Builds that the mirror itself found necessary");
@@ -30,10 +36,16 @@ public final class MirrorMetrics {
           .classicUpperBounds(.025, .05, .075, .1, .15, .25, .5, 1, 2.5, 10, 60)
           .register(registry);
 
-  public MirrorMetrics() {
+  /** Each view shows as not following from the start, so that an alert can fire on that. */
+  public MirrorMetrics(List<View> views) {
+    for (View view : views) {
+      String name = view.table().name();
+      loaded(name, ViewState.EMPTY);
+      List.of(changes, failures, builds).forEach(counter -> counter.initLabelValues(name));
+    }
     gauge("applied_index", "The index that the view equals", ViewStatus::index);
-    gauge("lag_entries", "Entries behind the source", ViewStatus::lagEntries);
-    gauge("lag_seconds", "The age of what the view shows", s -> s.lagMs() / 1e3);
+    gauge("lag_entries", "Entries behind the source", s -> orNaN(s.lagEntries()));
+    gauge("lag_seconds", "The age of what the view shows", s -> orNaN(s.lagMs()) / 1e3);
     gauge("following", "1 if built and committing", s -> s.state().equals("following") ? 1 : 0);
     gauge("building", "1 while a build is under way", s -> s.build() == null ? 0 : 1);
     gauge("build_objects", "Objects scanned", s -> s.build() == null ? 0 : s.build().objects());
@@ -48,8 +60,12 @@ public final class MirrorMetrics {
     return HTTPServer.builder().hostname(host).port(port).registry(registry).buildAndStart();
   }
 
-  void stands(String view, ViewState state) {
-    states.put(view, state);
+  void loaded(String view, ViewState state) {
+    states.put(view, new Seen(state, state.readAtMs() - System.currentTimeMillis()));
+  }
+
+  void advanced(String view, ViewState state) {
+    states.computeIfPresent(view, (_, seen) -> new Seen(state, seen.clockOffsetMs));
   }
 
   void committed(String view, int changeCount, long lagMs) {
@@ -65,6 +81,10 @@ public final class MirrorMetrics {
     builds.labelValues(view).inc();
   }
 
+  private static double orNaN(@Nullable Long value) {
+    return value == null ? Double.NaN : value;
+  }
+
   private Counter counter(String name, String help) {
     return Counter.builder().name(PREFIX + name).help(help).labelNames("view").register(registry);
   }
@@ -78,8 +98,10 @@ public final class MirrorMetrics {
             gauge -> {
               long nowMs = System.currentTimeMillis();
               states.forEach(
-                  (view, state) ->
-                      gauge.call(value.applyAsDouble(ViewStatus.of(view, state, nowMs)), view));
+                  (view, seen) -> {
+                    ViewStatus status = ViewStatus.of(view, seen.state, nowMs + seen.clockOffsetMs);
+                    gauge.call(value.applyAsDouble(status), view);
+                  });
             })
         .register(registry);
   }

@@ -21,6 +21,11 @@ import quarry.meta.ledgerview.view.View;
 
 /** Runs each view's mirror on a thread of its own. */
 public final class MirrorThreads {
+  @FunctionalInterface
+  private interface Loop {
+    void run() throws InterruptedException;
+  }
+
   private MirrorThreads() {}
 
   /**
@@ -43,8 +48,11 @@ public final class MirrorThreads {
                 Pacing.of(view.table()),
                 InstantSource.system(),
                 new ViewReporter(view.table().name(), metrics));
-        running.add(CompletableFuture.runAsync(() -> drive(mirror, replies), threads));
+        running.add(
+            CompletableFuture.runAsync(
+                () -> untilInterrupted(() -> drive(mirror, replies)), threads));
       }
+      threads.execute(() -> untilInterrupted(new ChecksumAudit(database, views)::repeat));
       try {
         CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new)).get();
       } catch (ExecutionException e) {
@@ -58,13 +66,17 @@ public final class MirrorThreads {
     }
   }
 
-  private static void drive(ViewMirror mirror, Semaphore replies) {
+  private static void drive(ViewMirror mirror, Semaphore replies) throws InterruptedException {
+    while (true) {
+      replies.drainPermits();
+      long dueMs = mirror.poll(nowMs());
+      boolean _ = replies.tryAcquire(dueMs - nowMs(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static void untilInterrupted(Loop loop) {
     try {
-      while (true) {
-        replies.drainPermits();
-        long dueMs = mirror.poll(nowMs());
-        boolean _ = replies.tryAcquire(dueMs - nowMs(), TimeUnit.MILLISECONDS);
-      }
+      loop.run();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -18,33 +18,35 @@ final class ViewReporter implements MirrorEvents {
 
   private final String view;
   private final MirrorMetrics metrics;
-  private ViewState state = new ViewState(null, null, false);
+  private ViewState state = ViewState.EMPTY;
   private long warnedAtNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   ViewReporter(String view, MirrorMetrics metrics) {
     this.view = view;
     this.metrics = metrics;
-    metrics.stands(view, state);
   }
 
   @Override
   public void loaded(ViewState loaded) {
     state = loaded;
-    metrics.stands(view, loaded);
+    metrics.loaded(view, loaded);
   }
 
   @Override
   public void committed(Generation before, Generation after, int changes, long oldestEntryMs) {
-    if (!after.published()) {
-      loaded(new ViewState(state.published(), after, state.hasRetired()));
-    } else if (!before.published()) {
+    state = state.after(after);
+    metrics.advanced(view, state);
+    if (before.published() && changes > 0) {
+      metrics.committed(view, changes, System.currentTimeMillis() - oldestEntryMs);
+    } else if (!before.published() && after.published()) {
       LOG.info("{} is built, at index {}", view, after.index());
-      loaded(new ViewState(after, null, state.hasRetired()));
-    } else {
-      loaded(new ViewState(after, state.building(), state.hasRetired()));
-      if (changes > 0) {
-        metrics.committed(view, changes, System.currentTimeMillis() - oldestEntryMs);
-      }
+    }
+  }
+
+  @Override
+  public void leftAlone(String reason) {
+    if (mayWarn()) {
+      LOG.error("This mirror leaves {} alone: {}", view, reason);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param number grows with each build of the view
  * @param published whether these are the rows that SQL readers see
  * @param definition of the view that made the rows
+ * @param history of the log that the index belongs to
  * @param scan null once every object is covered
  */
 public record Generation(
@@ -17,11 +18,12 @@ public record Generation(
     boolean published,
     String definition,
     long index,
+    History history,
     @Nullable ScanProgress scan,
     Freshness freshness) {
 
   /**
-   * For monitoring only: no decision depends on it.
+   * For monitoring: no row depends on it. The times are by the store's clock.
    *
    * @param sourceIndex the newest index that the mirror had heard of
    * @param currentAtMs the rows reflect about everything that was written until this time
@@ -31,7 +33,8 @@ public record Generation(
 
   /** A build that has read nothing. */
   public static Generation empty(long number, String definition) {
-    return new Generation(number, false, definition, 0, ScanProgress.START, new Freshness(0, 0, 0));
+    return new Generation(
+        number, false, definition, 0, History.UNKNOWN, ScanProgress.START, new Freshness(0, 0, 0));
   }
 
   /** Whether the two describe the same rows, in the same role. */

@@ -15,6 +15,9 @@ public interface MirrorEvents {
 
   default void buildStarted(String reason) {}
 
+  /** The stored definition is not this mirror's, and stays. */
+  default void leftAlone(String reason) {}
+
   /** The view was not where this mirror left it. It will go on from where the view is now. */
   default void fenced() {}
 

@@ -77,17 +77,15 @@ final class PackedKeys {
   }
 
   private void append(Column column, Object cell) {
-    if (column.isText() && cell instanceof String text) {
+    column.check(cell);
+    if (cell instanceof String text) {
       byte[] utf8 = text.getBytes(UTF_8);
       for (int i = 0; i < utf8.length; i++) {
         utf8[i]++;
       }
       roomFor(utf8.length + 1).put(utf8).put(END_OF_TEXT);
-    } else if (!column.isText() && cell instanceof Long number) {
-      roomFor(Long.BYTES).putLong(number ^ Long.MIN_VALUE);
     } else {
-      throw new IllegalArgumentException(
-          column.name() + " must be a " + (column.isText() ? "String" : "Long"));
+      roomFor(Long.BYTES).putLong((Long) cell ^ Long.MIN_VALUE);
     }
   }
 

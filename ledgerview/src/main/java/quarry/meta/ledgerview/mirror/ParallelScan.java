@@ -29,6 +29,7 @@ final class ParallelScan {
   private ScanProgress progress;
   private long expectedObjects;
   private long newestIndex;
+  private long historyId;
   private @Nullable Call<Pin> splits;
 
   ParallelScan(SourceReader source, boolean usageOnly, ScanProgress progress) {
@@ -49,6 +50,11 @@ final class ParallelScan {
   /** The highest index of any page that has come. */
   long newestIndex() {
     return newestIndex;
+  }
+
+  /** The id of the history in which this scan began; 0 if it has none, or was resumed. */
+  long historyId() {
+    return historyId;
   }
 
   boolean isAtStart() {
@@ -104,6 +110,7 @@ final class ParallelScan {
     }
     ranges.add(new Range(Scan.newBuilder().setFrom(from).build()));
     expectedObjects = pin.getEstimatedObjects();
+    historyId = pin.getCursor().getHistoryId();
     return true;
   }
 

@@ -1,9 +1,9 @@
 package quarry.meta.ledgerview.mirror;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.view.Table;
 
@@ -18,10 +18,16 @@ public record Row(List<Object> key, List<Object> values) {
 
   /** The key's cells, then the values'. */
   public List<Object> cells() {
-    return Stream.concat(key.stream(), values.stream()).toList();
+    List<Object> cells = new ArrayList<>(key.size() + values.size());
+    cells.addAll(key);
+    cells.addAll(values);
+    return cells;
   }
 
-  /** What this change leaves of a stored row. Null stands for no row. */
+  /**
+   * What this change leaves of a stored row. Null stands for no row. An amount that is left without
+   * objects was wrong before, and stays to show it.
+   */
   public @Nullable Row appliedTo(@Nullable Row stored, Table table) {
     if (table.kind() == Table.Kind.PER_OBJECT) {
       return values.isEmpty() ? null : this;
@@ -32,7 +38,7 @@ public record Row(List<Object> key, List<Object> values) {
             : IntStream.range(0, values.size())
                 .mapToObj(i -> narrow(widen(values.get(i)).add(widen(stored.values.get(i)))))
                 .toList();
-    return sums.getFirst().equals(0L) ? null : new Row(key, sums);
+    return sums.stream().allMatch(sum -> sum.equals(0L)) ? null : new Row(key, sums);
   }
 
   /** The cell for a whole number of any size. */

@@ -99,10 +99,15 @@ public final class RowChanges {
   }
 
   private void map(StoredObject object, int sign) {
-    if (table.kind() == Table.Kind.TOTALS) {
-      view.map(object, cells -> addToTotals(cells, sign));
-    } else {
-      view.map(object, cells -> replaceRow(object, cells, sign));
+    try {
+      if (table.kind() == Table.Kind.TOTALS) {
+        view.map(object, cells -> addToTotals(cells, sign));
+      } else {
+        view.map(object, cells -> replaceRow(object, cells, sign));
+      }
+    } catch (Throwable failure) {
+      // Errors too: a missing class or a deep recursion in one view must not end the others.
+      throw new ViewFailedException(table.name(), object, failure);
     }
   }
 
@@ -113,13 +118,16 @@ public final class RowChanges {
 
   private void replaceRow(StoredObject object, Object[] cells, int sign) {
     checkCount(cells, table.values().size());
+    for (int i = 0; i < cells.length; i++) {
+      table.values().get(i).check(cells[i]);
+    }
     objects.put(List.of(object.bucket(), object.key()), sign > 0 ? List.of(cells) : List.of());
   }
 
   private void checkCount(Object[] cells, int expected) {
     if (cells.length != expected) {
       throw new IllegalArgumentException(
-          "%s emitted %d columns, not %d".formatted(table.name(), cells.length, expected));
+          "it emitted " + cells.length + " columns, not " + expected);
     }
   }
 }

@@ -48,7 +48,8 @@ public final class SharedChanges implements Source {
 
   @Override
   public CompletableFuture<Reply> send(Request request) {
-    return request.hasReadChanges() ? readChanges(request) : source.send(request);
+    // One that does not wait is a view's first, whose history the cluster has yet to check.
+    return request.getReadChanges().getWaitMs() > 0 ? readChanges(request) : source.send(request);
   }
 
   private synchronized CompletableFuture<Reply> readChanges(Request request) {

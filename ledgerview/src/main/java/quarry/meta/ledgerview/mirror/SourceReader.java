@@ -32,11 +32,17 @@ public final class SourceReader {
 
   private final Source source;
   private final Runnable onReply;
+  private final long historyId;
 
   /** Calls {@code onReply}, on any thread, after each call is done. */
   public SourceReader(Source source, Runnable onReply) {
+    this(source, onReply, 0);
+  }
+
+  private SourceReader(Source source, Runnable onReply, long historyId) {
     this.source = source;
     this.onReply = onReply;
+    this.historyId = historyId;
   }
 
   /** For a caller that blocks in {@link Call#get}. */
@@ -48,13 +54,31 @@ public final class SourceReader {
     return source.clusterId();
   }
 
+  /** A reader whose calls fail with WRONG_CLUSTER if the history has another id. */
+  public SourceReader in(History history) {
+    return new SourceReader(source, onReply, history.id());
+  }
+
+  /**
+   * The first page after a stored position. The cluster itself answers, at once, and fails the call
+   * with WRONG_CLUSTER if its log has another hash at the index.
+   */
+  public Call<ChangePage> resume(long afterIndex, long afterHash) {
+    return changes(afterIndex, afterHash, 0);
+  }
+
   /** The page may begin with entries at or before the index, which the caller must skip. */
-  public Call<ChangePage> changes(long afterIndex) {
+  Call<ChangePage> changes(long afterIndex, long afterHash) {
+    return changes(afterIndex, afterHash, LONG_POLL_MS);
+  }
+
+  private Call<ChangePage> changes(long afterIndex, long afterHash, int waitMs) {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
+            .setAfterHash(afterHash)
             .setMaxBytes(PAGE_BYTES)
-            .setWaitMs(LONG_POLL_MS);
+            .setWaitMs(waitMs);
     return call(stale(afterIndex).setReadChanges(read), ChangePage.parser());
   }
 
@@ -70,6 +94,13 @@ public final class SourceReader {
     return call(stale(0).setOpenPin(open), Pin.parser());
   }
 
+  /**
+   * Blocks. A credential that is limited to some buckets gets scans and changes without the rest.
+   */
+  public boolean seesAllBuckets() {
+    return !splits(1).get().body().getLimited();
+  }
+
   /** Blocks for an index that covers every write acknowledged before this call. */
   public long freshIndex() {
     Request.Builder request = Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance());
@@ -81,6 +112,9 @@ public final class SourceReader {
   }
 
   private <T> Call<T> call(Request.Builder request, Parser<T> parser) {
+    if (historyId != 0) {
+      request.setHistoryId(historyId);
+    }
     CompletableFuture<Reply> reply = source.send(request.setClusterId(clusterId()).build());
     reply.whenComplete((_, _) -> onReply.run());
     return new Call<>(reply, parser);

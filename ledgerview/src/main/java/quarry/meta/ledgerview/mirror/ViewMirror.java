@@ -3,7 +3,9 @@ package quarry.meta.ledgerview.mirror;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.view.AdaptableView;
 import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -31,17 +33,21 @@ public final class ViewMirror {
   private final Pacing pacing;
   private final InstantSource wallClock;
   private final MirrorEvents events;
+  private final Redefinition redefinition;
 
   private final Slot published = new Slot();
   private final Slot building = new Slot();
   private long publishedIndex;
-  private boolean definitionSettled;
+
+  /** Added to the wall clock, it gives the store's, so that no mirror's clock shows in a status. */
+  private long storeClockOffsetMs;
+
   private long nextReloadMs = Long.MIN_VALUE;
   private long nextDeleteMs = Long.MAX_VALUE;
 
-  /** A lane, and how it has fared. */
+  /** An updater, and how it has fared. */
   private static final class Slot {
-    @Nullable Lane lane;
+    @Nullable GenerationUpdater updater;
     long retryAtMs = Long.MIN_VALUE;
     int compactedReplies;
   }
@@ -60,6 +66,7 @@ public final class ViewMirror {
     this.pacing = pacing;
     this.wallClock = wallClock;
     this.events = events;
+    this.redefinition = new Redefinition(store, view.definition());
   }
 
   /**
@@ -76,7 +83,7 @@ public final class ViewMirror {
         reload(nowMs);
       }
       // The old generation stands still at the end of a build, so that the new one can reach it.
-      boolean handingOver = building.lane != null && !building.lane.isScanning();
+      boolean handingOver = building.updater != null && !building.updater.isScanning();
       long dueMs = handingOver ? Long.MAX_VALUE : drive(published, nowMs);
       dueMs = Math.min(dueMs, drive(building, nowMs));
       if (nowMs >= nextDeleteMs) {
@@ -94,16 +101,10 @@ public final class ViewMirror {
 
   private void reload(long nowMs) {
     ViewState state = store.load(source.clusterId());
-    Generation newest = state.newest();
-    // A definition is imposed only at start-up, or two mirrors that disagree would never settle.
-    if (newest == null || (!definitionSettled && !isOurs(newest))) {
-      startBuild(newest == null ? "the view is new" : "its definition changed");
+    if (startBuildIfNeeded(state, nowMs)) {
       state = store.load(source.clusterId());
-    } else if (!isOurs(newest)) {
-      throw new IllegalStateException(
-          "another mirror has redefined this view as '" + newest.definition() + "'");
     }
-    definitionSettled = true;
+    storeClockOffsetMs = state.readAtMs() - wallClock.millis();
     events.loaded(state);
     align(published, state.published());
     align(building, state.building());
@@ -111,61 +112,113 @@ public final class ViewMirror {
     nextDeleteMs = state.hasRetired() ? nowMs : Long.MAX_VALUE;
   }
 
-  /** Keeps the slot's lane only if the store stands where that lane left it. */
+  private boolean startBuildIfNeeded(ViewState state, long nowMs) {
+    Generation newest = state.newest();
+    if (newest == null) {
+      startBuild(view.definition(), "the view is new");
+    } else if (isOurs(newest)) {
+      redefinition.settle();
+      if (!state.damaged() || state.building() != null) {
+        return false;
+      }
+      startBuild(newest.definition(), "its rows are damaged");
+    } else if (redefinition.isAllowed(state, nowMs)) {
+      startBuild(view.definition(), "its definition changed");
+    } else {
+      reportRefusal(state, newest);
+      return false;
+    }
+    redefinition.settle();
+    return true;
+  }
+
+  private void reportRefusal(ViewState state, Generation newest) {
+    String refusal = redefinition.refusal(newest);
+    if (refusal == null) {
+      return;
+    }
+    events.leftAlone(refusal);
+    boolean idle = state.readAtMs() - state.committedAtMs() > ViewState.IDLE_AFTER_MS;
+    if (idle && state.problem() == null) {
+      store.setProblem(newest, refusal);
+    }
+  }
+
+  /** Keeps the slot's updater only if the store stands where that updater left it. */
   private void align(Slot slot, @Nullable Generation stored) {
     if (stored == null || !isOurs(stored)) {
-      slot.lane = null;
-    } else if (slot.lane == null || !slot.lane.committed().standsWith(stored)) {
-      slot.lane = new Lane(view, source, pacing, stored);
+      slot.updater = null;
+    } else if (slot.updater == null || !slot.updater.committed().standsWith(stored)) {
+      slot.updater = new GenerationUpdater(viewFor(stored), source, pacing, stored);
       slot.retryAtMs = Long.MIN_VALUE;
       slot.compactedReplies = 0;
     }
   }
 
   private boolean isOurs(Generation generation) {
-    return generation.definition().equals(view.definition());
+    return generation.definition().equals(viewFor(generation).definition());
+  }
+
+  private View viewFor(Generation generation) {
+    return AdaptableView.adapt(view, generation.definition());
+  }
+
+  private long storeClockMs() {
+    return wallClock.millis() + storeClockOffsetMs;
   }
 
   private long drive(Slot slot, long nowMs) {
-    Lane lane = slot.lane;
-    if (lane == null) {
+    GenerationUpdater updater = slot.updater;
+    if (updater == null) {
       return Long.MAX_VALUE;
     }
     if (nowMs < slot.retryAtMs) {
       return slot.retryAtMs;
     }
     try {
-      long dueMs = lane.advance(nowMs, wallClock.millis());
-      if (lane.isDue(nowMs)) {
+      long dueMs = updater.advance(nowMs, storeClockMs());
+      if (updater.isDue(nowMs)) {
         slot.compactedReplies = 0;
-        commit(slot, lane, nowMs);
+        commit(slot, updater, nowMs);
       }
       return dueMs;
+    } catch (WrongDatabaseException e) {
+      throw e;
     } catch (QuarryException e) {
+      WrongDatabaseException.checkHistory(view.table().name(), e);
       boolean compacted = e.code() == ErrorCode.CURSOR_COMPACTED;
       // That the old rows are stuck is no news while their replacement is being built.
-      if (!compacted || !slot.equals(published) || building.lane == null) {
+      if (!compacted || !slot.equals(published) || building.updater == null) {
         events.failed(e);
       }
       slot.retryAtMs = nowMs + RETRY_MS;
       if (compacted && ++slot.compactedReplies >= COMPACTED_REPLIES_BEFORE_REBUILD) {
-        replace(slot, lane.committed(), nowMs);
+        replace(slot, updater.committed(), nowMs);
       }
       return slot.retryAtMs;
     } catch (RuntimeException e) {
-      // The other lane goes on: a rebuild must be able to replace rows that cannot be updated.
+      // The other updater goes on: a rebuild must be able to replace rows that cannot be updated.
       events.failed(e);
-      slot.lane = null;
+      slot.updater = null;
+      recordProblem(updater.committed(), e);
       return nextReloadMs;
     }
   }
 
-  private void commit(Slot slot, Lane lane, long nowMs) {
-    Generation before = lane.committed();
-    Lane.Batch batch = lane.takeBatch(publishedIndex, wallClock.millis());
+  private void recordProblem(Generation generation, RuntimeException problem) {
+    try {
+      store.setProblem(generation, Texts.escape(String.valueOf(problem.getMessage())));
+    } catch (RuntimeException alsoDown) {
+      problem.addSuppressed(alsoDown);
+    }
+  }
+
+  private void commit(Slot slot, GenerationUpdater updater, long nowMs) {
+    Generation before = updater.committed();
+    GenerationUpdater.Batch batch = updater.takeBatch(publishedIndex, storeClockMs());
     if (!store.commit(before, batch.next(), batch.rows())) {
       events.fenced();
-      slot.lane = null;
+      slot.updater = null;
       nextReloadMs = Math.min(nextReloadMs, nowMs + RETRY_MS);
       return;
     }
@@ -181,20 +234,20 @@ public final class ViewMirror {
   /** Starts again from a snapshot, unless someone else has moved the view or begun to. */
   private void replace(Slot slot, Generation stuck, long nowMs) {
     if (stuck.standsWith(store.load(source.clusterId()).newest())) {
-      startBuild("the entries after " + stuck.index() + " have left the log");
+      startBuild(stuck.definition(), "the entries after " + stuck.index() + " have left the log");
       nextReloadMs = nowMs;
     }
     slot.retryAtMs = nowMs + RELOAD_MS;
   }
 
-  private void startBuild(String reason) {
-    store.startBuild(view.definition());
+  private void startBuild(String definition, String reason) {
+    store.startBuild(definition);
     events.buildStarted(reason);
   }
 
   private void forgetUntil(long reloadMs) {
-    published.lane = null;
-    building.lane = null;
+    published.updater = null;
+    building.updater = null;
     nextDeleteMs = Long.MAX_VALUE;
     nextReloadMs = reloadMs;
   }

@@ -8,12 +8,42 @@ import org.jspecify.annotations.Nullable;
  * @param published null until the first build ends
  * @param building null unless a build is under way
  * @param hasRetired whether rows of a replaced generation are still to be deleted
+ * @param damaged whether the published rows have been found wrong
+ * @param problem what has kept a mirror from advancing the view since its last commit
+ * @param readAtMs by the store's clock, which the times in each generation keep too
  */
 public record ViewState(
-    @Nullable Generation published, @Nullable Generation building, boolean hasRetired) {
+    @Nullable Generation published,
+    @Nullable Generation building,
+    boolean hasRetired,
+    boolean damaged,
+    @Nullable String problem,
+    long readAtMs) {
+
+  /** A mirror commits every second even while idle, so this much silence means that none is. */
+  public static final long IDLE_AFTER_MS = 3000;
+
+  public static final ViewState EMPTY = new ViewState(null, null, false, false, null, 0);
 
   /** The generation that the view has, or is about to have. */
   public @Nullable Generation newest() {
     return building != null ? building : published;
+  }
+
+  /** When a mirror last committed to either generation. */
+  long committedAtMs() {
+    return Math.max(
+        published == null ? 0 : published.freshness().committedAtMs(),
+        building == null ? 0 : building.freshness().committedAtMs());
+  }
+
+  /** The state after a commit that leaves a generation at {@code next}. */
+  public ViewState after(Generation next) {
+    if (!next.published()) {
+      return new ViewState(published, next, hasRetired, damaged, problem, readAtMs);
+    }
+    return building != null && building.number() == next.number()
+        ? new ViewState(next, null, true, false, null, readAtMs)
+        : new ViewState(next, building, hasRetired, damaged, problem, readAtMs);
   }
 }

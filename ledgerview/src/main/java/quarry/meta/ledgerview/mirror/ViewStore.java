@@ -17,6 +17,12 @@ public interface ViewStore {
   /** Starts an empty generation, and retires the one that was being built, if any. */
   void startBuild(String definition);
 
+  /** Whether a generation had this definition when a later one was started. */
+  boolean hasHad(String definition);
+
+  /** Records why a generation does not advance, until its next commit. */
+  void setProblem(Generation generation, String problem);
+
   /**
    * Applies the changes and moves the generation from {@code expected} to {@code next}. If that
    * publishes it, the generation that was published is retired.

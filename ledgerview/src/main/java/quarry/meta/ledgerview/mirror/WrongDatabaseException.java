@@ -1,11 +1,23 @@
 package quarry.meta.ledgerview.mirror;
 
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ErrorCode;
+
 /** The database is not one that this mirror may use. Trying again will not help. */
 public final class WrongDatabaseException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
   public WrongDatabaseException(String message) {
     super(message);
+  }
+
+  /** Throws if a read failed because a view was made from another history than the cluster's. */
+  public static void checkHistory(String view, QuarryException failure) {
+    if (failure.code() == ErrorCode.WRONG_CLUSTER || failure.code() == ErrorCode.CURSOR_AHEAD) {
+      throw new WrongDatabaseException(
+          "%s was made from another history of the cluster, so use a new database: %s"
+              .formatted(view, failure.getMessage()));
+    }
   }
 
   /** Throws unless the two clusters are the same. The message begins with {@code place}. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.view.Column;
+import quarry.meta.ledgerview.view.Table;
 
 /** Converts between a row's cells and JDBC's parameters and results. */
 record Cells(Dialect dialect) {
@@ -32,8 +33,13 @@ record Cells(Dialect dialect) {
     }
   }
 
+  /** Reads a row whose results are the table's columns. */
+  Row read(ResultSet row, Table table) throws SQLException {
+    return new Row(read(row, 1, table.key()), read(row, 1 + table.key().size(), table.values()));
+  }
+
   /** Reads the columns from result {@code first} on. */
-  List<Object> read(ResultSet row, int first, List<Column> columns) throws SQLException {
+  private List<Object> read(ResultSet row, int first, List<Column> columns) throws SQLException {
     List<Object> cells = new ArrayList<>(columns.size());
     for (Column column : columns) {
       int at = first + cells.size();

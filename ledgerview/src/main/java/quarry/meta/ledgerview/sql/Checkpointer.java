@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
  * The log can start over only when all of it has been copied, so now and then the writer waits for
  * the last few pages. Called by whichever thread has the writer's turn.
  */
-final class Checkpointer implements Dialect.Upkeep {
+final class Checkpointer implements AutoCloseable {
 
   /** Each pass leaves less than the last, unless the disk cannot keep up. */
   private static final int MAX_CLOSING_PASSES = 3;
@@ -48,8 +48,7 @@ final class Checkpointer implements Dialect.Upkeep {
     this.lastPassBytes = restartBytes / 64;
   }
 
-  @Override
-  public void afterCommit() throws SQLException {
+  void afterCommit() throws SQLException {
     if (!pass.isDone()) {
       return;
     }
@@ -75,9 +74,17 @@ final class Checkpointer implements Dialect.Upkeep {
     }
   }
 
+  /**
+   * Empties the log unless a reader needs it, so that the database's file is whole by itself. A log
+   * that is left behind would be applied to any file that takes the database's name.
+   */
   @Override
   public void close() throws SQLException {
     thread.close();
-    connection.close();
+    try (connection;
+        Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA busy_timeout = 0");
+      statement.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+    }
   }
 }

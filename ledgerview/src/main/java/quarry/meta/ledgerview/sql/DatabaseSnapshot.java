@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
@@ -22,15 +25,19 @@ import quarry.meta.ledgerview.view.Table;
 public final class DatabaseSnapshot implements AutoCloseable {
   private static final int FETCH_ROWS = 10_000;
 
-  private final List<Sql> connections = new ArrayList<>();
+  private final Dialect database;
+  private final List<Link> links = new ArrayList<>();
+  private final Map<String, StoredGeneration> publishedRows = new HashMap<>();
   private final Map<String, ViewState> states = new TreeMap<>();
   private final Map<String, Sql> homes = new HashMap<>();
   private String clusterId = "";
 
-  private DatabaseSnapshot() {}
+  private DatabaseSnapshot(Dialect database) {
+    this.database = database;
+  }
 
   public static DatabaseSnapshot open(Dialect dialect) {
-    DatabaseSnapshot snapshot = new DatabaseSnapshot();
+    DatabaseSnapshot snapshot = new DatabaseSnapshot(dialect);
     try {
       snapshot.add(dialect);
       Dialect inventory = dialect.inventory();
@@ -46,22 +53,40 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   private void add(Dialect dialect) {
     try {
-      Sql sql = new Sql(dialect.connectReader(), dialect);
-      connections.add(sql);
-      sql.connection().setAutoCommit(false);
-      Catalog catalog = new Catalog(sql);
-      if (connections.size() == 1) {
-        clusterId = catalog.clusterId();
-      } else if (catalog.exists()) {
-        catalog.checkCluster(clusterId);
+      Link link = dialect.connectReader();
+      links.add(link);
+      link.begin();
+      Sql sql = new Sql(link.jdbc(), dialect);
+      Schema schema = new Schema(sql);
+      if (links.size() == 1) {
+        clusterId = schema.clusterId();
+      } else if (schema.exists()) {
+        schema.checkCluster(clusterId);
       } else {
         return; // A mirror is just creating it.
       }
-      Map<String, ViewState> found = catalog.states();
-      states.putAll(found);
-      found.keySet().forEach(view -> homes.put(view, sql));
+      addViews(sql, schema.hasAdditions());
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
+    }
+  }
+
+  /** A view counts if it has either its rows or its entry, so that the loss of one is noticed. */
+  private void addViews(Sql sql, boolean hasAdditions) throws SQLException {
+    Set<String> views =
+        new TreeSet<>(
+            sql.query("SELECT view_name FROM ledgerview_generations", row -> row.getString(1)));
+    sql.tables().stream()
+        .filter(table -> table.startsWith(RowTable.NAME_PREFIX))
+        .forEach(table -> views.add(table.substring(RowTable.NAME_PREFIX.length())));
+    long nowMs = sql.nowMs();
+    for (String view : views) {
+      List<StoredGeneration> generations = new Catalog(sql, view).generations(hasAdditions);
+      states.put(view, Catalog.state(generations, nowMs));
+      homes.put(view, sql);
+      generations.stream()
+          .filter(stored -> stored.generation().published())
+          .forEach(stored -> publishedRows.put(view, stored));
     }
   }
 
@@ -71,8 +96,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   /** Throws a {@link WrongDatabaseException} if the views are those of another cluster. */
   public void checkCluster(String offered) {
-    WrongDatabaseException.checkCluster(
-        connections.getFirst().dialect().toString(), clusterId, offered);
+    WrongDatabaseException.checkCluster(database.toString(), clusterId, offered);
   }
 
   /** Every view's state, in order of name. */
@@ -91,34 +115,48 @@ public final class DatabaseSnapshot implements AutoCloseable {
    * @throws IllegalStateException if the view has not been built
    */
   public Generation published(String view) {
-    ViewState state = states.get(view);
-    if (state == null || state.published() == null) {
-      throw new IllegalStateException(view + " has not been built; see `ledgerview status`");
-    }
-    return state.published();
+    return stored(view).generation();
   }
 
-  /** Streams a view's published rows. The cursor lasts until the snapshot is closed. */
+  private StoredGeneration stored(String view) {
+    StoredGeneration stored = publishedRows.get(view);
+    if (stored == null) {
+      throw new IllegalStateException(view + " has not been built; see `ledgerview status`");
+    }
+    return stored;
+  }
+
+  /**
+   * Streams a view's published rows. The cursor lasts until the snapshot is closed. It throws at
+   * its end if they are totals that no mirror can have written.
+   */
   public RowCursor rows(Table table) {
-    Sql sql = homes.getOrDefault(table.name(), connections.getFirst());
+    return rows(table, DatabaseSnapshot::refuse);
+  }
+
+  /** The same, but tells {@code onDamage} instead of throwing. */
+  public RowCursor rows(Table table, Consumer<String> onDamage) {
+    StoredGeneration stored = stored(table.name());
+    Sql sql = Objects.requireNonNull(homes.get(table.name()));
     try {
       Statement statement = sql.connection().createStatement();
       statement.setFetchSize(FETCH_ROWS);
-      return cursor(sql, table, statement.executeQuery(RowTable.selectPublished(table)));
+      RowCursor rows = cursor(sql, table, statement.executeQuery(RowTable.selectPublished(table)));
+      return table.kind() == Table.Kind.TOTALS ? new CheckedRows(rows, stored, onDamage) : rows;
     } catch (SQLException e) {
       throw new DatabaseException(sql.dialect(), e);
     }
+  }
+
+  private static void refuse(String damage) {
+    throw new IllegalStateException(damage + "; `ledgerview rebuild` repairs it");
   }
 
   private static RowCursor cursor(Sql sql, Table table, ResultSet results) {
     Cells cells = new Cells(sql.dialect());
     return () -> {
       try {
-        return results.next()
-            ? new Row(
-                cells.read(results, 1, table.key()),
-                cells.read(results, 1 + table.key().size(), table.values()))
-            : null;
+        return results.next() ? cells.read(results, table) : null;
       } catch (SQLException e) {
         throw new DatabaseException(sql.dialect(), e);
       }
@@ -127,11 +165,11 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   @Override
   public void close() {
-    for (Sql sql : connections) {
+    for (Link link : links) {
       try {
-        sql.connection().close();
+        link.close();
       } catch (SQLException e) {
-        throw new DatabaseException(sql.dialect(), e);
+        throw new DatabaseException(database, e);
       }
     }
   }

@@ -1,31 +1,19 @@
 package quarry.meta.ledgerview.sql;
 
 import java.nio.file.Path;
-import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.view.Column;
 
 /** All that differs between the databases. Its {@code toString} names one without its password. */
 public interface Dialect {
-  /** Work that a database without a server leaves to its writer. */
-  interface Upkeep extends AutoCloseable {
-    void afterCommit() throws SQLException;
-
-    @Override
-    void close() throws SQLException;
-  }
-
   /** Connects, for short write transactions. */
-  Connection connectWriter() throws SQLException;
-
-  /** Starts what must go on beside a writer's connection. */
-  default @Nullable Upkeep startUpkeep() throws SQLException {
-    return null;
-  }
+  Link connectWriter() throws SQLException;
 
   /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
-  Connection connectReader() throws SQLException;
+  Link connectReader() throws SQLException;
 
   /**
    * Where the tables with a row per object are kept, with a catalog of their own; null if they are
@@ -57,8 +45,25 @@ public interface Dialect {
   /** An expression that adds two {@link Column.Type#SUM} values exactly, at any size. */
   String exactSum(String left, String right);
 
-  /** A query that returns a row if the table named by its parameter exists. */
-  String existsQuery();
+  /** A query for the names of the tables beside Ledgerview's, its own included. */
+  String tablesQuery();
+
+  /** A query for the database's time, in milliseconds since 1970. */
+  String nowQuery();
+
+  /** Statements that create functions for users' queries. */
+  default List<String> functions() {
+    return List.of();
+  }
+
+  /** The part of an {@code INSERT} that yields a {@link #batch}'s rows, the generation first. */
+  String batchRows(List<Column> columns);
+
+  /** A condition that picks the rows of {@code table} whose keys are a {@link #batch}'s rows. */
+  String batchKeys(String table, List<Column> key);
+
+  /** The statement's parameters are those of {@link #batchRows} or {@link #batchKeys}. */
+  RowBatch batch(PreparedStatement statement, long generation, List<Column> columns);
 
   /** SQLite for a path or a {@code jdbc:sqlite:} URL, and PostgreSQL for its JDBC URL. */
   static Dialect of(String location) {

@@ -1,64 +1,40 @@
 package quarry.meta.ledgerview.sql;
 
-import java.sql.Connection;
-import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Properties;
-import java.util.regex.Pattern;
+import java.util.List;
 import quarry.meta.ledgerview.view.Column;
 
 /** PostgreSQL 13 or later. */
 final class PostgresDialect implements Dialect {
   /**
-   * The time-out frees the locks of a mirror that was paused in mid-transaction. Every statement of
-   * a writer goes by primary key, and a plan made while a table was empty must not outlive that.
+   * Makes text of a key, with U+FFFD for each NUL. Escaped backslashes are first rewritten in
+   * octal, so that one followed by "000" is not taken for a NUL.
    */
-  private static final String WRITER_SETTINGS =
-      "SET idle_in_transaction_session_timeout = '5s'; SET enable_seqscan = off;"
-          + " SET enable_bitmapscan = off; SET jit = off";
+  private static final String TEXT_FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION ledgerview_text(bytea) RETURNS text
+      LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE AS $$
+        SELECT convert_from(decode(replace(replace(encode($1, 'escape'),
+          chr(92) || chr(92), chr(92) || '134'),
+          chr(92) || '000', replace('/357/277/275', '/', chr(92))), 'escape'), 'UTF8')
+      $$
+      """;
 
-  /** Gives up on a server that has vanished without closing the connection. */
-  private static final String WRITER_SOCKET_TIMEOUT_S = "60";
-
-  /** The driver's own complaint about a malformed URL would quote it, password included. */
-  private static final Pattern URL =
-      Pattern.compile("jdbc:postgresql:(//[^/?@]*/)?[^/?&@]*(\\?.*)?");
-
-  private final String url;
+  private final PostgresUrl url;
 
   PostgresDialect(String url) {
-    this.url = url;
-    if (!URL.matcher(url).matches()) {
-      throw new IllegalArgumentException(
-          "the URL must look like jdbc:postgresql://HOST:PORT/NAME?user=USER");
-    }
+    this.url = new PostgresUrl(url);
   }
 
   @Override
-  public Connection connectWriter() throws SQLException {
-    Properties properties = new Properties();
-    properties.setProperty("reWriteBatchedInserts", "true");
-    properties.setProperty("socketTimeout", WRITER_SOCKET_TIMEOUT_S);
-    Connection connection = connect(properties);
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(WRITER_SETTINGS);
-    }
-    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    return connection;
+  public Link connectWriter() throws SQLException {
+    return new PostgresLink(url, PostgresLink.Use.WRITE, this);
   }
 
   @Override
-  public Connection connectReader() throws SQLException {
-    Connection connection = connect(new Properties());
-    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-    connection.setReadOnly(true);
-    return connection;
-  }
-
-  private Connection connect(Properties properties) throws SQLException {
-    properties.setProperty("ApplicationName", "ledgerview");
-    return DriverManager.getDriver(url).connect(url, properties);
+  public Link connectReader() throws SQLException {
+    return new PostgresLink(url, PostgresLink.Use.READ, this);
   }
 
   @Override
@@ -98,12 +74,51 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public String existsQuery() {
-    return "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = ?";
+  public String tablesQuery() {
+    return "SELECT tablename FROM pg_tables WHERE schemaname = current_schema()"
+        + " AND tablename LIKE 'ledgerview%'";
+  }
+
+  @Override
+  public String nowQuery() {
+    return "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+  }
+
+  @Override
+  public List<String> functions() {
+    return List.of(TEXT_FUNCTION);
+  }
+
+  @Override
+  public String batchRows(List<Column> columns) {
+    return "SELECT ?, * FROM " + ArrayBatch.unnest(columns);
+  }
+
+  /**
+   * Looks each key up by itself. A join might read the whole generation, since the statistics know
+   * nothing of a new one.
+   */
+  @Override
+  public String batchKeys(String table, List<Column> key) {
+    return """
+    ctid = ANY (ARRAY(
+      SELECT (SELECT ctid FROM %1$s WHERE (generation, %2$s) = (?, %3$s))
+      FROM %4$s AS wanted (%2$s)))
+    """
+        .formatted(
+            table,
+            RowTable.names(key),
+            RowTable.list(key, column -> "wanted." + RowTable.quote(column)),
+            ArrayBatch.unnest(key));
+  }
+
+  @Override
+  public RowBatch batch(PreparedStatement statement, long generation, List<Column> columns) {
+    return new ArrayBatch(statement, generation, columns);
   }
 
   @Override
   public String toString() {
-    return url.replaceFirst("\\?.*", "");
+    return url.toString();
   }
 }

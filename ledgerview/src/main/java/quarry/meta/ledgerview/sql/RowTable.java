@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
@@ -17,8 +19,10 @@ import quarry.meta.ledgerview.view.Table;
  * snapshot goes on seeing the old rows at the old index.
  */
 final class RowTable {
+  static final String NAME_PREFIX = "ledgerview_rows_";
+
   /** Keeps each deletion of retired rows to some tens of milliseconds. */
-  private static final int DELETE_ROWS = 2000;
+  private static final int PAGE_ROWS = 2000;
 
   private final Table table;
   private final Dialect dialect;
@@ -32,24 +36,47 @@ final class RowTable {
     this.table = table;
     this.dialect = dialect;
     this.cells = new Cells(dialect);
-    this.name = "ledgerview_rows_" + table.name();
+    this.name = nameFor(table.name());
     this.upsert =
-        "INSERT INTO %s AS stored VALUES (?, %s) ON CONFLICT (generation, %s) DO UPDATE SET %s"
+        "INSERT INTO %s AS stored (generation, %s) %s ON CONFLICT (generation, %s) DO UPDATE SET %s"
             .formatted(
                 name,
-                list(table.columns(), _ -> "?"),
+                names(table.columns()),
+                dialect.batchRows(table.columns()),
                 names(table.key()),
                 list(table.values(), column -> quote(column) + " = " + newValue(column)));
-    this.delete =
-        "DELETE FROM %s WHERE (generation, %s) = (?, %s)"
-            .formatted(name, names(table.key()), list(table.key(), _ -> "?"));
+    this.delete = "DELETE FROM %s WHERE %s".formatted(name, dialect.batchKeys(name, table.key()));
     this.deleteIfGone = isTotals() ? delete + " AND objects = 0" : delete;
   }
 
-  void createIfAbsent(Sql sql) throws SQLException {
-    if (sql.exists(name)) {
+  static String nameFor(String view) {
+    return NAME_PREFIX + view;
+  }
+
+  /** Refuses a table that was made for other columns. */
+  void createOrCheck(Sql sql) throws SQLException {
+    if (!sql.tables().contains(name)) {
+      create(sql);
       return;
     }
+    List<String> stored = new ArrayList<>();
+    try (PreparedStatement none =
+            sql.connection().prepareStatement("SELECT * FROM \"" + table.name() + "\" LIMIT 0");
+        ResultSet results = none.executeQuery()) {
+      for (int i = 1; i <= results.getMetaData().getColumnCount(); i++) {
+        stored.add(results.getMetaData().getColumnLabel(i));
+      }
+    }
+    if (!stored.containsAll(table.columns().stream().map(Column::name).toList())) {
+      throw new IllegalStateException(
+          table.name()
+              + " is stored with the columns "
+              + stored
+              + "; other columns need a new name");
+    }
+  }
+
+  private void create(Sql sql) throws SQLException {
     sql.update(
         "CREATE TABLE %s (generation %s NOT NULL, %s, PRIMARY KEY (generation, %s)) %s"
             .formatted(
@@ -68,27 +95,36 @@ final class RowTable {
             .formatted(table.name(), names(table.columns()), name));
   }
 
-  /** Has the effect of {@link Row#appliedTo} on each row. */
+  /** Has the effect of {@link Row#appliedTo} on each row, unless it was damaged. */
   void apply(Sql sql, long generation, List<Row> changes) throws SQLException {
     if (changes.isEmpty()) {
       return;
     }
     try (PreparedStatement upserts = sql.connection().prepareStatement(upsert);
         PreparedStatement deletes = sql.connection().prepareStatement(deleteIfGone)) {
+      RowBatch upserted = dialect.batch(upserts, generation, table.columns());
+      RowBatch deleted = dialect.batch(deletes, generation, table.key());
       for (Row change : changes) {
         if (!change.values().isEmpty()) {
-          bindKey(upserts, generation, change.key());
-          cells.bind(upserts, 2 + table.key().size(), table.values(), change.values());
-          upserts.addBatch();
+          upserted.add(change.cells());
         }
         if (change.values().isEmpty() || (isTotals() && (Long) change.values().getFirst() < 0)) {
-          bindKey(deletes, generation, change.key());
-          deletes.addBatch();
+          deleted.add(change.key());
         }
       }
-      upserts.executeBatch();
-      deletes.executeBatch();
+      upserted.execute();
+      deleted.execute();
     }
+  }
+
+  /** Reads the whole generation. */
+  long checksum(Sql sql, Generation generation) throws SQLException {
+    Checksum checksum = new Checksum(generation.index());
+    List<Row> page = readPage(sql, generation.number(), List.of());
+    for (; !page.isEmpty(); page = readPage(sql, generation.number(), page.getLast().key())) {
+      page.forEach(checksum::add);
+    }
+    return checksum.value();
   }
 
   /**
@@ -97,43 +133,46 @@ final class RowTable {
    * more than it deletes for a range of keys, or for a search from the start past dead rows.
    */
   List<Object> deleteSome(Sql sql, long generation, List<Object> after) throws SQLException {
-    String behind =
-        after.isEmpty()
-            ? ""
-            : "AND (%s) > (%s)".formatted(names(table.key()), list(table.key(), _ -> "?"));
-    String select =
-        "SELECT %1$s FROM %2$s WHERE generation = ? %3$s ORDER BY %1$s LIMIT %4$d"
-            .formatted(names(table.key()), name, behind, DELETE_ROWS);
-    List<Object> last = List.of();
-    try (PreparedStatement some = sql.connection().prepareStatement(select);
-        PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
-      bindKey(some, generation, after);
-      try (ResultSet keys = some.executeQuery()) {
-        while (keys.next()) {
-          last = cells.read(keys, 1, table.key());
-          bindKey(deletes, generation, last);
-          deletes.addBatch();
-        }
-      }
-      deletes.executeBatch();
-    }
-    if (last.isEmpty()) {
+    List<Row> page = readPage(sql, generation, after);
+    if (page.isEmpty()) {
       // Normally nothing, but the database may have been restored since the last call.
       sql.update("DELETE FROM " + name + " WHERE generation = ?", generation);
+      return List.of();
     }
-    return last;
+    try (PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
+      RowBatch deleted = dialect.batch(deletes, generation, table.key());
+      for (Row row : page) {
+        deleted.add(row.key());
+      }
+      deleted.execute();
+    }
+    return page.getLast().key();
+  }
+
+  private List<Row> readPage(Sql sql, long generation, List<Object> after) throws SQLException {
+    String key = names(table.key());
+    String behind =
+        after.isEmpty() ? "" : "AND (%s) > (%s)".formatted(key, Sql.parameters(after.size()));
+    String select =
+        "SELECT %s FROM %s WHERE generation = ? %s ORDER BY %s LIMIT %s"
+            .formatted(names(table.columns()), name, behind, key, PAGE_ROWS);
+    List<Row> page = new ArrayList<>();
+    try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
+      statement.setLong(1, generation);
+      cells.bind(statement, 2, table.key(), after);
+      try (ResultSet results = statement.executeQuery()) {
+        while (results.next()) {
+          page.add(cells.read(results, table));
+        }
+      }
+    }
+    return page;
   }
 
   /** A query for what readers see, in the order of {@link Row#compareKeys}. */
   static String selectPublished(Table table) {
     return "SELECT %s FROM \"%s\" ORDER BY %s"
         .formatted(names(table.columns()), table.name(), names(table.key()));
-  }
-
-  private void bindKey(PreparedStatement statement, long generation, List<Object> key)
-      throws SQLException {
-    statement.setLong(1, generation);
-    cells.bind(statement, 2, table.key(), key);
   }
 
   private String newValue(Column column) {
@@ -147,20 +186,20 @@ final class RowTable {
         : stored + " + " + change;
   }
 
-  private boolean isTotals() {
+  boolean isTotals() {
     return table.kind() == Table.Kind.TOTALS;
   }
 
-  private static String names(List<Column> columns) {
+  static String names(List<Column> columns) {
     return list(columns, RowTable::quote);
   }
 
-  private static String list(List<Column> columns, Function<Column, String> item) {
+  static String list(List<Column> columns, Function<Column, String> item) {
     return columns.stream().map(item).collect(joining(", "));
   }
 
   /** Names hold only letters, digits and underscores, but may be keywords. */
-  private static String quote(Column column) {
+  static String quote(Column column) {
     return '"' + column.name() + '"';
   }
 }

@@ -5,6 +5,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,18 @@ record Sql(Connection connection, Dialect dialect) {
     }
   }
 
-  boolean exists(String table) throws SQLException {
-    return !query(dialect.existsQuery(), _ -> true, table).isEmpty();
+  /** The names of Ledgerview's tables, and perhaps of others. */
+  List<String> tables() throws SQLException {
+    return query(dialect.tablesQuery(), row -> row.getString(1));
+  }
+
+  long nowMs() throws SQLException {
+    return query(dialect.nowQuery(), row -> row.getLong(1)).getFirst();
+  }
+
+  /** So many question marks, with commas between them. */
+  static String parameters(int count) {
+    return String.join(", ", Collections.nCopies(count, "?"));
   }
 
   private static void bind(PreparedStatement statement, @Nullable Object... parameters)

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -9,9 +10,11 @@ import quarry.meta.ledgerview.mirror.ViewStore;
 
 /** A view in an SQL database. Its rows and its index change in the same transaction. */
 final class SqlViewStore implements ViewStore {
-  private final Session session;
-  private final Session schemaSession;
-  private final Session mainSession;
+  private record Loaded(List<StoredGeneration> generations, long nowMs) {}
+
+  private final WriterConnection own;
+  private final WriterConnection shared;
+  private final WriterConnection main;
   private final String view;
   private final RowTable rows;
 
@@ -21,16 +24,19 @@ final class SqlViewStore implements ViewStore {
   private boolean mainClaimed;
 
   /**
-   * Views share {@code schemaSession}, so that they do not race to create the catalog. Readers
-   * begin at {@code mainSession}'s catalog, so it is created first even if the view is not kept
-   * there.
+   * Views load through {@code shared}, so that they do not race to create the catalog. Readers
+   * begin at {@code main}'s catalog, so it is created first even if the view is not kept there.
    */
   SqlViewStore(
-      Session session, Session schemaSession, Session mainSession, String view, RowTable rows) {
-    this.session = session;
-    this.schemaSession = schemaSession;
-    this.mainSession = mainSession;
-    this.mainClaimed = mainSession.equals(schemaSession);
+      WriterConnection own,
+      WriterConnection shared,
+      WriterConnection main,
+      String view,
+      RowTable rows) {
+    this.own = own;
+    this.shared = shared;
+    this.main = main;
+    this.mainClaimed = main.equals(shared);
     this.view = view;
     this.rows = rows;
   }
@@ -38,54 +44,75 @@ final class SqlViewStore implements ViewStore {
   @Override
   public ViewState load(String clusterId) {
     if (!mainClaimed) {
-      mainClaimed =
-          mainSession.transact(
-              sql -> {
-                new Catalog(sql).claim(clusterId);
-                return true;
-              });
+      main.update(sql -> new Schema(sql).claim(clusterId));
+      mainClaimed = true;
     }
-    return schemaSession.transact(
-        sql -> {
-          Catalog catalog = new Catalog(sql);
-          catalog.claim(clusterId);
-          rows.createIfAbsent(sql);
-          return catalog.states().getOrDefault(view, new ViewState(null, null, false));
-        });
+    Loaded loaded =
+        shared.transact(
+            sql -> {
+              new Schema(sql).claim(clusterId);
+              rows.createOrCheck(sql);
+              return new Loaded(new Catalog(sql, view).generations(true), sql.nowMs());
+            });
+    if (rows.isTotals()
+        && loaded.generations.stream().anyMatch(g -> !g.retired() && g.checksum() == null)) {
+      own.update(this::seal);
+      // That may have taken long enough to make the time wrong.
+      return Catalog.state(loaded.generations, own.transact(Sql::nowMs));
+    }
+    return Catalog.state(loaded.generations, loaded.nowMs);
+  }
+
+  /** Takes the rows as they are: those of a new build, or of a mirror of format 1. */
+  private void seal(Sql sql) throws SQLException {
+    Catalog catalog = new Catalog(sql, view);
+    for (StoredGeneration stored : catalog.lockUnsealed()) {
+      catalog.seal(stored.generation(), rows.checksum(sql, stored.generation()));
+    }
   }
 
   @Override
   public void startBuild(String definition) {
-    startBuild(session, view, definition);
+    own.update(sql -> new Catalog(sql, view).startBuild(definition));
   }
 
-  static void startBuild(Session session, String view, String definition) {
-    session.transact(
-        sql -> {
-          new Catalog(sql).startBuild(view, definition);
-          return true;
-        });
+  @Override
+  public boolean hasHad(String definition) {
+    return own.transact(sql -> new Catalog(sql, view).hasHad(definition));
   }
 
   @Override
   public boolean commit(Generation expected, Generation next, List<Row> changes) {
-    return session.transact(
+    Checksum change = new Checksum(next.index() - expected.index());
+    if (rows.isTotals()) {
+      changes.forEach(change::add);
+    }
+    return own.transact(
         sql -> {
-          if (!new Catalog(sql).advance(view, expected, next)) {
+          if (!new Catalog(sql, view).advance(expected, next, change.value())) {
             sql.connection().rollback();
             return false;
           }
           rows.apply(sql, next.number(), changes);
+          // A history has an id from the cluster's format level 2 on.
+          if (next.history().id() != expected.history().id()) {
+            new Schema(sql).raiseFormat();
+          }
           return true;
         });
   }
 
   @Override
+  public void setProblem(Generation generation, String problem) {
+    own.update(sql -> new Catalog(sql, view).setProblem(generation.number(), problem));
+  }
+
+  @Override
   public boolean deleteRetired() {
-    return session.transact(
+    return own.transact(
         sql -> {
-          Catalog catalog = new Catalog(sql);
-          List<Long> retired = catalog.lockRetired(view);
+          Catalog catalog = new Catalog(sql, view);
+          List<Long> retired = catalog.lockRetired();
           if (retired.isEmpty()) {
             deletedUpTo = List.of();
             return false;
@@ -93,7 +120,7 @@ final class SqlViewStore implements ViewStore {
           long oldest = Collections.min(retired);
           deletedUpTo = rows.deleteSome(sql, oldest, deletedUpTo);
           if (deletedUpTo.isEmpty()) {
-            catalog.forget(view, oldest);
+            catalog.forget(oldest);
           }
           return true;
         });

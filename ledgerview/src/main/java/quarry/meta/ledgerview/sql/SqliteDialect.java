@@ -4,8 +4,9 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.util.List;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
@@ -57,34 +58,24 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public Connection connectWriter() throws SQLException {
+  public Link connectWriter() throws SQLException {
     SQLiteConfig config = config();
     config.setPageSize(pageBytes);
-
     config.setCacheSize(-CACHE_KIB);
     config.setJournalSizeLimit(WAL_LIMIT_BYTES);
     Connection connection = connect(config);
-    try (Statement statement = connection.createStatement()) {
-      // Not through the configuration, which might fix the page size before it is set.
-      statement.execute("PRAGMA journal_mode = WAL");
-      statement.execute("PRAGMA wal_autocheckpoint = 0");
-
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
-    }
-    Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
-    return connection;
-  }
-
-  @Override
-  public Upkeep startUpkeep() throws SQLException {
-    Connection connection = connectReader();
     try {
+      Sql sql = new Sql(connection, this);
+      // Not through the configuration, which might fix the page size before it is set.
+      sql.query("PRAGMA journal_mode = WAL", _ -> true);
+      sql.query("PRAGMA wal_autocheckpoint = 0", _ -> true);
+      sql.tables();
       // The file's own page size, which is that of whoever created it.
-      long size =
-          new Sql(connection, this).query("PRAGMA page_size", row -> row.getLong(1)).getFirst();
-      return new Checkpointer(connection, size, WAL_RESTART_BYTES);
+      long size = sql.query("PRAGMA page_size", row -> row.getLong(1)).getFirst();
+      Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
+      connection.setAutoCommit(false);
+      return new SqliteWriter(
+          file, connection, new Checkpointer(connectExisting(), size, WAL_RESTART_BYTES));
     } catch (SQLException e) {
       connection.close();
       throw e;
@@ -92,7 +83,11 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public Connection connectReader() throws SQLException {
+  public Link connectReader() throws SQLException {
+    return new Reader(connectExisting());
+  }
+
+  private Connection connectExisting() throws SQLException {
     if (!mayExist()) {
       throw new SQLException("no such database; `ledgerview run` creates one");
     }
@@ -155,13 +150,58 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public String existsQuery() {
-    return "SELECT 1 FROM sqlite_master WHERE name = ?";
+  public String tablesQuery() {
+    return "SELECT name FROM sqlite_master WHERE type = 'table'";
+  }
+
+  @Override
+  public String nowQuery() {
+    return "SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER)";
+  }
+
+  @Override
+  public String batchRows(List<Column> columns) {
+    return "VALUES (" + Sql.parameters(1 + columns.size()) + ")";
+  }
+
+  @Override
+  public String batchKeys(String table, List<Column> key) {
+    return "(generation, %s) = (%s)".formatted(RowTable.names(key), Sql.parameters(1 + key.size()));
+  }
+
+  @Override
+  public RowBatch batch(PreparedStatement statement, long generation, List<Column> columns) {
+    Cells converter = new Cells(this);
+    return new RowBatch() {
+      @Override
+      public void add(List<Object> cells) throws SQLException {
+        statement.setLong(1, generation);
+        converter.bind(statement, 2, columns, cells);
+        statement.addBatch();
+      }
+
+      @Override
+      public void execute() throws SQLException {
+        statement.executeBatch();
+      }
+    };
   }
 
   @Override
   public String toString() {
     return file.toString();
+  }
+
+  private record Reader(Connection jdbc) implements Link {
+    @Override
+    public void begin() throws SQLException {
+      jdbc.setAutoCommit(false);
+    }
+
+    @Override
+    public void close() throws SQLException {
+      jdbc.close();
+    }
   }
 
   /** Adds whole numbers of any size. One past 64 bits is stored as its decimal digits. */

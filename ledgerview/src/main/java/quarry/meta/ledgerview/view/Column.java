@@ -40,6 +40,16 @@ public record Column(String name, Type type) {
     return type == Type.TEXT || type == Type.ANY_TEXT;
   }
 
+  /** Throws an {@link IllegalArgumentException} unless a view may emit this for the column. */
+  public void check(Object cell) {
+    if (isText() ? !(cell instanceof String) : !(cell instanceof Long)) {
+      throw new IllegalArgumentException(name + " must be a " + (isText() ? "String" : "Long"));
+    }
+    if (type == Type.TEXT && ((String) cell).indexOf('\0') >= 0) {
+      throw new IllegalArgumentException(name + " holds a NUL, which needs Column.anyText");
+    }
+  }
+
   static void checkName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("'" + name + "' does not match " + NAME);

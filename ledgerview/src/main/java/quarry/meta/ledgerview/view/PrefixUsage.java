@@ -32,8 +32,13 @@ public final class PrefixUsage implements View {
   }
 
   /** The view that has this {@link #definition}. */
-  public static PrefixUsage defined(String definition) {
+  private static PrefixUsage defined(String definition) {
     return new PrefixUsage(Integer.parseInt(definition.substring(DEPTH_SETTING.length())));
+  }
+
+  /** Keeps whatever depth the database has, and begins a new one at depth 1. */
+  public static AdaptableView atStoredDepth() {
+    return new AtStoredDepth(new PrefixUsage(1));
   }
 
   @Override
@@ -61,6 +66,28 @@ public final class PrefixUsage implements View {
         String prefix = key.substring(0, at + 1).toStringUtf8();
         rows.emit(object.bucket(), depth, prefix, object.storageClass(), object.size());
       }
+    }
+  }
+
+  private record AtStoredDepth(PrefixUsage first) implements AdaptableView {
+    @Override
+    public View as(String definition) {
+      return defined(definition);
+    }
+
+    @Override
+    public Table table() {
+      return TABLE;
+    }
+
+    @Override
+    public String definition() {
+      return first.definition();
+    }
+
+    @Override
+    public void map(StoredObject object, Rows rows) {
+      first.map(object, rows);
     }
   }
 }

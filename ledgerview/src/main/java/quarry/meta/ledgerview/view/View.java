@@ -11,7 +11,10 @@ public interface View {
   /** The table's name and columns. They are fixed once it exists in a database. */
   Table table();
 
-  /** Names the settings and the version of {@link #map}. When it changes, the view is rebuilt. */
+  /**
+   * Names whatever {@link #map} depends on besides its code, such as settings or a file of data.
+   * When this or the code changes, the view is rebuilt.
+   */
   default String definition() {
     return "";
   }

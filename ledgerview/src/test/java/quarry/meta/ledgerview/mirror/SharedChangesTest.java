@@ -32,27 +32,36 @@ class SharedChangesTest {
 
   @Test
   void viewsThatAskTogetherShareOneRequestAndAFailureIsNotKept() {
-    views.changes(5);
-    SourceReader.Call<ChangePage> second = views.changes(5);
+    views.changes(5, 0);
+    SourceReader.Call<ChangePage> second = views.changes(5, 0);
     sent.getFirst().complete(Replies.unavailable("down"));
 
     assertThat(second.isDone()).isTrue();
-    assertThat(views.changes(5).isDone()).isFalse();
+    assertThat(views.changes(5, 0).isDone()).isFalse();
     assertThat(sent).hasSize(2);
   }
 
   @Test
   void aViewThatIsBehindGetsAKeptPageAndLearnsThatItIsBehind() {
-    views.changes(5);
+    views.changes(5, 0);
     sent.getLast().complete(page(9));
-    views.changes(9);
+    views.changes(9, 0);
     sent.getLast().complete(page(20));
 
-    assertThat(views.changes(7).get().body().getLastIndex()).isEqualTo(9);
-    assertThat(views.changes(7).get().index()).isEqualTo(20);
+    assertThat(views.changes(7, 0).get().body().getLastIndex()).isEqualTo(9);
+    assertThat(views.changes(7, 0).get().index()).isEqualTo(20);
     assertThat(sent).hasSize(2);
-    assertThat(views.changes(4).isDone()).isFalse();
-    assertThat(views.changes(20).isDone()).isFalse();
+    assertThat(views.changes(4, 0).isDone()).isFalse();
+    assertThat(views.changes(20, 0).isDone()).isFalse();
+  }
+
+  @Test
+  void aViewsFirstRequestGoesToTheClusterToHaveItsHashChecked() {
+    views.changes(5, 0);
+    sent.getLast().complete(page(9));
+
+    assertThat(views.resume(7, 123).isDone()).isFalse();
+    assertThat(sent).hasSize(2);
   }
 
   private static Reply page(long lastIndex) {

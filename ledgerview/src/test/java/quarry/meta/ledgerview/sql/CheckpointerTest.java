@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,11 +16,14 @@ class CheckpointerTest {
   @Test
   void theLogStartsOverUnderAWriterThatNeverPausesAndNoRowIsLost(@TempDir Path dir)
       throws SQLException {
-    Dialect dialect = Dialect.of(dir.resolve("a.db").toString());
-    try (Connection writer = dialect.connectWriter();
+    String url = "jdbc:sqlite:" + dir.resolve("a.db");
+    try (Connection writer = DriverManager.getConnection(url);
         Checkpointer checkpointer =
-            new Checkpointer(dialect.connectReader(), 1024, RESTART_BYTES)) {
-      Sql sql = new Sql(writer, dialect);
+            new Checkpointer(DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
+      Sql sql = new Sql(writer, Dialect.of(url));
+      sql.update("PRAGMA page_size = 1024");
+      sql.query("PRAGMA journal_mode = WAL", _ -> true);
+      sql.query("PRAGMA wal_autocheckpoint = 0", _ -> true);
       sql.update("CREATE TABLE t (data BLOB)");
       long rows = 0;
       int restarts = 0;

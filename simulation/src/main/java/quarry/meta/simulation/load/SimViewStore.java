@@ -1,8 +1,9 @@
 package quarry.meta.simulation.load;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.MemoryViewStore;
 import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
@@ -20,14 +21,18 @@ final class SimViewStore implements ViewStore {
   }
 
   private final World world;
-  private final MemoryViewStore store;
+  private final Table table;
   private final ExactViews checker;
 
   private double failureChance;
+  private ViewState state = ViewState.EMPTY;
+  private NavigableMap<List<Object>, Row> publishedRows = new TreeMap<>(Row::compareKeys);
+  private NavigableMap<List<Object>, Row> buildingRows = new TreeMap<>(Row::compareKeys);
+  private long generations;
 
   SimViewStore(World world, Table table, ExactViews checker) {
     this.world = world;
-    this.store = new MemoryViewStore(table);
+    this.table = table;
     this.checker = checker;
   }
 
@@ -37,35 +42,54 @@ final class SimViewStore implements ViewStore {
 
   @Override
   public ViewState load(String clusterId) {
-    return store.load(clusterId);
+    return new ViewState(state.published(), state.building(), false, false, null, 0);
   }
 
   @Override
   public void startBuild(String definition) {
-    store.startBuild(definition);
+    state = state.after(Generation.empty(++generations, definition));
+    buildingRows = new TreeMap<>(Row::compareKeys);
   }
 
   @Override
   public boolean commit(Generation expected, Generation next, List<Row> changes) {
     perhapsFail();
-    boolean replaces = store.published() != null && !expected.published() && next.published();
-    if (!store.commit(expected, next, changes)) {
+    Generation published = state.published();
+    if (!expected.standsWith(expected.published() ? published : state.building())
+        || (next.published() && published != null && published.index() > next.index())) {
       world.hit(Probe.MIRROR_FENCED, "mirror");
       return false;
     }
-    if (replaces) {
-      world.hit(Probe.VIEW_REBUILT, "mirror");
+    NavigableMap<List<Object>, Row> rows = expected.published() ? publishedRows : buildingRows;
+    for (Row change : changes) {
+      rows.compute(change.key(), (_, stored) -> change.appliedTo(stored, table));
     }
+    state = state.after(next);
     if (next.published()) {
-      checker.onPublished(next.index(), store.publishedRows());
+      if (published != null && !expected.published()) {
+        world.hit(Probe.VIEW_REBUILT, "mirror");
+      }
+      publishedRows = rows;
+      checker.onPublished(next.index(), List.copyOf(rows.values()));
     }
     perhapsFail();
     return true;
   }
 
+  /** The simulated mirrors all have one definition. */
+  @Override
+  public boolean hasHad(String definition) {
+    return generations > 1;
+  }
+
+  @Override
+  public void setProblem(Generation generation, String problem) {
+    perhapsFail();
+  }
+
   @Override
   public boolean deleteRetired() {
-    return store.deleteRetired();
+    return false;
   }
 
   private void perhapsFail() {

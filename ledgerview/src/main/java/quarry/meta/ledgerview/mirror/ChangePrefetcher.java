@@ -10,11 +10,11 @@ import quarry.meta.protocol.wire.ChangePage;
 /**
  * The log after some index, with no gap and no repeat. Holds one page at a time.
  *
- * <p>Where a page ends is known only once it has come, so to drain a backlog the feed guesses where
+ * <p>Where a page ends is known only once it has come, so to drain a backlog this guesses where
  * later pages should begin, and asks for several at once. It skips what two pages share, and fills
  * any gap between them with another request.
  */
-final class ChangeFeed {
+final class ChangePrefetcher {
   private static final int MAX_IN_FLIGHT = 8;
 
   private record Fetch(long afterIndex, SourceReader.Call<ChangePage> call) {}
@@ -23,25 +23,42 @@ final class ChangeFeed {
   private final Queue<ChangeEntry> entries = new ArrayDeque<>();
   private final Deque<Fetch> inFlight = new ArrayDeque<>();
   private long fetchedIndex;
+  private long fetchedHash;
   private long sourceIndex;
+  private long historyId;
+
+  /** Whether the cluster has confirmed that its log is the one that the first index belongs to. */
+  private boolean resumed;
+
+  // Of the last entry that was removed.
+  private long takenIndex;
+  private long takenHash;
 
   /** How many entries a full page is expected to hold at least; 0 while pages are not full. */
   private long stride;
 
-  ChangeFeed(SourceReader source, long afterIndex) {
+  ChangePrefetcher(SourceReader source, long afterIndex, History history) {
     this.source = source;
     this.fetchedIndex = afterIndex;
+    this.fetchedHash = history.hash();
     this.sourceIndex = afterIndex;
+    this.historyId = history.id();
+    this.takenIndex = afterIndex;
+    this.takenHash = history.hash();
   }
 
   /** Asks for the next page unless it has been asked for, and in a backlog for later ones too. */
   void fetch() {
     if (!isFetching()) {
-      inFlight.addFirst(new Fetch(fetchedIndex, source.changes(fetchedIndex)));
+      SourceReader.Call<ChangePage> call =
+          resumed
+              ? source.changes(fetchedIndex, fetchedHash)
+              : source.resume(fetchedIndex, fetchedHash);
+      inFlight.addFirst(new Fetch(fetchedIndex, call));
     }
     long guess = Math.max(fetchedIndex, inFlight.getLast().afterIndex) + stride;
     for (; stride > 0 && guess < sourceIndex && inFlight.size() < MAX_IN_FLIGHT; guess += stride) {
-      inFlight.addLast(new Fetch(guess, source.changes(guess)));
+      inFlight.addLast(new Fetch(guess, source.changes(guess, 0)));
     }
   }
 
@@ -64,7 +81,13 @@ final class ChangeFeed {
     ChangePage page = answer.body();
     checkOrder(done.afterIndex, page);
     page.getEntriesList().stream().filter(e -> e.getIndex() > fetchedIndex).forEach(entries::add);
-    fetchedIndex = Math.max(fetchedIndex, page.getLastIndex());
+    resumed = true;
+    historyId = historyId != 0 ? historyId : page.getCursor().getHistoryId();
+    if (page.getLastIndex() > fetchedIndex
+        || (page.getLastIndex() == fetchedIndex && fetchedHash == 0)) {
+      fetchedIndex = page.getLastIndex();
+      fetchedHash = page.getCursor().getHash();
+    }
     sourceIndex = Math.max(answer.index(), fetchedIndex);
     // A little short, since an overlap costs less than a gap.
     long span = page.getLastIndex() - startOf(page, done.afterIndex);
@@ -75,13 +98,30 @@ final class ChangeFeed {
   /** Removes the next entry, if one is here and its index is at most {@code limit}. */
   @Nullable ChangeEntry next(long limit) {
     ChangeEntry entry = entries.peek();
-    return entry != null && entry.getIndex() <= limit ? entries.remove() : null;
+    if (entry == null || entry.getIndex() > limit) {
+      return null;
+    }
+    takenIndex = entry.getIndex();
+    takenHash = entry.getHash();
+    return entries.remove();
   }
 
-  /** {@link #next} has returned every entry up to this index. */
-  long consumedIndex() {
+  /**
+   * An index, at most {@code limit}, up to which {@link #next} has returned every entry. Short of
+   * the limit, it is one whose hash has been seen.
+   */
+  long consumedIndex(long limit) {
     ChangeEntry entry = entries.peek();
-    return entry == null ? fetchedIndex : entry.getIndex() - 1;
+    if (entry == null) {
+      return Math.min(limit, fetchedIndex);
+    }
+    return entry.getIndex() > limit ? limit : takenIndex;
+  }
+
+  /** What is known of the history at an index that {@link #consumedIndex} has just returned. */
+  History historyAt(long index) {
+    return new History(
+        historyId, index == fetchedIndex ? fetchedHash : index == takenIndex ? takenHash : 0);
   }
 
   long fetchedIndex() {

@@ -1,47 +1,66 @@
 package quarry.meta.ledgerview.sql;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 
 /**
  * A writer's connection. It is opened on demand and dropped at any failure, which rolls back.
  * Threads that share one take turns in the order that they came.
  */
-final class Session implements AutoCloseable {
+final class WriterConnection implements AutoCloseable {
   /** The body of a transaction. It is committed unless it throws. */
   @FunctionalInterface
   interface Work<T> {
     T run(Sql sql) throws SQLException;
   }
 
+  /** The same, with no result. */
+  @FunctionalInterface
+  interface Update {
+    void run(Sql sql) throws SQLException;
+  }
+
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
-  private @Nullable Connection connection;
-  private Dialect.@Nullable Upkeep upkeep;
+  private @Nullable Link link;
 
-  Session(Dialect dialect) {
+  /** Kept, so that the next thread does not create a file again that has just been deleted. */
+  private @Nullable WrongDatabaseException refusal;
+
+  WriterConnection(Dialect dialect) {
     this.dialect = dialect;
+  }
+
+  void update(Update update) {
+    transact(
+        sql -> {
+          update.run(sql);
+          return true;
+        });
   }
 
   <T> T transact(Work<T> work) {
     boolean committed = false;
     turn.lock();
     try {
-      if (connection == null) {
-        connection = dialect.connectWriter();
-        upkeep = dialect.startUpkeep();
-        connection.setAutoCommit(false);
+      if (refusal != null) {
+        throw refusal;
       }
-      T result = work.run(new Sql(connection, dialect));
-      connection.commit();
-      if (upkeep != null) {
-        upkeep.afterCommit();
+      if (link == null) {
+        link = dialect.connectWriter();
       }
+      link.begin();
+      T result = work.run(new Sql(link.jdbc(), dialect));
+      link.jdbc().commit();
+      link.afterCommit();
       committed = true;
       return result;
+    } catch (WrongDatabaseException e) {
+      refusal = e;
+      throw e;
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     } finally {
@@ -58,10 +77,8 @@ final class Session implements AutoCloseable {
   @Override
   public void close() {
     turn.lock();
-    try (Dialect.Upkeep _ = upkeep;
-        Connection _ = connection) {
-      connection = null;
-      upkeep = null;
+    try (Link _ = link) {
+      link = null;
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     } finally {

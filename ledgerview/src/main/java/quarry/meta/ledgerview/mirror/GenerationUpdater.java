@@ -12,13 +12,13 @@ import quarry.meta.protocol.wire.ScanPage;
 /**
  * Moves one generation of a view forward in memory, and offers batches to commit.
  *
- * <p>A build holds no snapshot open. Each scanned page is exact at an index of its own. The lane
+ * <p>A build holds no snapshot open. Each scanned page is exact at an index of its own. The updater
  * first brings the objects that it already covers to that index, from the log, and then adds the
  * page. A change to a key that is not covered yet is skipped, since a later page will show its
  * outcome. So the invariant of {@link Generation} holds after every step, and a build can resume
  * from any commit, at any replica.
  */
-final class Lane {
+final class GenerationUpdater {
   /** The rows to commit, and where the generation then stands. */
   record Batch(Generation next, List<Row> rows, long oldestEntryMs, int changes) {}
 
@@ -29,9 +29,10 @@ final class Lane {
 
   // Where the committed rows and the pending changes stand together.
   private long index;
+  private History history;
   private @Nullable ParallelScan scan;
 
-  private ChangeFeed feed;
+  private ChangePrefetcher log;
 
   private long nextFetchMs = Long.MIN_VALUE;
   private long currentAtMs;
@@ -41,17 +42,18 @@ final class Lane {
   private long oldestEntryMs;
   private int changes;
 
-  Lane(View view, SourceReader source, Pacing pacing, Generation committed) {
-    this.source = source;
+  GenerationUpdater(View view, SourceReader source, Pacing pacing, Generation committed) {
+    this.source = source.in(committed.history());
     this.pacing = pacing;
     this.pending = new RowChanges(view);
     this.committed = committed;
     this.index = committed.index();
+    this.history = committed.history();
     this.scan =
         committed.scan() == null
             ? null
-            : new ParallelScan(source, view.needsOnlyUsage(), committed.scan());
-    this.feed = new ChangeFeed(source, index);
+            : new ParallelScan(this.source, view.needsOnlyUsage(), committed.scan());
+    this.log = new ChangePrefetcher(this.source, index, history);
     this.currentAtMs = committed.freshness().currentAtMs();
   }
 
@@ -67,7 +69,7 @@ final class Lane {
    * Does a bounded amount of work. Returns the time of the next call: {@link Long#MAX_VALUE} if
    * only a reply can help.
    *
-   * @throws QuarryException if a read failed; the lane is intact and may be called again
+   * @throws QuarryException if a read failed; the updater is intact and may be called again
    */
   long advance(long nowMs, long wallMs) {
     return scan != null ? advanceScan(scan, nowMs, wallMs) : follow(nowMs, wallMs);
@@ -79,16 +81,22 @@ final class Lane {
   }
 
   /**
-   * Empties the lane into a batch, which publishes the generation if it is whole and has reached
-   * {@code publishedIndex}. Unless the batch is committed, the lane must be dropped.
+   * Empties the updater into a batch, which publishes the generation if it is whole and has reached
+   * {@code publishedIndex}. Unless the batch is committed, the updater must be dropped.
    */
   Batch takeBatch(long publishedIndex, long wallMs) {
-    Freshness freshness = new Freshness(Math.max(index, feed.sourceIndex()), currentAtMs, wallMs);
+    Freshness freshness = new Freshness(Math.max(index, log.sourceIndex()), currentAtMs, wallMs);
     ScanProgress covered = scan == null ? null : scan.progress();
     boolean published = scan == null && index >= publishedIndex;
     committed =
         new Generation(
-            committed.number(), published, committed.definition(), index, covered, freshness);
+            committed.number(),
+            published,
+            committed.definition(),
+            index,
+            history,
+            covered,
+            freshness);
     Batch batch = new Batch(committed, pending.drain(), oldestEntryMs, changes);
     uncommitted = false;
     changes = 0;
@@ -96,22 +104,22 @@ final class Lane {
   }
 
   private long follow(long nowMs, long wallMs) {
-    boolean received = feed.receive();
-    if (feed.fetchedIndex() < feed.sourceIndex()) {
-      feed.fetch();
+    boolean received = log.receive();
+    if (log.fetchedIndex() < log.sourceIndex()) {
+      log.fetch();
     }
     if (applyEntries(Long.MAX_VALUE) || received) {
       currentAtMs = isCaughtUp() ? wallMs : currentAtMs;
       markUncommitted(nowMs);
       return nowMs;
     }
-    if (!feed.isFetching()) {
+    if (!log.isFetching()) {
       if (nowMs < nextFetchMs) {
         return nextFetchMs;
       }
       // On a beat that all views keep, so that they can share the request.
       nextFetchMs = (Math.floorDiv(nowMs, pacing.fetchIntervalMs()) + 1) * pacing.fetchIntervalMs();
-      feed.fetch();
+      log.fetch();
     }
     return Long.MAX_VALUE;
   }
@@ -127,11 +135,12 @@ final class Lane {
     if (pages.isAtStart()) {
       // Nothing is covered yet, so no earlier entry matters.
       index = page.index();
-      feed = new ChangeFeed(source, index);
+      history = new History(history.id() != 0 ? history.id() : pages.historyId(), 0);
+      log = new ChangePrefetcher(source, index, history);
     }
-    if (feed.fetchedIndex() < pages.newestIndex()) {
+    if (log.fetchedIndex() < pages.newestIndex()) {
       // The entries travel while older pages are folded.
-      feed.fetch();
+      log.fetch();
     }
     if (index == page.index()) {
       scan = pages.remove(page.body(), pending.add(page.body())) ? pages : null;
@@ -145,9 +154,9 @@ final class Lane {
 
   /** Returns whether anything happened. */
   private boolean followUpTo(long limit) {
-    boolean received = feed.receive();
-    if (feed.fetchedIndex() < limit) {
-      feed.fetch();
+    boolean received = log.receive();
+    if (log.fetchedIndex() < limit) {
+      log.fetch();
     }
     return applyEntries(limit) || received;
   }
@@ -155,7 +164,7 @@ final class Lane {
   /** Applies whole entries up to {@code limit}, while there is room. Returns whether it moved. */
   private boolean applyEntries(long limit) {
     ChangeEntry entry;
-    while (!isFull() && (entry = feed.next(limit)) != null) {
+    while (!isFull() && (entry = log.next(limit)) != null) {
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
       currentAtMs = entry.getTimeMs();
       changes += entry.getChangesCount();
@@ -165,9 +174,14 @@ final class Lane {
         }
       }
     }
-    long before = index;
-    index = Math.min(limit, feed.consumedIndex());
-    return index > before;
+    long reached = log.consumedIndex(limit);
+    boolean moved = reached > index;
+    History seen = log.historyAt(reached);
+    if (moved || (reached == index && seen.hash() != 0)) {
+      index = reached;
+      history = seen;
+    }
+    return moved;
   }
 
   private void markUncommitted(long nowMs) {
@@ -180,6 +194,6 @@ final class Lane {
   }
 
   private boolean isCaughtUp() {
-    return scan == null && index >= feed.sourceIndex();
+    return scan == null && index >= log.sourceIndex();
   }
 }

@@ -1,0 +1,80 @@
+package quarry.meta.ledgerview.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.Array;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.meta.ledgerview.view.Column;
+
+/**
+ * Sends rows to PostgreSQL as an array for each column. No statement can be kept prepared behind a
+ * pooler, so each must carry enough rows to be worth planning.
+ */
+final class ArrayBatch implements RowBatch {
+  /** With the longest keys, a statement of a few megabytes. */
+  private static final int ROWS_PER_STATEMENT = 2000;
+
+  private final PreparedStatement statement;
+  private final long generation;
+  private final List<Column> columns;
+  private final List<List<Object>> rows = new ArrayList<>();
+
+  ArrayBatch(PreparedStatement statement, long generation, List<Column> columns) {
+    this.statement = statement;
+    this.generation = generation;
+    this.columns = columns;
+  }
+
+  /** Turns the parameters for these columns back into rows. */
+  static String unnest(List<Column> columns) {
+    return "unnest(" + RowTable.list(columns, column -> "?::" + typeOf(column) + "[]") + ")";
+  }
+
+  @Override
+  public void add(List<Object> cells) throws SQLException {
+    rows.add(cells);
+    if (rows.size() == ROWS_PER_STATEMENT) {
+      addStatement();
+    }
+  }
+
+  @Override
+  public void execute() throws SQLException {
+    if (!rows.isEmpty()) {
+      addStatement();
+    }
+    statement.executeBatch();
+  }
+
+  private void addStatement() throws SQLException {
+    statement.setLong(1, generation);
+    for (int column = 0; column < columns.size(); column++) {
+      statement.setArray(2 + column, array(column));
+    }
+    statement.addBatch();
+    rows.clear();
+  }
+
+  private Array array(int index) throws SQLException {
+    Column column = columns.get(index);
+    Stream<Object> cells = rows.stream().map(row -> row.get(index));
+    Object[] elements =
+        column.type() == Column.Type.ANY_TEXT
+            ? cells.map(text -> ((String) text).getBytes(UTF_8)).toArray(byte[][]::new)
+            : cells.toArray();
+    return statement.getConnection().createArrayOf(typeOf(column), elements);
+  }
+
+  private static String typeOf(Column column) {
+    return switch (column.type()) {
+      case TEXT -> "text";
+      case ANY_TEXT -> "bytea";
+      case NUMBER -> "int8";
+      case SUM -> "numeric";
+    };
+  }
+}

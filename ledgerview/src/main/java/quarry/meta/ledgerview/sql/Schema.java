@@ -1,0 +1,131 @@
+package quarry.meta.ledgerview.sql;
+
+import java.sql.SQLException;
+import java.util.List;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.view.Column;
+
+/**
+ * Creates and migrates the bookkeeping tables, and knows whose database this is.
+ *
+ * <p>Format 2 only adds to format 1, and a mirror that knows only format 1 can work beside the
+ * additions. So a database gets them at once, but is called format 2, which shuts such mirrors out,
+ * only when its cluster can no longer go back either.
+ */
+final class Schema {
+  private static final long FIRST_FORMAT = 1;
+  private static final long FORMAT = 2;
+
+  private static final List<String> FIRST_TABLES =
+      List.of(
+          """
+          CREATE TABLE ledgerview_meta (format {number} PRIMARY KEY, cluster_id {text} NOT NULL)
+          """,
+          """
+          CREATE TABLE ledgerview_generations (
+            view_name {text} NOT NULL, generation {number} NOT NULL, state {text} NOT NULL,
+            definition {text} NOT NULL, applied_index {number} NOT NULL DEFAULT 0,
+            scan_position {bytes}, scanned_objects {number} NOT NULL DEFAULT 0,
+            expected_objects {number} NOT NULL DEFAULT 0, source_index {number} NOT NULL DEFAULT 0,
+            current_at_ms {number} NOT NULL DEFAULT 0, committed_at_ms {number} NOT NULL DEFAULT 0,
+            PRIMARY KEY (view_name, generation))
+          """,
+          """
+          CREATE UNIQUE INDEX ledgerview_one_of_each_state
+          ON ledgerview_generations (view_name, state) WHERE state <> 'retired'
+          """,
+          """
+          CREATE VIEW view_progress AS
+          SELECT view_name, applied_index, source_index, current_at_ms, committed_at_ms,
+            generation, definition
+          FROM ledgerview_generations WHERE state = 'published'
+          """);
+
+  /**
+   * A mirror of format 1 updates neither {@code log_hash} nor {@code checksum}. So they hold only
+   * while {@code sealed_at_ms} equals {@code committed_at_ms}, which its commits change.
+   */
+  private static final List<String> ADDITIONS =
+      List.of(
+          "ALTER TABLE ledgerview_generations ADD history_id {number} NOT NULL DEFAULT 0",
+          "ALTER TABLE ledgerview_generations ADD log_hash {number} NOT NULL DEFAULT 0",
+          "ALTER TABLE ledgerview_generations ADD checksum {number}",
+          "ALTER TABLE ledgerview_generations ADD sealed_at_ms {number} NOT NULL DEFAULT 0",
+          "ALTER TABLE ledgerview_generations ADD damaged {number} NOT NULL DEFAULT 0",
+          "ALTER TABLE ledgerview_generations ADD problem {text}",
+          """
+          CREATE TABLE ledgerview_definitions (
+            view_name {text} NOT NULL, definition {text} NOT NULL,
+            PRIMARY KEY (view_name, definition))
+          """);
+
+  private final Sql sql;
+
+  Schema(Sql sql) {
+    this.sql = sql;
+  }
+
+  boolean exists() throws SQLException {
+    return sql.tables().contains("ledgerview_meta");
+  }
+
+  boolean hasAdditions() throws SQLException {
+    return sql.tables().contains("ledgerview_definitions");
+  }
+
+  /** Creates the tables for this cluster if there are none, and refuses another cluster's. */
+  void claim(String clusterId) throws SQLException {
+    if (!exists()) {
+      create(FIRST_TABLES);
+      sql.update("INSERT INTO ledgerview_meta VALUES (?, ?)", FORMAT, clusterId);
+    }
+    checkCluster(clusterId);
+    migrate();
+  }
+
+  /** The format must have been checked. */
+  void migrate() throws SQLException {
+    if (!hasAdditions()) {
+      create(ADDITIONS);
+      create(sql.dialect().functions());
+    }
+  }
+
+  void raiseFormat() throws SQLException {
+    sql.update("UPDATE ledgerview_meta SET format = ? WHERE format = ?", FORMAT, FIRST_FORMAT);
+  }
+
+  void checkCluster(String clusterId) throws SQLException {
+    WrongDatabaseException.checkCluster(sql.dialect().toString(), clusterId(), clusterId);
+  }
+
+  /** Also checks the format. */
+  String clusterId() throws SQLException {
+    if (!exists()) {
+      throw new WrongDatabaseException(
+          sql.dialect() + " holds no views; `ledgerview run` creates them");
+    }
+    List<String> ids =
+        sql.query(
+            "SELECT cluster_id FROM ledgerview_meta WHERE format IN (?, ?)",
+            row -> row.getString(1),
+            FIRST_FORMAT,
+            FORMAT);
+    if (ids.isEmpty()) {
+      throw new WrongDatabaseException(
+          sql.dialect() + " is in a format that this version does not know");
+    }
+    return ids.getFirst();
+  }
+
+  private void create(List<String> statements) throws SQLException {
+    Dialect dialect = sql.dialect();
+    for (String statement : statements) {
+      sql.update(
+          statement
+              .replace("{number}", dialect.typeName(Column.Type.NUMBER))
+              .replace("{text}", dialect.typeName(Column.Type.TEXT))
+              .replace("{bytes}", dialect.bytesTypeName()));
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package quarry.meta.ledgerview.view;
+
+/**
+ * A view whose settings nobody has chosen, so that it keeps those in the database. Its own apply
+ * only where the database does not have the view yet.
+ */
+public interface AdaptableView extends View {
+  /** The view that has this {@link #definition}. */
+  View as(String definition);
+
+  /** The form of {@code view} that comes nearest to a stored definition. */
+  static View adapt(View view, String definition) {
+    return view instanceof AdaptableView adaptable ? adaptable.as(definition) : view;
+  }
+}

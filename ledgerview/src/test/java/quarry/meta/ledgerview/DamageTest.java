@@ -1,0 +1,159 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quarry.meta.ledgerview.FakeCluster.Op.delete;
+import static quarry.meta.ledgerview.FakeCluster.Op.put;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.host.ChecksumAudit;
+import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.sql.Database;
+
+/** Totals that no mirror wrote, and databases that release 0.1.0 did. */
+class DamageTest extends OnEachEngine {
+  private static final String USAGE = "UPDATE ledgerview_rows_bucket_usage SET ";
+
+  @BeforeEach
+  void build() throws Exception {
+    cluster.write(put("a/1", 10), put("b/2", 20));
+    try (MirrorProcess mirror = rig.start()) {
+      rig.settle(mirror);
+    }
+    rig.stopConcurrentReader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        USAGE + "bytes = bytes + 1",
+        USAGE + "bucket = 'other'",
+        USAGE + "bytes = objects, objects = bytes",
+        "DELETE FROM ledgerview_rows_prefix_usage WHERE prefix = 'b/'",
+        "UPDATE ledgerview_generations SET applied_index = 2, log_hash = 0"
+            + " WHERE view_name = 'bucket_usage'"
+      })
+  void anExportRefusesWrongTotalsAndTheMirrorRebuildsThem(String edit) throws Exception {
+    cluster.write(put("c", 5));
+    Engine.execute(rig.url, edit);
+    assertThatThrownBy(this::export).hasMessageContaining("checksum");
+    assertThat(folder.resolve("cut")).isEmptyDirectory();
+
+    String view = edit.contains("prefix") ? "prefix_usage" : "bucket_usage";
+    audit();
+    assertThat(rig.status(view).state()).isEqualTo("damaged");
+    assertThat(rig.query("SELECT view_name FROM ledgerview_generations WHERE damaged = 1"))
+        .containsExactly(view);
+    assertRepairs();
+    assertThat(rig.status(view).state()).isNotEqualTo("damaged");
+  }
+
+  @Test
+  void verifyFindsWrongBytesWhoseObjectsHaveSinceBeenDeleted() throws Exception {
+    Engine.execute(rig.url, USAGE + "bytes = bytes + 1");
+    cluster.write(delete("a/1"), delete("b/2"));
+    List<Verifier.Difference> found = new ArrayList<>();
+
+    assertThat(rig.verify(found::add, folder).passed()).isFalse();
+    assertThat(found)
+        .extracting(Verifier.Difference::stored)
+        .containsExactly(new Row(List.of("logs", "STANDARD"), List.of(0L, 1L)));
+  }
+
+  @Test
+  void aViewThatLostItsEntryIsMissedAndItsRowsAreNotCountedTwice() throws Exception {
+    Engine.execute(rig.url, "DELETE FROM ledgerview_generations WHERE view_name = 'bucket_usage'");
+    assertThat(rig.status("bucket_usage").state()).isEqualTo("unbuilt");
+    assertThatThrownBy(this::export).hasMessageContaining("bucket_usage has not been built");
+    assertRepairs();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects = 0", "objects = -1", "bytes = -1", "bytes = 0.5"})
+  void impossibleTotalsAreRefusedEvenWithoutAChecksum(String edit) throws Exception {
+    makeFormatOne();
+    Engine.execute(rig.url, USAGE + edit);
+    assertThatThrownBy(this::export).hasMessageContaining("impossible row");
+  }
+
+  @Test
+  void formatOneIsReadAsItIsAndMigratedWithoutARebuild() throws Exception {
+    makeFormatOne();
+    cluster.write(put("c", 5));
+    assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+
+    MirrorProcess mirror = rig.start();
+    rig.settle(mirror);
+    assertThat(mirror.builds).isZero();
+    assertThat(mirror.failures).isEmpty();
+    assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("1");
+
+    cluster.historyId = 7;
+    rig.traffic(3, mirror);
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("2");
+    Engine.execute(rig.url, USAGE + "objects = objects + 1");
+    assertThatThrownBy(this::export).hasMessageContaining("checksum");
+  }
+
+  @Test
+  void whatAMirrorOfFormatOneCommitsMeanwhileIsNotTakenForDamageOrAnotherHistory()
+      throws Exception {
+    rig.pollUnchecked(5, rig.start());
+    cluster.write(put("c", 5));
+    Engine.execute(
+        rig.url,
+        USAGE + "objects = 3, bytes = 35",
+        "UPDATE ledgerview_generations SET applied_index = 2, committed_at_ms = committed_at_ms + 1"
+            + " WHERE view_name = 'bucket_usage'");
+    assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+
+    MirrorProcess mirror = rig.start();
+    rig.settle(mirror);
+    assertThat(mirror.builds).isZero();
+    assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+  }
+
+  private void makeFormatOne() throws SQLException {
+    List<String> statements =
+        new ArrayList<>(
+            List.of("UPDATE ledgerview_meta SET format = 1", "DROP TABLE ledgerview_definitions"));
+    for (String column :
+        List.of("history_id", "log_hash", "checksum", "sealed_at_ms", "damaged", "problem")) {
+      statements.add("ALTER TABLE ledgerview_generations DROP COLUMN " + column);
+    }
+    for (String url : new HashSet<>(List.of(rig.url, Engine.inventoryOf(rig.url)))) {
+      Engine.execute(url, statements.toArray(String[]::new));
+    }
+  }
+
+  private void audit() {
+    try (Database database = new Database(rig.dialect())) {
+      ChecksumAudit audit = new ChecksumAudit(database, Rig.VIEWS);
+      Rig.VIEWS.forEach(view -> audit.check(view.table()));
+    }
+  }
+
+  private void assertRepairs() throws Exception {
+    MirrorProcess mirror = rig.start();
+    rig.pollUnchecked(60, mirror);
+    rig.settle(mirror);
+    assertThat(mirror.builds).isOne();
+    assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+  }
+
+  private void export() throws IOException {
+    rig.export(cluster, ExportFormat.CSV, folder.resolve("cut"));
+  }
+}

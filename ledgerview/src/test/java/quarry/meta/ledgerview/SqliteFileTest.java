@@ -1,0 +1,125 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quarry.meta.ledgerview.FakeCluster.Op.put;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.ledgerview.view.View;
+
+/** An SQLite file that is deleted, copied or replaced. */
+class SqliteFileTest {
+  private static final List<View> VIEWS = Rig.VIEWS.subList(0, 3);
+
+  private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
+  private final Path folder;
+  private final Path file;
+  private long nowMs;
+
+  SqliteFileTest(@TempDir Path folder) {
+    this.folder = folder;
+    this.file = folder.resolve("views.db");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"views.db", "views.db-wal", "views.db-shm"})
+  void aMirrorStopsWhenAFileIsDeletedAndDoesNotMakeItAgain(String name) throws IOException {
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      Files.delete(folder.resolve(name));
+      cluster.writeRandom(1);
+      for (var view : mirror.mirrors) {
+        assertThatThrownBy(() -> view.poll(nowMs + 1000))
+            .isInstanceOf(WrongDatabaseException.class)
+            .hasMessageContaining(name + " was deleted or replaced");
+      }
+      assertThat(folder.resolve(name)).doesNotExist();
+    }
+  }
+
+  @Test
+  void aFileThatIsMovedOverARunningMirrorsGetsNoneOfItsLog() throws Exception {
+    Path copy = folder.resolve("copy.db");
+    long copiedAt = stopAndCopy(copy);
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+      assertThatThrownBy(() -> run(mirror)).isInstanceOf(WrongDatabaseException.class);
+    }
+    assertWholeAt(file, copiedAt);
+  }
+
+  @Test
+  void aStoppedMirrorsFileIsWholeAloneThoughAnotherProgramHasItOpen() throws Exception {
+    stopAndCopy(folder.resolve("first.db"));
+    try (Connection other = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = other.createStatement()) {
+      statement.executeQuery("SELECT * FROM view_progress").close();
+      Path copy = folder.resolve("second.db");
+      assertWholeAt(copy, stopAndCopy(copy));
+    }
+  }
+
+  @Test
+  void theLogOfAKilledMirrorOnAnOlderFileIsNoticed() throws Exception {
+    for (int i = 0; i < 300; i++) {
+      cluster.write(put("folder-" + i + "/k", 1));
+    }
+    Path old = folder.resolve("old.db");
+    stopAndCopy(old);
+    cluster.write(put("folder-100/k", 2));
+    stopAndCopy(folder.resolve("unused.db"));
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      Files.copy(Path.of(file + "-wal"), Path.of(old + "-wal"));
+    }
+    assertThatThrownBy(() -> assertWholeAt(old, cluster.head())).hasMessageContaining("checksum");
+  }
+
+  private long stopAndCopy(Path copy) throws IOException {
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+    }
+    Files.copy(file, copy);
+    return cluster.head();
+  }
+
+  private void assertWholeAt(Path database, long index) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(database.toString()))) {
+      for (View view : VIEWS) {
+        assertThat(snapshot.published(view.table().name()).index()).isEqualTo(index);
+        assertThat(Replay.lines(snapshot.rows(view.table())))
+            .isEqualTo(
+                Replay.rows(
+                    view.table().name(), view.definition(), cluster.objectsAt(index).values()));
+      }
+    }
+  }
+
+  private MirrorProcess start() {
+    cluster.write(put("top", cluster.head()));
+    return new MirrorProcess(file.toString(), cluster, VIEWS);
+  }
+
+  private void run(MirrorProcess mirror) {
+    for (int step = 0; step < 100; step++) {
+      nowMs += 10;
+      mirror.mirrors.forEach(view -> view.poll(nowMs));
+    }
+  }
+}
