@@ -39,7 +39,8 @@ class ArchitectureTest {
     "client, client protocol",
     "namespace, namespace protocol",
     "requests, requests consensus namespace protocol",
-    "storage, storage consensus namespace protocol files",
+    "listenerstore, listenerstore namespace files",
+    "storage, storage consensus namespace listenerstore protocol files",
     "gateway, gateway protocol",
     "ledgerview, ledgerview client protocol files",
     "faults.check, faults protocol"

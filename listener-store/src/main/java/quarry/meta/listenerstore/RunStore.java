@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -61,6 +62,7 @@ public final class RunStore implements OrderedStore {
   /** Held for each step of maintenance. Fair, so that a checkpoint gets its turn. */
   private final ReentrantLock working = new ReentrantLock(true);
 
+  private final AtomicBoolean flushWanted = new AtomicBoolean();
   private final AtomicLong changes = new AtomicLong();
   private volatile @Nullable StoreException failure;
   private volatile boolean closed;
@@ -167,12 +169,9 @@ public final class RunStore implements OrderedStore {
     }
   }
 
-  /** Does nothing while a flush is due already, so a caller that still needs one must ask again. */
   @Override
   public void requestFlush() {
-    if (contents.fullBuffers() == 0) {
-      contents.endBuffer();
-    }
+    flushWanted.set(true);
   }
 
   @Override
@@ -195,6 +194,9 @@ public final class RunStore implements OrderedStore {
    * Returns false if there was nothing to do. Any thread.
    */
   public boolean maintain() {
+    if (contents.fullBuffers() == 0 && flushWanted.getAndSet(false)) {
+      contents.endBuffer();
+    }
     return work(maintenance::step);
   }
 

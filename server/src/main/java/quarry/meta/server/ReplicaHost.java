@@ -24,8 +24,8 @@ import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
 import quarry.meta.server.state.WarmUp;
+import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.ReplicaStorage;
-import quarry.meta.storage.rocks.RocksStore;
 
 /** Wires a replica to its disk, its peers and its threads. */
 final class ReplicaHost {
@@ -153,7 +153,7 @@ final class ReplicaHost {
     }
   }
 
-  private void install(RocksStore store) {
+  private void install(DiskStore store) {
     state.replace(store);
     LOG.info("Installed a checkpoint at index {}", state.appliedIndex());
   }

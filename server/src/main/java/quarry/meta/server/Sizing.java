@@ -8,12 +8,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.runs.RunOptions;
 
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
@@ -55,7 +57,19 @@ final class Sizing {
         isVoter(),
         LogOptions.forRetention(tuning.logRetentionBytes(), tailBytes, isVoter()),
         store(),
+        usesRuns() ? runs() : null,
         StorageOptions.defaultMarkFolder());
+  }
+
+  private boolean usesRuns() {
+    return !isVoter() && "runs".equals(System.getProperty("quarry.listenerStore"));
+  }
+
+  /** Listeners see the same writes, so with equal buffers they would all flush at one moment. */
+  private RunOptions runs() {
+    long most = Math.min(heapBytes / 10, StoreLimits.MAX_BUFFER_BYTES);
+    long bufferBytes = most - ThreadLocalRandom.current().nextLong(most / 4);
+    return new RunOptions(tuning.memoryBytes(), StoreLimits.DEFAULT.withBufferBytes(bufferBytes));
   }
 
   private StoreOptions store() {
@@ -94,8 +108,10 @@ final class Sizing {
   NamespaceOptions namespace() {
     return new NamespaceOptions(
         config.clusterId(),
-        isVoter() ? heapBytes / 8 : heapBytes / 4,
-        isVoter() ? 0 : Math.max(0, tuning.memoryBytes() - RocksStore.MAX_MEMORY_BYTES),
+        isVoter() ? heapBytes / 8 : usesRuns() ? 1 << 20 : heapBytes / 4,
+        isVoter() || usesRuns()
+            ? 0
+            : Math.max(0, tuning.memoryBytes() - RocksStore.MAX_MEMORY_BYTES),
         System::nanoTime,
         new SecureRandom()::nextLong);
   }

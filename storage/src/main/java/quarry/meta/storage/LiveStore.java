@@ -2,54 +2,73 @@ package quarry.meta.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Basis;
+import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.Tables;
+import quarry.meta.storage.runs.ListenerStore;
+import quarry.meta.storage.runs.RunOptions;
 import quarry.meta.storage.snapshot.LiveState;
 import quarry.meta.storage.snapshot.StateFolder;
 
-/** The RocksDB store that the state folder's pointer names, kept open across installs. */
+/** The store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements LiveState, AutoCloseable {
   private final StateFolder folder;
   private final StorageOptions options;
-  private final Consumer<RocksStore> onInstalled;
+  private final ReplicaStorage.Host host;
+  private final @Nullable PagePool pool;
   private final long openedAt;
-  private volatile RocksStore store;
+  private volatile DiskStore store;
 
   static void create(Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
       throws IOException {
     Path first = StateFolder.create(disk, root);
-    try (RocksStore store = RocksStore.create(first, options.store())) {
+    RunOptions runs = options.runs();
+    try (DiskStore store =
+        runs == null
+            ? RocksStore.create(first, options.store())
+            : ListenerStore.create(first, runs.limits())) {
       contents.writeTo(store);
       store.flush();
     } catch (StoreException e) {
-      throw RocksStore.asIoException(e);
+      throw DiskStore.asIoException(e);
     }
     disk.syncFolder(root);
   }
 
-  LiveStore(Disk disk, Path root, StorageOptions options, Consumer<RocksStore> onInstalled)
+  LiveStore(Disk disk, Path root, StorageOptions options, ReplicaStorage.Host host)
       throws IOException {
     this.folder = new StateFolder(disk, root);
     this.options = options;
-    this.onInstalled = onInstalled;
+    this.host = host;
+    this.pool = options.runs() == null ? null : new PagePool(options.runs().poolBytes());
     this.store = open(folder.live());
     try {
       this.openedAt = Basis.parseFrom(Namespace.basisOf(store)).getPosition().getIndex();
     } catch (StoreException e) {
       store.close();
-      throw RocksStore.asIoException(e);
+      throw DiskStore.asIoException(e);
     }
+    startMerging();
+  }
+
+  /** Opens a checkpoint or a closed store of either engine for reading, and changes no file. */
+  static DiskStore inspect(Path path) throws IOException {
+    return ListenerStore.isIn(path) ? ListenerStore.inspect(path) : RocksStore.inspect(path);
+  }
+
+  @Nullable PagePool pool() {
+    return pool;
   }
 
   StateFolder folder() {
     return folder;
   }
 
-  RocksStore store() {
+  DiskStore store() {
     return store;
   }
 
@@ -70,28 +89,51 @@ final class LiveStore implements LiveState, AutoCloseable {
 
   @Override
   public Basis basisOf(Path checkpoint) throws IOException {
-    return Basis.parseFrom(RocksStore.readBasis(checkpoint));
+    try (DiskStore closed = inspect(checkpoint)) {
+      return Basis.parseFrom(Namespace.basisOf(closed));
+    } catch (StoreException e) {
+      throw DiskStore.asIoException(e);
+    }
   }
 
   @Override
   public void switchTo(Path next) throws IOException {
-    RocksStore old = store;
-    double nextShare = (double) RocksStore.readIndexBytes(next) / options.store().indexBytes();
+    DiskStore old = store;
+    long nextBytes = ListenerStore.isIn(next) ? 0 : RocksStore.readIndexBytes(next);
+    double nextShare = (double) nextBytes / options.store().indexBytes();
     if (old.indexShare() + nextShare > 1) {
       // The pointer already names the new store, so the node opens that one next.
       throw new IOException("the indexes of two stores do not fit in memory together");
     }
     store = open(next);
-    onInstalled.accept(store);
+    host.onInstalled().accept(store);
     old.close();
+    // Only now has the pool room for the new store's pages.
+    startMerging();
   }
 
   @Override
   public void close() {
     store.close();
+    if (pool != null) {
+      pool.close();
+    }
   }
 
-  private RocksStore open(Path path) throws IOException {
-    return RocksStore.open(path, options.store());
+  private DiskStore open(Path path) throws IOException {
+    if (!ListenerStore.isIn(path)) {
+      return RocksStore.open(path, options.store());
+    }
+    if (pool == null || options.runs() == null) {
+      throw new DamagedDataException(
+          path + " holds a listener's store, which this node cannot use");
+    }
+    return ListenerStore.open(path, pool, options.runs().limits());
+  }
+
+  private void startMerging() {
+    if (store instanceof ListenerStore runs) {
+      runs.startMerging(host.onFailure());
+    }
   }
 }

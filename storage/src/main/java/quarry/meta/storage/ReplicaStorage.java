@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.FileLog;
-import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.snapshot.FileSnapshots;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
@@ -37,7 +37,7 @@ public final class ReplicaStorage implements AutoCloseable {
    *     completes nothing more, and the node must stop
    */
   public record Host(
-      Executor core, Consumer<RocksStore> onInstalled, Consumer<Throwable> onFailure) {}
+      Executor core, Consumer<DiskStore> onInstalled, Consumer<Throwable> onFailure) {}
 
   private interface Opener<T> {
     T open() throws IOException;
@@ -144,8 +144,13 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   /** The live store, until {@link Host#onInstalled} passes another. */
-  public RocksStore store() {
+  public DiskStore store() {
     return state.store();
+  }
+
+  /** The pages of the listeners' store, which outlast an install. Null with RocksDB. */
+  public @Nullable PagePool pool() {
+    return state.pool();
   }
 
   /**
@@ -176,7 +181,7 @@ public final class ReplicaStorage implements AutoCloseable {
   private LiveStore openState(Disk disk, StorageOptions options, Host host) throws IOException {
     return openPart(
         DataFolder.STATE,
-        () -> new LiveStore(disk, folder.path(DataFolder.STATE), options, host.onInstalled()),
+        () -> new LiveStore(disk, folder.path(DataFolder.STATE), options, host),
         path -> LiveStore.create(disk, path, options, empty -> {}));
   }
 

@@ -12,7 +12,6 @@ import quarry.meta.consensus.wire.Position;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.StoppedLog;
-import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.snapshot.StateFolder;
 
 /**
@@ -63,7 +62,7 @@ public final class StoppedFolder implements AutoCloseable {
    * @throws DamagedDataException if they are missing or damaged
    */
   public OrderedStore openRows() throws IOException {
-    return RocksStore.inspect(StateFolder.liveIn(root.resolve(DataFolder.STATE)));
+    return LiveStore.inspect(StateFolder.liveIn(root.resolve(DataFolder.STATE)));
   }
 
   /** See {@link StoppedLog#replay}. */

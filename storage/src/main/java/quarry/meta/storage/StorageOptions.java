@@ -1,12 +1,15 @@
 package quarry.meta.storage;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.runs.RunOptions;
 
 /**
  * Whose data folder to open, and with what sizes.
  *
+ * @param runs null unless the node keeps its rows in the listeners' store
  * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
  */
 public record StorageOptions(
@@ -16,7 +19,19 @@ public record StorageOptions(
     boolean voter,
     LogOptions log,
     StoreOptions store,
+    @Nullable RunOptions runs,
     Path markFolder) {
+  /** For a node that keeps its rows in RocksDB. */
+  public StorageOptions(
+      Path folder,
+      String clusterId,
+      String nodeId,
+      boolean voter,
+      LogOptions log,
+      StoreOptions store,
+      Path markFolder) {
+    this(folder, clusterId, nodeId, voter, log, store, null, markFolder);
+  }
 
   /** The usual place for start marks: this user's folder on tmpfs. */
   public static Path defaultMarkFolder() {

@@ -20,7 +20,7 @@ import quarry.meta.storage.rocks.StoreOptions;
 /** Installing a checkpoint opens the new store before it closes the old one. */
 class LiveStoreTest {
   private final Disk disk = CrashDisk.withoutSyncs();
-  private final List<RocksStore> installed = new ArrayList<>();
+  private final List<DiskStore> installed = new ArrayList<>();
 
   @TempDir Path temp;
   private Path checkpoint;
@@ -59,7 +59,11 @@ class LiveStoreTest {
   }
 
   private LiveStore open(long room) throws IOException {
-    return new LiveStore(disk, temp.resolve("state"), options(room), installed::add);
+    return new LiveStore(
+        disk,
+        temp.resolve("state"),
+        options(room),
+        new ReplicaStorage.Host(Runnable::run, installed::add, _ -> {}));
   }
 
   private StorageOptions options(long room) {

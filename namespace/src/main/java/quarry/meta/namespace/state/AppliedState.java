@@ -113,7 +113,7 @@ public final class AppliedState {
     List<Effect> effects = new ArrayList<>();
     payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
     List<Row> batch = new ArrayList<>(effects.size() + 2);
-    effects.forEach(effect -> batch.add(new Row(effect.key().bytes(), effect.after())));
+    effects.forEach(effect -> batch.add(effect.toRow()));
     List<Annex.Setting> changed = new ArrayList<>(0);
     payloads.forEach(logged -> changed.addAll(logged.getValue().annex().settings()));
     changed.forEach(setting -> batch.add(Settings.toRow(setting)));

@@ -11,7 +11,7 @@ import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
-import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.DiskStore;
 
 /** Rows that cannot be written, with changes to them that are kept in another store. */
 record OverlaidRows(StoreView stored, OrderedStore changes) {
@@ -50,7 +50,7 @@ record OverlaidRows(StoreView stored, OrderedStore changes) {
         }
       }
     } catch (StoreException e) {
-      throw RocksStore.asIoException(e);
+      throw DiskStore.asIoException(e);
     }
   }
 

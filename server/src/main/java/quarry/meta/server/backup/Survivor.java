@@ -27,6 +27,7 @@ import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
+import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.StoppedFolder;
 import quarry.meta.storage.log.StoppedLog;
 import quarry.meta.storage.rocks.RocksStore;
@@ -91,7 +92,7 @@ public final class Survivor implements BackupSource, AutoCloseable {
       reach = replay(folder, Basis.parseFrom(storedAt.basis()).getPosition());
     } catch (StoreException e) {
       close();
-      throw RocksStore.asIoException(e);
+      throw DiskStore.asIoException(e);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

@@ -24,13 +24,14 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.UnusableFolderException;
 
 /**
  * An {@link OrderedStore} in one folder. RocksDB's own write-ahead log is off, because the Raft log
  * plays that part. There is one column family, so a flush always holds a prefix of the writes.
  */
-public final class RocksStore implements OrderedStore {
+public final class RocksStore implements DiskStore {
   /** A memory budget for nodes with about 256 MiB in all. */
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
@@ -104,18 +105,19 @@ public final class RocksStore implements OrderedStore {
     try (RocksStore store = inspect(folder)) {
       return Namespace.basisOf(store);
     } catch (StoreException e) {
-      throw asIoException(e);
+      throw DiskStore.asIoException(e);
     }
   }
 
   /** Returns the share of their room that indexes and filters take; 0 once closed. Any thread. */
+  @Override
   public double indexShare() {
     synchronized (indexes) {
       return closed ? 0 : indexes.usedShare();
     }
   }
 
-  /** Makes every write so far durable, and waits for that. */
+  @Override
   public void flush() {
     try (FlushOptions waiting = new FlushOptions()) {
       WriteBehind.await(recent.sendAll());
@@ -125,7 +127,7 @@ public final class RocksStore implements OrderedStore {
     }
   }
 
-  /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
+  @Override
   public synchronized void checkpoint(Path newFolder) throws IOException {
     if (closed) {
       throw new IOException("the store is closed");
@@ -134,9 +136,9 @@ public final class RocksStore implements OrderedStore {
       WriteBehind.await(recent.sendAll());
       checkpoint.createCheckpoint(newFolder.toString());
     } catch (StoreException e) {
-      throw asIoException(e);
+      throw DiskStore.asIoException(e);
     } catch (RocksDBException e) {
-      throw asIoException(failure("write a checkpoint", e));
+      throw DiskStore.asIoException(failure("write a checkpoint", e));
     }
   }
 
@@ -231,11 +233,5 @@ public final class RocksStore implements OrderedStore {
     boolean damaged = hasCode(cause, Status.Code.Corruption);
     return new StoreException(
         "RocksDB could not " + action + ": " + cause.getMessage(), damaged, cause);
-  }
-
-  /** Keeps the difference between damage and any other failure. */
-  public static IOException asIoException(StoreException e) {
-    String message = String.valueOf(e.getMessage());
-    return e.damaged() ? new DamagedDataException(message, e) : new IOException(message, e);
   }
 }

@@ -8,6 +8,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.DiskStore;
 
 /** Opens RocksDB in a folder, with the settings that suit the use it is put to. */
 final class StoreFolder {
@@ -68,6 +69,6 @@ final class StoreFolder {
     StoreException failure = RocksStore.failure(action, cause);
     return String.valueOf(cause.getMessage()).contains("No such file")
         ? new DamagedDataException(String.valueOf(failure.getMessage()), cause)
-        : RocksStore.asIoException(failure);
+        : DiskStore.asIoException(failure);
   }
 }

@@ -1,0 +1,26 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreException;
+
+/** An open store in one folder, of either engine. */
+public interface DiskStore extends OrderedStore {
+  /** Makes every write so far durable, and waits for that. */
+  void flush();
+
+  /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
+  void checkpoint(Path newFolder) throws IOException;
+
+  /** Returns the share of their room that indexes and filters take; 0 if that has no limit. */
+  default double indexShare() {
+    return 0;
+  }
+
+  /** Keeps the difference between damage and any other failure. */
+  static IOException asIoException(StoreException e) {
+    String message = String.valueOf(e.getMessage());
+    return e.damaged() ? new DamagedDataException(message, e) : new IOException(message, e);
+  }
+}

@@ -1,0 +1,128 @@
+package quarry.meta.storage.runs;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.MaintenanceThread;
+import quarry.meta.listenerstore.RunStore;
+import quarry.meta.listenerstore.io.DiskFolder;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.DiskStore;
+
+/** A {@link RunStore} in a real folder, with the thread that merges it. */
+public final class ListenerStore implements DiskStore {
+  private final RunStore runs;
+  private @Nullable MaintenanceThread merging;
+
+  private ListenerStore(RunStore runs) {
+    this.runs = runs;
+  }
+
+  /** Whether a folder holds this engine's files, and not RocksDB's. */
+  public static boolean isIn(Path folder) throws IOException {
+    return call(() -> RunStore.isStore(new DiskFolder(folder)));
+  }
+
+  /** Makes an empty store in a new folder. */
+  public static ListenerStore create(Path folder, StoreLimits limits) throws IOException {
+    Files.createDirectories(folder);
+    call(
+        () -> {
+          RunStore.create(new DiskFolder(folder));
+          return folder;
+        });
+    return open(folder, new PagePool(0), limits);
+  }
+
+  /** Opens a store or a checkpoint. Until {@link #startMerging}, its writer does that work. */
+  public static ListenerStore open(Path folder, PagePool pool, StoreLimits limits)
+      throws IOException {
+    LongSupplier random = new SecureRandom()::nextLong;
+    return new ListenerStore(
+        call(() -> RunStore.open(new DiskFolder(folder), pool, limits, random)));
+  }
+
+  /** Opens a checkpoint or a closed store for reading, and changes no file. */
+  public static ListenerStore inspect(Path folder) throws IOException {
+    return new ListenerStore(call(() -> RunStore.openReadOnly(new DiskFolder(folder))));
+  }
+
+  public synchronized void startMerging(Consumer<Throwable> onFailure) {
+    merging = new MaintenanceThread(runs, onFailure);
+  }
+
+  public RunStore.Usage usage() {
+    return runs.usage();
+  }
+
+  @Override
+  public void flush() {
+    runs.flush();
+  }
+
+  @Override
+  public void checkpoint(Path newFolder) throws IOException {
+    Files.createDirectory(newFolder);
+    call(
+        () -> {
+          runs.flush();
+          return runs.checkpoint(new DiskFolder(newFolder));
+        });
+  }
+
+  @Override
+  public void write(List<Row> rows) {
+    runs.write(rows);
+  }
+
+  @Override
+  public StoreView view() {
+    return runs.view();
+  }
+
+  @Override
+  public @Nullable StoreView lastingView() {
+    return runs.lastingView();
+  }
+
+  @Override
+  public byte @Nullable [] getFlushed(byte[] key) {
+    return runs.getFlushed(key);
+  }
+
+  @Override
+  public void requestFlush() {
+    runs.requestFlush();
+  }
+
+  @Override
+  public List<byte[]> splits(int ranges) {
+    return runs.splits(ranges);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (merging != null) {
+      merging.close();
+    }
+    runs.close();
+  }
+
+  private static <T> T call(Supplier<T> action) throws IOException {
+    try {
+      return action.get();
+    } catch (StoreException e) {
+      throw DiskStore.asIoException(e);
+    }
+  }
+}
