@@ -1,5 +1,21 @@
 package quarry.meta.acceptance;
 
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import quarry.meta.security.Holder;
+import java.util.Map;
+import java.util.Objects;
+import quarry.meta.client.QuarryException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import java.security.KeyStore;
+import javax.net.ssl.TrustManagerFactory;
+import quarry.meta.acceptance.MixedCluster.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.JdkSslContext;
@@ -36,34 +52,86 @@ import quarry.meta.storage.StorageOptions;
 
 /** Three voters and a listener with credentials, made by {@code init}. */
 final class SecureCluster implements AutoCloseable {
+  static final List<String> NODES = List.of("voter-1", "voter-2", "voter-3", "listener");
   private static final int VOTERS = 3;
 
-  private final List<Process> processes = new ArrayList<>();
+  private final Map<String, Process> processes = new HashMap<>();
   private final Path temp;
   private final int port;
   private final String clusterId;
 
   SecureCluster(Path temp) throws IOException {
+    this(temp, Build.NEW);
+  }
+
+  SecureCluster(Path temp, Build build) throws IOException {
     this.temp = temp;
     this.port = Ports.findFree(3 * (VOTERS + 1));
-    String voters = String.join(",", address(0), address(1), address(2));
-    Cli.PLAIN.ok("init", folder(""), "--voters", voters, "--host", "127.0.0.1");
-    this.clusterId = new Authority(folder("")).clusterId();
-    for (int i = 1; i <= VOTERS; i++) {
-      spawn("node", "--config", folder("voter-" + i).resolve("node.json"), "--create");
+    Object[] init = {"init", folder(""), "--voters", seeds(), "--host", "127.0.0.1"};
+    if (build == Build.OLD) {
+      run(List.of(Build.NEW.root + "/.ci/build-release"));
+      run(command(build, init));
+    } else {
+      Cli.PLAIN.ok(init);
     }
+    this.clusterId = new Authority(folder("")).clusterId();
     // The listener has a copy, as on a machine of its own, so news must reach it by the network.
     Files.createDirectory(listenerCopy());
     for (Path file : Disk.list(folder("listener"))) {
       Files.copy(
           file, listenerCopy().resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
     }
-    spawn(
-        "listener",
-        "--credentials=" + listenerCopy(),
-        "--seed=" + address(0),
-        "--listen=" + listener(),
-        "--data-dir=" + temp.resolve("listener-data"));
+    for (String node : NODES.subList(0, VOTERS)) {
+      spawn(node, build, "node", "--config", folder(node).resolve("node.json"), "--create");
+    }
+    start("listener", build);
+  }
+
+  void start(String node, Build build) throws IOException {
+    if (Holder.isVoterId(node)) {
+      spawn(node, build, "node", "--config", folder(node).resolve("node.json"));
+    } else {
+      spawn(
+          node,
+          build,
+          "listener",
+          "--credentials=" + listenerCopy(),
+          "--seeds=" + seeds(),
+          "--listen=" + listener(),
+          "--data-dir=" + temp.resolve("listener-data"));
+    }
+  }
+
+  void kill(String node) {
+    Objects.requireNonNull(processes.remove(node)).destroyForcibly().onExit().join();
+  }
+
+  void awaitReady(String node) throws IOException {
+    try (QuarryClient admin = client("admin")) {
+      await(node + " is ready")
+          .atMost(MixedCluster.PATIENCE)
+          .ignoreExceptionsInstanceOf(QuarryException.class)
+          .until(() -> admin.admin().status(address(node)).getReady());
+    }
+  }
+
+  /** The folder that a node takes its credentials from. */
+  Path folderOf(String node) {
+    return Holder.isVoterId(node) ? folder(node) : listenerCopy();
+  }
+
+  String address(String node) {
+    return address(NODES.indexOf(node));
+  }
+
+  String seeds() {
+    return String.join(",", address(0), address(1), address(2));
+  }
+
+  /** Runs a command under a credential. */
+  Cli.Run as(String name, Object... arguments) {
+    Stream<Object> access = Stream.of("--seeds", seeds(), "--credentials", folder(name));
+    return Cli.PLAIN.run(Stream.concat(Stream.of(arguments), access).toArray());
   }
 
   Path folder(String name) {
@@ -95,7 +163,7 @@ final class SecureCluster implements AutoCloseable {
   }
 
   QuarryClient client(String name) throws IOException {
-    return QuarryClient.builder(List.of(address(0)))
+    return QuarryClient.builder(List.of(address(0), address(1), address(2)))
         .credentials(folder(name))
         .timeout(Duration.ofMinutes(2))
         .build();
@@ -110,8 +178,14 @@ final class SecureCluster implements AutoCloseable {
   /** Calls the listener's JSON API, checking its certificate and host as any HTTPS client does. */
   HttpResponse<String> post(String operation, String body, String token)
       throws IOException, InterruptedException {
+    return post("listener", operation, body, token);
+  }
+
+  HttpResponse<String> post(String node, String operation, String body, String token)
+      throws IOException, InterruptedException {
+    int httpPort = port + 3 * NODES.indexOf(node) + 1;
     try (HttpClient http = HttpClient.newBuilder().sslContext(jdkTls("admin")).build()) {
-      URI uri = URI.create("https://127.0.0.1:" + (listenerPort() + 1) + "/v1/" + operation);
+      URI uri = URI.create("https://127.0.0.1:" + httpPort + "/v1/" + operation);
       return http.send(
           HttpRequest.newBuilder(uri)
               .headers("Content-Type", "application/json", "Authorization", "Bearer " + token)
@@ -129,6 +203,24 @@ final class SecureCluster implements AutoCloseable {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  /** A client of the listener's S3 port. */
+  S3Client s3(String name) throws IOException, GeneralSecurityException {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    trusted.setCertificateEntry("authority", new CredentialFolder(folder(name)).authority());
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trusted);
+    String[] pair = token(name).split("\\.", 2);
+    return S3Client.builder()
+        .httpClientBuilder(ApacheHttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
+        .endpointOverride(URI.create("https://127.0.0.1:" + (listenerPort() + 2)))
+        .forcePathStyle(true)
+        .region(Region.US_EAST_1)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(pair[0], pair[1])))
+        .build();
   }
 
   /** Greets the listener as a peer with a credential and an id, and returns its answer. */
@@ -166,18 +258,34 @@ final class SecureCluster implements AutoCloseable {
     return "127.0.0.1:" + (port + 3 * node);
   }
 
-  private void spawn(Object... arguments) throws IOException {
+  private void spawn(String node, Build build, Object... arguments) throws IOException {
+    processes.put(node, launch(command(build, arguments)));
+  }
+
+  private void run(List<String> command) throws IOException {
+    assertThat(launch(command).onExit().join().exitValue()).as(logs()).isZero();
+  }
+
+  private static List<String> command(Build build, Object... arguments) {
     String[] words = Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new);
-    processes.add(
-        new ProcessBuilder(Commands.small(words))
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(temp.resolve("output.log").toFile()))
-            .start());
+    return build == Build.NEW
+        ? Commands.small(words)
+        : Stream.concat(
+                Stream.of("env", "QUARRY_META_JAVA_OPTS=-Xmx256m", build.root + "/quarry-meta"),
+                Stream.of(words))
+            .toList();
+  }
+
+  private Process launch(List<String> command) throws IOException {
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(temp.resolve("output.log").toFile()))
+        .start();
   }
 
   @Override
   public void close() throws IOException {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    List.copyOf(processes.keySet()).forEach(this::kill);
     for (int i = 1; i <= VOTERS; i++) {
       String mark = StorageOptions.markName(clusterId, "voter-" + i);
       Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));

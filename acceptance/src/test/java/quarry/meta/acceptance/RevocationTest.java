@@ -1,0 +1,166 @@
+package quarry.meta.acceptance;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.Tag;
+import quarry.meta.acceptance.MixedCluster.Build;
+
+/** Revoked credentials and replaced secrets stay so, whatever the nodes' folders say. */
+@Tag("slow")
+class RevocationTest {
+  private static final String PUT =
+      "{\"bucket\": \"photos\", \"key\": \"k\", \"size\": 1, \"etag\": \"e\"}";
+  private static final String SECRET = "access-keys.secret";
+  private static final String REVOKED = "revoked.txt";
+
+  @TempDir Path temp;
+  private SecureCluster cluster;
+
+  private void start(Build build) throws IOException {
+    cluster = new SecureCluster(temp, build);
+    for (String node : SecureCluster.NODES) {
+      cluster.awaitReady(node);
+    }
+    admin("mb", "photos");
+    cluster.credentials("add", "writer", "--role", "write");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aRevocationOutlivesEveryNodesListAndNeverCostsTheQuorum() throws Exception {
+    start(Build.NEW);
+    String token = cluster.token("writer");
+    String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
+    assertThat(put("listener", token)).isEqualTo(200);
+    admin("credentials", "revoke", cluster.folder(""), "writer");
+    assertStaysRevoked(token, emptyList);
+
+    cluster.kill("voter-3");
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> cluster.as("admin", "status").out().matches("(?s).*(unreachable|down).*"));
+    Cli.Run refused = cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2");
+    assertThat(refused.err()).contains("Nothing was revoked");
+    assertThat(cluster.credentials("list")).containsPattern("voter-2 +voter +expires");
+    admin("credentials", "revoke", cluster.folder(""), "voter-3");
+    assertThat(put("listener", cluster.token("admin"))).isEqualTo(200);
+  }
+
+  @Test
+  void aReplacedSecretIsRefusedByAListenerThatStillHoldsIt() throws Exception {
+    start(Build.NEW);
+    String first = cluster.token("writer");
+    admin("credentials", "rotate", cluster.folder(""), "--overlap", "1h");
+    String second = cluster.token("writer");
+    assertThat(put("listener", first)).isEqualTo(200);
+    awaitStatus("listener", second, 503);
+    Files.writeString(
+        cluster.listenerCopy().resolve(SECRET),
+        Files.readString(cluster.folder("listener").resolve(SECRET)));
+    awaitStatus("listener", second, 200);
+    assertThat(put("listener", first)).isEqualTo(200);
+
+    // By hand, as release 0.1.0 documented it, and with the listener forgotten.
+    String replacement = "5".repeat(64);
+    for (String folder : List.of("authority", "voter-1", "voter-2", "voter-3")) {
+      Files.writeString(cluster.folder(folder).resolve(SECRET), replacement + "\n");
+    }
+    cluster.credentials("add", "newcomer", "--role", "write");
+    awaitStatus("voter-1", cluster.token("newcomer"), 200);
+    cluster.kill("listener");
+    cluster.start("listener", Build.NEW);
+    assertRefusedFromTheStart("listener", second);
+    assertThat(put("listener", first)).isEqualTo(401);
+    assertThat(cluster.logs()).doesNotContain(replacement);
+  }
+
+  @Test
+  void oldAndNewNodesShareRevocationsWhichOutliveTheUpgrade() throws Exception {
+    start(Build.OLD);
+    String token = cluster.token("writer");
+    String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
+    restart("voter-1");
+    admin("voter", "transfer", "voter-1");
+    assertThat(put("listener", token)).isEqualTo(200);
+    admin("credentials", "revoke", cluster.folder(""), "writer");
+    for (String node : SecureCluster.NODES) {
+      awaitStatus(node, token, 401);
+    }
+
+    cluster.credentials("add", "tenant", "--role", "write", "--bucket", "photos");
+    assertThat(put("listener", cluster.token("tenant"))).isEqualTo(401);
+    assertThat(put("voter-1", cluster.token("tenant"))).isEqualTo(409);
+    try (QuarryClient tenant = cluster.client("tenant")) {
+      var atOldNode = tenant.at(cluster.listener()).withTimeout(Duration.ofSeconds(2));
+      assertThatThrownBy(() -> atOldNode.stat("photos", "k")).isInstanceOf(QuarryException.class);
+    }
+
+    for (String node : List.of("voter-2", "voter-3", "listener")) {
+      restart(node);
+    }
+    await().atMost(MixedCluster.PATIENCE).until(() -> cluster.as("admin", "upgrade").code() == 0);
+    awaitStatus("listener", cluster.token("tenant"), 200);
+    assertStaysRevoked(token, emptyList);
+  }
+
+  /** Kills every node, and starts each with a list from before the revocation. */
+  private void assertStaysRevoked(String token, String oldList) throws Exception {
+    SecureCluster.NODES.forEach(cluster::kill);
+    for (String node : SecureCluster.NODES) {
+      Files.writeString(cluster.folderOf(node).resolve(REVOKED), oldList);
+      cluster.start(node, Build.NEW);
+    }
+    assertRefusedFromTheStart("listener", token);
+    for (String node : SecureCluster.NODES) {
+      cluster.awaitReady(node);
+      assertThat(put(node, token)).isEqualTo(401);
+    }
+  }
+
+  private void assertRefusedFromTheStart(String node, String token) {
+    List<Integer> seen = new CopyOnWriteArrayList<>();
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .pollInterval(Duration.ofMillis(1))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> seen.add(put(node, token)) && seen.getLast() != 503);
+    assertThat(seen.getLast()).isIn(401, 403);
+  }
+
+  private void restart(String node) throws IOException {
+    cluster.kill(node);
+    cluster.start(node, Build.NEW);
+    cluster.awaitReady(node);
+  }
+
+  private void admin(Object... arguments) {
+    Cli.Run run = cluster.as("admin", arguments);
+    assertThat(run.code()).as(run.err()).isZero();
+  }
+
+  private void awaitStatus(String node, String token, int status) {
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .untilAsserted(() -> assertThat(put(node, token)).isEqualTo(status));
+  }
+
+  private int put(String node, String token) throws IOException, InterruptedException {
+    return cluster.post(node, "put", PUT, token).statusCode();
+  }
+}

@@ -1,0 +1,202 @@
+package quarry.meta.acceptance;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import quarry.meta.security.Authority;
+import org.junit.jupiter.api.BeforeAll;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
+import java.util.function.Consumer;
+import quarry.meta.protocol.wire.ErrorCode;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import software.amazon.awssdk.services.s3.S3Client;
+import quarry.meta.protocol.wire.ScanPage;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.provider.FieldSource;
+import quarry.meta.acceptance.RightsTable.Caller;
+import quarry.meta.acceptance.RightsTable.Row;
+import quarry.meta.client.Snapshot;
+import quarry.meta.security.Role;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.Bucket;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Asks every operation of {@link RightsTable} as every kind of credential, on every port. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RightsTest {
+  private static final String CALLERS = "quarry.meta.acceptance.RightsTable#CALLERS";
+  private static final List<String> BOTH = List.of(RightsTable.OWN, RightsTable.OTHER);
+  private static final List<String> VISIBLE = List.of("acme-data", RightsTable.OWN, "shared");
+  private static final List<String> HIDDEN =
+      List.of("aaa-hidden", "acme.hidden", "hidden", RightsTable.OTHER, "zzz-hidden");
+
+  private SecureCluster cluster;
+
+  @BeforeAll
+  void start(@TempDir Path temp) throws IOException {
+    cluster = new SecureCluster(temp);
+    for (Caller caller : RightsTable.CALLERS) {
+      if (caller.role() == Role.READ || caller.role() == Role.WRITE) {
+        List<String> arguments = new ArrayList<>(List.of(caller.name(), "--role=" + caller.role()));
+        caller.buckets().forEach(pattern -> arguments.add("--bucket=" + pattern));
+        cluster.credentials("add", arguments.toArray());
+      }
+    }
+    try (QuarryClient admin = cluster.client("admin")) {
+      for (String bucket : Stream.concat(HIDDEN.stream(), VISIBLE.stream()).toList()) {
+        admin.createBucket(bucket);
+        admin.put(bucket, PutOp.of("k", 1, "e"));
+        admin.put(bucket, PutOp.of("of-" + bucket, 1, "e"));
+      }
+    }
+    cluster.awaitReady("listener");
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @FieldSource(CALLERS)
+  void theNativePort(Caller caller) throws IOException {
+    try (QuarryClient client = cluster.client(caller.name())) {
+      for (Row row : RightsTable.ROWS) {
+        for (String bucket : BOTH) {
+          Reply reply = client.send(row.request(bucket)).join();
+          String text = reply.toByteString().toString(StandardCharsets.ISO_8859_1);
+          judge(caller, row, bucket, reply.getError() == ErrorCode.ACCESS_DENIED, text);
+        }
+      }
+    }
+  }
+
+  /** A token is at most a writer's, even an admin's. Nodes have none. */
+  @ParameterizedTest
+  @FieldSource(CALLERS)
+  void theJsonPort(Caller caller) throws Exception {
+    if (caller.role().isNode()) {
+      assertThat(cluster.folder(caller.name()).resolve(Authority.KEYS_FILE)).doesNotExist();
+      return;
+    }
+    Caller holder = caller.role() == Role.ADMIN ? new Caller("admin", Role.WRITE, List.of()) : caller;
+    for (Row row : RightsTable.ROWS.stream().filter(each -> !each.json().isEmpty()).toList()) {
+      for (String bucket : BOTH) {
+        HttpResponse<String> response =
+            cluster.post(row.jsonName(), row.jsonBody(bucket), cluster.token(caller.name()));
+        assertThat(response.statusCode()).as(row + response.body()).isIn(200, 403, 404, 409);
+        judge(holder, row, bucket, response.statusCode() == 403, response.body());
+      }
+    }
+  }
+
+  @Test
+  void everyJsonOperationIsInTheTable() throws Exception {
+    String refusal = cluster.post("unknown", "{}", cluster.token("admin")).body();
+    String names = refusal.substring(refusal.indexOf('[') + 1, refusal.indexOf(']'));
+    assertThat(RightsTable.ROWS).extracting(Row::jsonName).contains(names.split(", "));
+  }
+
+  private static void judge(Caller caller, Row row, String bucket, boolean denied, String reply) {
+    String what = "%s in %s gave %s".formatted(row, bucket, reply);
+    assertThat(denied).as(what).isEqualTo(!row.isOpenTo(caller, bucket));
+    if (!caller.buckets().isEmpty()) {
+      assertThat(reply).as(what).doesNotContain("hidden");
+    }
+  }
+
+  @Test
+  void theS3Port() throws Exception {
+    try (S3Client s3 = cluster.s3("limited-writer")) {
+      assertThat(s3.listBuckets().buckets()).extracting(Bucket::name).isEqualTo(VISIBLE);
+      ObjectIdentifier absent = ObjectIdentifier.builder().key("x").build();
+      List<Consumer<String>> calls =
+          List.of(
+              bucket -> s3.headBucket(r -> r.bucket(bucket)),
+              bucket -> s3.getBucketLocation(r -> r.bucket(bucket)),
+              bucket -> s3.listObjectsV2(r -> r.bucket(bucket)),
+              bucket -> s3.headObject(r -> r.bucket(bucket).key("k")),
+              bucket -> s3.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromString("v")),
+              bucket -> s3.getObjectAsBytes(r -> r.bucket(bucket).key("k")),
+              bucket -> s3.deleteObject(r -> r.bucket(bucket).key("x")),
+              bucket -> s3.deleteObjects(r -> r.bucket(bucket).delete(d -> d.objects(absent))),
+              bucket -> s3.createBucket(r -> r.bucket(bucket + "-new")),
+              bucket -> s3.deleteBucket(r -> r.bucket(bucket + "-new")));
+      for (Consumer<String> call : calls) {
+        call.accept(RightsTable.OWN);
+        assertThatThrownBy(() -> call.accept(RightsTable.OTHER))
+            .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+      }
+    }
+  }
+
+  @Test
+  void pagesOfOneRowGiveAllOfATenantsOwnAndNameNothingElse() throws IOException {
+    try (QuarryClient tenant = cluster.client("limited-reader")) {
+      List<String> scanned = new ArrayList<>();
+      Request.Builder request = Request.newBuilder();
+      do {
+        request.getScanBuilder().setMaxBytes(1);
+        ScanPage page = ScanPage.parseFrom(tenant.send(request.build()).join().getBody());
+        assertThat(page.getNext().toStringUtf8()).doesNotContain("hidden");
+        scanned.add(page.getBuckets(0).getBucket());
+        request.getScanBuilder().setFrom(page.getNext());
+      } while (!request.getScan().getFrom().isEmpty());
+      assertThat(scanned.stream().distinct()).isEqualTo(VISIBLE);
+
+      request.getListBucketsBuilder().setStartAfter(RightsTable.OWN).setMaxBuckets(1);
+      BucketPage last = BucketPage.parseFrom(tenant.send(request.build()).join().getBody());
+      assertThat(last.getBucketsList()).extracting(BucketRecord::getName).containsExactly("shared");
+      assertThat(last.getTruncated()).isFalse();
+    }
+  }
+
+  @Test
+  void anothersPinShowsATenantNoMoreAndItsOwnTellsNothingOfTheWhole() throws Exception {
+    String opened = cluster.post("open-pin", "{}", cluster.token("reader")).body();
+    String pin = "{\"pin\": " + new JsonMapper().readTree(opened).get("pin") + "}";
+    for (String operation : List.of("scan", "list-buckets")) {
+      assertThat(cluster.post(operation, pin, cluster.token("limited-reader")).body())
+          .contains(VISIBLE)
+          .doesNotContain("hidden");
+    }
+    try (QuarryClient tenant = cluster.client("limited-reader");
+        Snapshot snapshot = tenant.snapshot(8)) {
+      assertThat(snapshot.ranges()).hasSize(1);
+      assertThat(snapshot.estimatedObjects()).isZero();
+      assertThat(snapshot.digest()).isEmpty();
+    }
+  }
+
+  @Test
+  void aTenantFollowsAndExportsItsOwnBucketsButTakesNoBackup(@TempDir Path temp) throws Exception {
+    assertThat(cluster.post("changes", "{\"afterIndex\": 0}", cluster.token("limited-reader")).body())
+        .contains(VISIBLE.stream().map(bucket -> "of-" + bucket).toList());
+
+    Path export = temp.resolve("own.jsonl");
+    assertThat(cluster.as("limited-reader", "export", export).code()).isZero();
+    assertThat(export).content().contains("of-acme-data", "of-shared").doesNotContain("hidden");
+
+    Path backup = temp.resolve("all.qmb");
+    assertThat(cluster.as("limited-reader", "backup", backup).err()).contains("limited");
+    assertThat(backup).doesNotExist();
+  }
+}
