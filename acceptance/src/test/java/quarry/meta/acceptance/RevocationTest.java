@@ -1,21 +1,22 @@
 package quarry.meta.acceptance;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 
 /** Revoked credentials and replaced secrets stay so, whatever the nodes' folders say. */
 @Tag("slow")
@@ -51,10 +52,8 @@ class RevocationTest {
     admin("credentials", "revoke", cluster.folder(""), "writer");
     assertStaysRevoked(token, emptyList);
 
+    admin("voter", "lead", "voter-1");
     cluster.kill("voter-3");
-    await()
-        .atMost(MixedCluster.PATIENCE)
-        .until(() -> cluster.as("admin", "status").out().matches("(?s).*(unreachable|down).*"));
     Cli.Run refused = cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2");
     assertThat(refused.err()).contains("Nothing was revoked");
     assertThat(cluster.credentials("list")).containsPattern("voter-2 +voter +expires");
@@ -96,7 +95,7 @@ class RevocationTest {
     String token = cluster.token("writer");
     String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
     restart("voter-1");
-    admin("voter", "transfer", "voter-1");
+    admin("voter", "lead", "voter-1");
     assertThat(put("listener", token)).isEqualTo(200);
     admin("credentials", "revoke", cluster.folder(""), "writer");
     for (String node : SecureCluster.NODES) {

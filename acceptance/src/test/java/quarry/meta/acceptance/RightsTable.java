@@ -1,8 +1,8 @@
 package quarry.meta.acceptance;
 
+import com.google.protobuf.TextFormat;
 import java.util.List;
 import quarry.meta.protocol.wire.Request;
-import com.google.protobuf.TextFormat;
 import quarry.meta.security.Role;
 
 /** Every operation, the least role that may ask it, and what its JSON form is. */
@@ -55,7 +55,8 @@ final class RightsTable {
             case WRITE -> caller.role() != Role.READ;
             default -> caller.role() == Role.ADMIN;
           };
-      return byRole && (caller.buckets().isEmpty() || !wire.contains("BUCKET") || bucket.equals(OWN));
+      return byRole
+          && (caller.buckets().isEmpty() || !wire.contains("BUCKET") || bucket.equals(OWN));
     }
 
     @Override
@@ -75,7 +76,7 @@ final class RightsTable {
           read("list_buckets {}", "list-buckets {}"),
           read("open_pin {ranges: 8 lease_ms: 1}", "open-pin {'ranges': 8, 'leaseMs': 1}"),
           read("close_pin {pin_id: 1}", "close-pin {'pin': '0000000000000001'}"),
-          read("scan {}", "scan {}"),
+          read("scan {}", "scan {'pin': '0000000000000001'}"),
           read("scan {usage_only: true}", ""),
           read("scan {} caller_buckets: 'shared-*'", ""),
           read("read_changes {}", "changes {'afterIndex': 0}"),

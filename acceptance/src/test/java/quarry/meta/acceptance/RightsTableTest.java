@@ -1,16 +1,17 @@
 package quarry.meta.acceptance;
 
-import java.util.ArrayList;
-import java.util.List;
-import quarry.meta.protocol.wire.Request;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.security.Grant;
 import quarry.meta.security.Role;

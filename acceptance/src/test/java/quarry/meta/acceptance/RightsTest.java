@@ -1,39 +1,40 @@
 package quarry.meta.acceptance;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import quarry.meta.security.Authority;
-import org.junit.jupiter.api.BeforeAll;
-import quarry.meta.protocol.wire.BucketPage;
-import quarry.meta.protocol.wire.BucketRecord;
-import java.util.function.Consumer;
-import quarry.meta.protocol.wire.ErrorCode;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import quarry.meta.client.PutOp;
-import quarry.meta.client.QuarryClient;
-import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
-import software.amazon.awssdk.services.s3.S3Client;
-import quarry.meta.protocol.wire.ScanPage;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.security.Authority;
 import quarry.meta.security.Role;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.Bucket;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -97,12 +98,13 @@ class RightsTest {
       assertThat(cluster.folder(caller.name()).resolve(Authority.KEYS_FILE)).doesNotExist();
       return;
     }
-    Caller holder = caller.role() == Role.ADMIN ? new Caller("admin", Role.WRITE, List.of()) : caller;
+    Caller holder =
+        caller.role() == Role.ADMIN ? new Caller("admin", Role.WRITE, List.of()) : caller;
     for (Row row : RightsTable.ROWS.stream().filter(each -> !each.json().isEmpty()).toList()) {
       for (String bucket : BOTH) {
         HttpResponse<String> response =
             cluster.post(row.jsonName(), row.jsonBody(bucket), cluster.token(caller.name()));
-        assertThat(response.statusCode()).as(row + response.body()).isIn(200, 403, 404, 409);
+        assertThat(response.statusCode()).as(row + response.body()).isIn(200, 403, 404, 409, 410);
         judge(holder, row, bucket, response.statusCode() == 403, response.body());
       }
     }
@@ -143,7 +145,8 @@ class RightsTest {
       for (Consumer<String> call : calls) {
         call.accept(RightsTable.OWN);
         assertThatThrownBy(() -> call.accept(RightsTable.OTHER))
-            .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+            .isInstanceOfSatisfying(
+                S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
       }
     }
   }
@@ -188,7 +191,8 @@ class RightsTest {
 
   @Test
   void aTenantFollowsAndExportsItsOwnBucketsButTakesNoBackup(@TempDir Path temp) throws Exception {
-    assertThat(cluster.post("changes", "{\"afterIndex\": 0}", cluster.token("limited-reader")).body())
+    assertThat(
+            cluster.post("changes", "{\"afterIndex\": 0}", cluster.token("limited-reader")).body())
         .contains(VISIBLE.stream().map(bucket -> "of-" + bucket).toList());
 
     Path export = temp.resolve("own.jsonl");

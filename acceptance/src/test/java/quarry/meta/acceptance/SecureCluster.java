@@ -1,22 +1,8 @@
 package quarry.meta.acceptance;
 
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import java.security.GeneralSecurityException;
-import java.util.HashMap;
-import quarry.meta.security.Holder;
-import java.util.Map;
-import java.util.Objects;
-import quarry.meta.client.QuarryException;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import java.security.KeyStore;
-import javax.net.ssl.TrustManagerFactory;
-import quarry.meta.acceptance.MixedCluster.Build;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -32,14 +18,21 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.Ports;
 import quarry.meta.protocol.FormatLevel;
@@ -47,8 +40,14 @@ import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.security.Authority;
+import quarry.meta.security.Holder;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Three voters and a listener with credentials, made by {@code init}. */
 final class SecureCluster implements AutoCloseable {
@@ -214,7 +213,8 @@ final class SecureCluster implements AutoCloseable {
     trust.init(trusted);
     String[] pair = token(name).split("\\.", 2);
     return S3Client.builder()
-        .httpClientBuilder(ApacheHttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
+        .httpClientBuilder(
+            ApacheHttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
         .endpointOverride(URI.create("https://127.0.0.1:" + (listenerPort() + 2)))
         .forcePathStyle(true)
         .region(Region.US_EAST_1)

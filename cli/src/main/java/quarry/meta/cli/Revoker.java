@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.util.List;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
@@ -27,18 +28,27 @@ record Revoker(Authority authority, QuarryClient client) {
   }
 
   /** It is judged here, and not by the leader, so that it holds under a leader of any release. */
-  static void requireQuorumWithout(String name, List<VoterStatus> members) {
+  private void requireQuorumWithout(String name, List<VoterStatus> members) {
     List<VoterStatus> voters = members.stream().filter(voter -> !voter.getJoining()).toList();
     long left =
         voters.stream()
             .filter(voter -> voter.getReachable() && voter.getVerified())
-            .filter(voter -> !voter.getId().equals(name))
+            .filter(voter -> !voter.getId().equals(name) && answers(voter))
             .count();
     if (voters.stream().anyMatch(v -> v.getId().equals(name)) && 2 * left <= voters.size()) {
       throw new IllegalArgumentException(
           ("without %s, only %d of the %d voters would count, and the cluster would stop. Nothing"
                   + " was revoked. First bring the others back, or remove or replace this voter")
               .formatted(name, left, voters.size()));
+    }
+  }
+
+  /** The leader takes a moment to notice that a voter has died. */
+  private boolean answers(VoterStatus voter) {
+    try {
+      return client.admin().status(voter.getAddress()).getVerified();
+    } catch (UnavailableException down) {
+      return false;
     }
   }
 

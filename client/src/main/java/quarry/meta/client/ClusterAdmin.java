@@ -84,7 +84,8 @@ public final class ClusterAdmin {
   public void upgrade() {
     change(
         Admin.newBuilder().setUpgrade(FormatLevel.NEWEST),
-        leader -> leader.getFormatLevel() >= FormatLevel.NEWEST);
+        leader ->
+            leader.getFormatLevel() >= FormatLevel.NEWEST && leader.getUnloggedRevocations() == 0);
   }
 
   /**

@@ -139,6 +139,9 @@ final class CredentialRequests implements RequestHandler {
     try {
       NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
       status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
+      if (status.getRole().equals("leader")) {
+        status.setUnloggedRevocations(gatekeeper.unloggedRevocations());
+      }
       if (status.getReady() && gatekeeper.holdsOnlyEndedSecrets()) {
         status.setReady(false).setProblem(ENDED_SECRET);
       }

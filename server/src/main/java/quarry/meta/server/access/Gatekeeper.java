@@ -92,6 +92,11 @@ final class Gatekeeper {
     return security.isRevoked(keyId) || logged().revoked().contains(keyId);
   }
 
+  int unloggedRevocations() {
+    Set<String> inLog = logged().revoked();
+    return (int) security.revocations().keyIds().stream().filter(id -> !inLog.contains(id)).count();
+  }
+
   /**
    * Once the log names any secret, one that it does not name may have been replaced before that,
    * and so counts as retired too.
