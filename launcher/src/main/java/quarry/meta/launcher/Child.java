@@ -18,16 +18,22 @@ public final class Child {
 
   private static final int LOG_TAIL_LINES = 12;
 
+  /**
+   * The JDK watches for an exit by the process id. Asked after the end, it may wait for whichever
+   * process or thread has that id by then. So it is asked once, at the start.
+   */
+  private record Life(Process process, CompletableFuture<Integer> exit) {}
+
   private final String id;
   private final List<String> command;
   private final Path log;
-  private volatile Process process;
+  private volatile Life life;
 
   Child(String id, List<String> command, Path log) throws IOException {
     this.id = id;
     this.command = command;
     this.log = log;
-    process = spawn(command, log);
+    life = spawn(command, log);
   }
 
   public String id() {
@@ -44,16 +50,16 @@ public final class Child {
   }
 
   public ProcessHandle handle() {
-    return process.toHandle();
+    return life.process.toHandle();
   }
 
   public boolean isAlive() {
-    return process.isAlive();
+    return life.process.isAlive();
   }
 
   /** Completes with the exit code of the current process. */
   public CompletableFuture<Integer> onExit() {
-    return process.onExit().thenApply(Process::exitValue);
+    return life.exit.copy();
   }
 
   /** Starts the process again after it has ended, without waiting for it to be ready. */
@@ -63,22 +69,23 @@ public final class Child {
     }
     List<String> extended = new ArrayList<>(command);
     extended.addAll(List.of(extraArguments));
-    process = spawn(extended, log);
+    life = spawn(extended, log);
   }
 
   /** Sends SIGKILL and waits for the end. */
   public void kill() {
-    process.destroyForcibly().onExit().join();
+    Life ending = life;
+    ending.process.destroyForcibly();
+    ending.exit.join();
   }
 
   /** Sends SIGTERM, and SIGKILL if that is not enough. Completes when the process has ended. */
   public CompletableFuture<?> stop() {
-    Process stopping = process;
-    stopping.destroy();
-    return stopping
-        .onExit()
-        .orTimeout(STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(_ -> stopping.destroyForcibly().onExit());
+    Life ending = life;
+    ending.process.destroy();
+    CompletableFuture.delayedExecutor(STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(ending.process::destroyForcibly);
+    return ending.exit.copy();
   }
 
   /** Sends SIGSTOP. */
@@ -99,19 +106,19 @@ public final class Child {
   }
 
   private void signal(String name) throws IOException {
-    Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start();
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + life.process.pid()).start();
     if (!isAlive() || kill.onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG" + name + " to " + id);
     }
   }
 
-  private static Process spawn(List<String> command, Path log) throws IOException {
+  private static Life spawn(List<String> command, Path log) throws IOException {
     Process process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start();
     process.getOutputStream().close();
-    return process;
+    return new Life(process, process.onExit().thenApply(Process::exitValue));
   }
 }
