@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,5 +27,13 @@ class NativeLibrariesTest {
 
     Path unpacked = Path.of("../cli/target/lib/native").toRealPath();
     assertThat(loaded).hasSize(3).allMatch(library -> library.startsWith(unpacked));
+  }
+
+  /** Without epoll, a link to another node has no time-out for unacknowledged data. */
+  @ParameterizedTest
+  @ValueSource(strings = {"x86_64", "aarch_64"})
+  void epollIsThereForEachProcessor(String processor) {
+    String library = "/META-INF/native/libnetty_transport_native_epoll_" + processor + ".so";
+    assertThat(getClass().getResource(library)).isNotNull();
   }
 }

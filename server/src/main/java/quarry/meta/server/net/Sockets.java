@@ -1,5 +1,6 @@
 package quarry.meta.server.net;
 
+import org.slf4j.LoggerFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,6 +17,16 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 /** Chooses epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
+
+  static {
+    if (!EPOLL) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "Netty's epoll is unavailable, so links may take two minutes to recover from a"
+                  + " partition: {}",
+              String.valueOf(Epoll.unavailabilityCause()));
+    }
+  }
 
   private Sockets() {}
 
