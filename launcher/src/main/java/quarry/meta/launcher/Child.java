@@ -106,7 +106,8 @@ public final class Child {
   }
 
   private void signal(String name) throws IOException {
-    Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + life.process.pid()).start();
+    Process kill =
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + life.process.pid()).start();
     if (!isAlive() || kill.onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG" + name + " to " + id);
     }

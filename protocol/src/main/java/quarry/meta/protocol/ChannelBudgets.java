@@ -1,6 +1,7 @@
 package quarry.meta.protocol;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import quarry.meta.protocol.budget.Budget;
@@ -33,6 +34,13 @@ public final class ChannelBudgets {
       if (!channel.eventLoop().isShuttingDown()) {
         channel.eventLoop().schedule(task, BudgetLimits.TICK_MS, TimeUnit.MILLISECONDS);
       }
+    }
+
+    /** Netty's IdleStateHandler tells a slow reader from a stalled one by the same figures. */
+    @Override
+    public long unsentBytes() {
+      ChannelOutboundBuffer out = channel.unsafe().outboundBuffer();
+      return out == null ? 0 : out.totalPendingWriteBytes() - out.currentProgress();
     }
 
     /** From the first handler's place, so that TLS does not wait to say goodbye. */

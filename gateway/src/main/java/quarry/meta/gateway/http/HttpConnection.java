@@ -100,6 +100,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     } else if (current != null && message instanceof HttpRequest head) {
       admit(current, head);
     } else if (current != null && message instanceof HttpContent piece) {
+      budget.onReceived(piece.content().readableBytes());
       current.receive(piece);
     }
   }
@@ -163,7 +164,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     boolean bodyFollows = answered.bodyFollows;
     boolean keepAlive = bodyFollows && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
-    budget.beginSending();
+    budget.beginSending(response.content().readableBytes());
     channel
         .writeAndFlush(request.method().equals(HttpMethod.HEAD) ? withoutBody(response) : response)
         .addListener(

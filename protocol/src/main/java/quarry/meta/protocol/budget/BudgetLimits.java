@@ -16,11 +16,17 @@ public record BudgetLimits(
   /** One request may take a minute to arrive, and one reply a minute to leave. */
   static final int TRANSFER_TICKS = 240;
 
-  /** The same while others are being refused the memory that it holds. */
-  static final int TRANSFER_TICKS_WHEN_SHORT = 4;
+  /**
+   * While others go short of the memory that a transfer holds, it must move {@link
+   * #MIN_PROGRESS_BYTES} in this long. A time limit alone would close healthy callers whenever the
+   * node's own link is full.
+   */
+  static final int STALL_TICKS = 4;
+
+  static final int MIN_PROGRESS_BYTES = 256 << 10;
 
   /** A read waits for its reply's room long enough for a stalled holder to be closed. */
-  static final int RESERVATION_TICKS = 2 * TRANSFER_TICKS_WHEN_SHORT;
+  static final int RESERVATION_TICKS = 2 * STALL_TICKS;
 
   /**
    * What each connection may hold of each kind without asking the node: the largest put, a score of

@@ -22,6 +22,9 @@ public final class ConnectionBudget {
     /** Runs a task on the connection's thread after {@link BudgetLimits#TICK_MS}. */
     void afterTick(Runnable task);
 
+    /** How many of the bytes that were handed to the socket it has yet to take. */
+    long unsentBytes();
+
     /** Closes the connection. Called on any thread. */
     void close();
   }
@@ -36,6 +39,8 @@ public final class ConnectionBudget {
   private final Reservations reservations;
   private final Transfers incoming = new Transfers();
   private final Transfers outgoing = new Transfers();
+  private long receivedBytes;
+  private long handedOverBytes;
   private boolean isClient;
   private boolean ticking;
   private boolean closed;
@@ -71,13 +76,18 @@ public final class ConnectionBudget {
     }
   }
 
-  /** Bytes that were taken from an account have been handed to the socket. */
-  public void beginSending() {
+  public void onReceived(long bytes) {
+    receivedBytes += bytes;
+  }
+
+  /** A reply of this length, paid for from an account, has been handed to the socket. */
+  public void beginSending(long bytes) {
+    handedOverBytes += bytes;
     outgoing.begin();
     keepTicking();
   }
 
-  /** The socket has taken or dropped them. */
+  /** The socket has taken or dropped it. Gives back what was paid. */
   public void finishSending(Account account, long bytes) {
     outgoing.finish();
     account.give(bytes);
@@ -159,7 +169,8 @@ public final class ConnectionBudget {
       return;
     }
     boolean isInTheWay = requests.isInTheWay() || replies.isInTheWay() || anonymous.isInTheWay();
-    if (incoming.tick(isInTheWay) || outgoing.tick(isInTheWay)) {
+    if (incoming.tick(receivedBytes, isInTheWay)
+        || outgoing.tick(handedOverBytes - host.unsentBytes(), isInTheWay)) {
       evict();
     } else {
       if (reservations.tick()) {

@@ -1,8 +1,8 @@
 package quarry.meta.protocol.budget;
 
 /**
- * Knows for how many ticks the oldest unfinished message in one direction has been under way. A
- * trickle of bytes does not count as progress; only a whole message does.
+ * Knows for how many ticks the oldest unfinished message in one direction has been under way, and
+ * for how many it has hardly moved.
  */
 final class Transfers {
   private long begun;
@@ -12,6 +12,8 @@ final class Transfers {
   private long awaited;
 
   private int ticks;
+  private long bytesAtProgress;
+  private int stalledTicks;
 
   void begin() {
     begun++;
@@ -25,15 +27,22 @@ final class Transfers {
     return finished == begun;
   }
 
-  /** Returns whether the other end has taken too long. */
-  boolean tick(boolean isInTheWay) {
-    if (finished >= awaited) {
-      awaited = begun;
-      ticks = 0;
-      return false;
+  /**
+   * Returns whether the other end has taken too long.
+   *
+   * @param movedBytes in this direction, since the connection opened
+   */
+  boolean tick(long movedBytes, boolean isInTheWay) {
+    boolean caughtUp = finished >= awaited;
+    if (caughtUp || movedBytes - bytesAtProgress >= BudgetLimits.MIN_PROGRESS_BYTES) {
+      bytesAtProgress = movedBytes;
+      stalledTicks = 0;
+    } else {
+      stalledTicks++;
     }
-    ticks++;
-    return ticks
-        >= (isInTheWay ? BudgetLimits.TRANSFER_TICKS_WHEN_SHORT : BudgetLimits.TRANSFER_TICKS);
+    awaited = caughtUp ? begun : awaited;
+    ticks = caughtUp ? 0 : ticks + 1;
+    return ticks >= BudgetLimits.TRANSFER_TICKS
+        || (isInTheWay && stalledTicks >= BudgetLimits.STALL_TICKS);
   }
 }

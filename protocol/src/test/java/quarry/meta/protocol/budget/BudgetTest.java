@@ -97,11 +97,11 @@ class BudgetTest {
     Caller trickling = new Caller("a");
     Caller steady = new Caller("b");
     for (int i = 0; i < 1000; i++) {
-      trickling.connection.beginSending();
+      trickling.connection.beginSending(1);
     }
-    steady.connection.beginSending();
+    steady.connection.beginSending(1);
     for (int tick = 0; tick <= 240; tick++) {
-      steady.connection.beginSending();
+      steady.connection.beginSending(1);
       for (Caller caller : List.of(trickling, steady)) {
         caller.connection.finishSending(caller.connection.replies, 0);
       }
@@ -109,6 +109,28 @@ class BudgetTest {
     }
     assertThat(trickling.closed).isTrue();
     assertThat(steady.closed).isFalse();
+  }
+
+  @Test
+  void whileOthersWaitAStalledReaderIsClosedAndOneOnASlowLinkIsNot() {
+    Caller stalled = new Caller("a");
+    Caller moving = new Caller("b");
+    for (Caller reader : List.of(stalled, moving)) {
+      assertThat(reader.connection.replies.take(8 * MIB)).isTrue();
+      reader.connection.beginSending(8 * MIB);
+      reader.unsent = 8 * MIB;
+    }
+    new Caller("c").read();
+    for (int tick = 0; tick < 8; tick++) {
+      moving.unsent -= 100_000;
+      stalled.unsent -= 10_000;
+      runTicks(1);
+    }
+    assertThat(moving.closed).isFalse();
+    assertThat(stalled.closed).isTrue();
+    stalled.connection.finishSending(stalled.connection.replies, 8 * MIB);
+    runTasks();
+    assertThat(building).hasSize(1);
   }
 
   @Test
@@ -207,7 +229,7 @@ class BudgetTest {
       }
       case 3 -> {
         if (connection.replies.take(bytes)) {
-          connection.beginSending();
+          connection.beginSending(bytes);
           undo.add(() -> connection.finishSending(connection.replies, bytes));
         }
       }
@@ -249,6 +271,7 @@ class BudgetTest {
     final ConnectionBudget connection;
     final List<Reply> replies = new ArrayList<>();
     int asked;
+    long unsent;
     boolean closed;
 
     Caller(String address) {
@@ -269,6 +292,11 @@ class BudgetTest {
     @Override
     public void afterTick(Runnable task) {
       atNextTick.add(task);
+    }
+
+    @Override
+    public long unsentBytes() {
+      return unsent;
     }
 
     @Override

@@ -60,6 +60,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
     if (!broken) {
+      budget.onReceived(input.readableBytes());
       reader.read(input);
       throttle();
     }

@@ -90,7 +90,7 @@ final class ReplyWriter {
     for (ByteBuf full = buffer; full != null; full = buffer) {
       buffer = null;
       int bytes = full.maxCapacity();
-      budget.beginSending();
+      budget.beginSending(full.readableBytes());
       channel.write(full).addListener(sent -> budget.finishSending(budget.replies, bytes));
     }
   }
