@@ -70,7 +70,7 @@ final class ReadTable {
           Way.JAVA,
           words(
               "createBucket deleteBucket put delete rename renameIfAbsent batch admin async at"
-                  + " withMaxStaleness withTimeout withoutRetries index cursor send"
+                  + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout withoutRetries index cursor send"
                   + " Snapshot.index Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges"
                   + " Snapshot.close Snapshot.digest Snapshot.settings Snapshot.isLimited"),
           Way.S3,

@@ -70,6 +70,7 @@ class TwoHistoriesTest {
       assertThat(fresh.clusterId()).isEqualTo(old.clusterId());
       assertWrongCluster(() -> old.at(voter.address()).stat(bucket, "first"));
       assertWrongCluster(() -> old.delete(bucket, "second"));
+      assertWrongCluster(() -> old.admin().addStorageClass("COLD"));
       assertWrongCluster(() -> fresh.resume(session).readIndex());
       assertWrongCluster(() -> fresh.changesAfter(pinned).next(Duration.ZERO));
       // As at format level 1, where there is only the hash.

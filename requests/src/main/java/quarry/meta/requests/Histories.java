@@ -25,7 +25,7 @@ public final class Histories {
 
   private Histories() {}
 
-  /** The refusal of a write that is meant for another history, or null. */
+  /** The refusal of a write or admin change that is meant for another history, or null. */
   public static @Nullable Reply objectionToWrite(Request request, ReadGate gate) {
     if (!differ(request, gate)) {
       return null;

@@ -79,8 +79,8 @@ public final class Dispatcher implements RequestHandler {
       done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
     } else {
       switch (request.getOperationCase()) {
-        case WRITE -> write(request, done);
-        case GET_STATUS, DISCOVER, ADMIN -> parts.control().handle(request, done);
+        case WRITE, ADMIN -> change(request, done);
+        case GET_STATUS, DISCOVER -> parts.control().handle(request, done);
         default -> localReadPath.get().read(request, done);
       }
     }
@@ -93,14 +93,16 @@ public final class Dispatcher implements RequestHandler {
     }
   }
 
-  private void write(Request request, Consumer<Reply> done) {
+  private void change(Request request, Consumer<Reply> done) {
     Reply objection = Histories.objectionToWrite(request, parts.gate());
     if (objection != null) {
       done.accept(objection);
-      return;
+    } else if (request.hasAdmin()) {
+      parts.control().handle(request, done);
+    } else {
+      Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
+      parts.writes().write(request, reply -> telling.accept(finishWrite(reply)));
     }
-    Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
-    parts.writes().write(request, reply -> telling.accept(finishWrite(reply)));
   }
 
   private Reply finishWrite(Reply reply) {
