@@ -20,6 +20,48 @@ not run, so a blank there means only that no scripted simulation caught it.
 | A session's index is ignored | 0, P3 | `MembershipTest.twoVotersAreReplacedUnderLoadOneOfThemTheLeader` |
 | Staleness ignores the wall clock | 51, P3 | |
 
+## The read path and histories
+
+These runs were at 407fe45, with seeds 0 to 299. The seed is one that failed, not always the first. No random seed makes
+a second history, so those guards were left to scripted tests.
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A scan without a pin needs no check | 75, P2 | `ReadPathTest.aDefaultReadWaitsForACheckThatStartsAfterIt`, `FreshnessTest` |
+| A read of changes needs no check | 79, P2 | The same |
+| A parked read asks for no check | - | `ReadPathTest.aDefaultReadWaitsForACheckThatStartsAfterIt` |
+| A pinned read may be below `minIndex` | - | `ReadPathTest.aPinnedReadNeedsNoCheckButKeepsToItsSessionAndTheLagLimit`, `FreshnessTest` |
+| One verdict covers a later ticket | 82, P2 | `ReadPathTest.aReadThatArrivesDuringACheckIsNotReleasedWithThoseBeforeIt` |
+| One verdict covers another session | - | `ReadPathTest.aStaleReadKeepsToItsBoundAndItsSession` |
+| Parked reads have no timer | - | `ReadPathTest.aParkedReadIsRefusedInTimeThoughTheCoreThreadIsStuck` |
+| Parked reads have no bound | - | `ReadPathTest.pastItsBoundTheQueueRefusesAtOnce` |
+| A held read outlasts the lag limit | - | `FairShareTest.aReadThatIsHeldPastTheLagLimitIsRefused` |
+| A caller that reads no replies gets work | - | `FairShareTest.clientThatDoesNotReadGetsNoWorkUntilItDoes` |
+| A connection has no window | - | `FairShareTest.largePagesNarrowTheWindowAndEveryReadIsStillAnswered` |
+| A waiting poll outlasts the lag limit | - | `ChangeFeedTest.aPollThatWaitsPastTheLagLimitIsRefused` |
+| So does one that waits for the disk | - | `ChangeFeedTest.aPollWhoseDiskTakesPastTheLagLimitIsRefused` |
+| A page goes past the applied index | 5, P6 | `ChangeFeedTest.everyPageAndPinNamesItsPlaceInTheHistory` |
+| Compacted entries are skipped | 26, P4 | `ChangeFeedTest.entriesThatHaveLeftTheLogAreNeverSkipped` |
+| A cursor ahead of the node forces no check | - | `ChangeFeedTest.aCursorBeyondThisNodeWaitsForACheckAndIsThenServedOrRefused` |
+| A cursor ahead of the cluster is served | - | The same |
+| Waiting polls have no bound | - | `ChangeFeedTest.pastItsBoundTheFeedRefusesAtOnce` |
+| A cursor's hash is ignored | - | `ChangeFeedTest.aCursorWithAnotherHashIsRefusedEvenWithoutAHistoryId` |
+| A read's history id is ignored | - | `ReadPathTest.anotherHistoryIsRefusedOnceACheckHasShownThatThisNodeIsCurrent` |
+| It is refused without a check | - | The same |
+| Messages of another history are taken | Not run | `TwoHistoriesTest.itServesNothingAndKeepsItsData` |
+| A replica without an id takes any history | Not run | The same |
+| A parent's `DIVERGED` is ignored | Not run | The same |
+| A replica without an id takes no history | Not run | `TwoHistoriesTest.aListenerThatMissedTheUpgradeIsOfTheSameHistory` |
+| A check may name less than was applied | Not run | `TwoHistoriesTest.withoutAnIdItStillKeepsItsDataOnceTheNewLogHasPassedIt` |
+| A listener that has diverged goes on following | Not run | The same |
+| A restart point may have an earlier term | Not run | `TwoHistoriesTest.withoutAnIdALaterTermThanTheVotersShowsAnotherHistory` |
+| A backed-up listener acknowledges its feed | Not run | `StalledLogTest.aListenerTakesNoMoreAndRefusesReadsUntilItsDiskIsBack` |
+| It looks for another parent | Not run | The same |
+| A backed-up leader goes on applying | Not run | `StalledLogTest.aLeaderLeavesWritesUnappliedSoThatItsPipelineFills` |
+
+All 31 are caught, but random seeds caught only 5 of the 21 that they ran against. They make no pinned reads, and a wait
+seldom crosses the lag limit.
+
 ## Replication and elections
 
 | Guard removed | Seed | Scripted test |

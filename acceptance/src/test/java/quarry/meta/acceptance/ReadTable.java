@@ -70,9 +70,10 @@ final class ReadTable {
           Way.JAVA,
           words(
               "createBucket deleteBucket put delete rename renameIfAbsent batch admin async at"
-                  + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout withoutRetries index cursor send"
-                  + " Snapshot.index Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges"
-                  + " Snapshot.close Snapshot.digest Snapshot.settings Snapshot.isLimited"),
+                  + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout"
+                  + " withoutRetries index cursor send Snapshot.index Snapshot.cursor"
+                  + " Snapshot.estimatedObjects Snapshot.ranges Snapshot.close Snapshot.digest"
+                  + " Snapshot.settings Snapshot.isLimited"),
           Way.S3,
           words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,

@@ -23,6 +23,9 @@ final class WatchCommand extends ClientCommand {
   /** How often a filter that passes over every change shows how far it has got. */
   private static final Duration QUIET = Duration.ofSeconds(2);
 
+  /** Likewise after this many entries that hold no change for this credential. */
+  private static final long QUIET_ENTRIES = 100;
+
   @Parameters(arity = "0..1", paramLabel = "BUCKET[/PREFIX]", description = "Default: everything.")
   private String target = "";
 
@@ -38,37 +41,45 @@ final class WatchCommand extends ClientCommand {
       description = "Stop at the end of the log entry that holds the Nth change.")
   private long remaining = Long.MAX_VALUE;
 
+  private WatchPosition position = new WatchPosition(new Cursor("", 0), 0);
+  private long shownIndex;
+  private long shownNanos;
+
+  /** Whether the filter has left out a change since a cursor was last shown. */
+  private boolean passedOver;
+
   @Override
   int run(QuarryClient client) {
     ObjectPath filter = ObjectPath.prefix(target);
-    WatchPosition position = start(client);
+    position = start(client);
     output.err().println("Watching after " + position.token());
+    noteShown();
     ChangeStream stream = client.changesAfter(position.cursor());
-    long shownNanos = System.nanoTime();
-    boolean passedOver = false;
     while (remaining > 0 && output.isOpen()) {
       for (ChangeEntry entry : next(stream)) {
-        if (remaining <= 0) {
-          break;
+        if (remaining > 0) {
+          printRestOf(entry, stream.cursorAfter(entry), filter);
         }
-        for (int i = position.changesSeen(); i < entry.getChangesCount(); i++) {
-          position = position.next(entry, stream.cursorAfter(entry));
-          passedOver = !matches(filter, entry.getChanges(i));
-          if (!passedOver) {
-            print(entry.getIndex(), position, entry.getChanges(i));
-            shownNanos = System.nanoTime();
-          }
-        }
-        position = new WatchPosition(stream.cursorAfter(entry), 0);
       }
-      // Or the last cursor that was shown would in time fall out of the log.
-      if (passedOver && remaining > 0 && System.nanoTime() - shownNanos >= QUIET.toNanos()) {
-        printProgress(position);
-        shownNanos = System.nanoTime();
-        passedOver = false;
+      if (remaining > 0 && position.changesSeen() == 0) {
+        position = new WatchPosition(stream.cursor(), 0);
+        printProgressIfDue();
       }
     }
     return ExitCode.OK;
+  }
+
+  private void printRestOf(ChangeEntry entry, Cursor behind, ObjectPath filter) {
+    for (int i = position.changesSeen(); i < entry.getChangesCount(); i++) {
+      position = position.next(entry, behind);
+      if (matches(filter, entry.getChanges(i))) {
+        print(entry.getIndex(), entry.getChanges(i));
+        noteShown();
+      } else {
+        passedOver = true;
+      }
+    }
+    position = new WatchPosition(behind, 0);
   }
 
   private WatchPosition start(QuarryClient client) {
@@ -94,13 +105,23 @@ final class WatchCommand extends ClientCommand {
         && change.getKey().toStringUtf8().startsWith(filter.key());
   }
 
-  private void printProgress(WatchPosition position) {
-    output.printAside(
-        "Watching after " + position.token(),
-        () -> json(position.cursor().index(), position, "progress"));
+  /** Or the last cursor that was shown would in time fall out of the log. */
+  private void printProgressIfDue() {
+    long index = position.cursor().index();
+    if ((passedOver || index - shownIndex >= QUIET_ENTRIES)
+        && System.nanoTime() - shownNanos >= QUIET.toNanos()) {
+      output.printAside("Watching after " + position.token(), () -> json(index, "progress"));
+      noteShown();
+    }
   }
 
-  private void print(long index, WatchPosition position, Change change) {
+  private void noteShown() {
+    shownIndex = position.cursor().index();
+    shownNanos = System.nanoTime();
+    passedOver = false;
+  }
+
+  private void print(long index, Change change) {
     remaining--;
     ObjectPath path = new ObjectPath(change.getBucket(), change.getKey().toStringUtf8());
     String size = change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
@@ -111,16 +132,15 @@ final class WatchCommand extends ClientCommand {
     String by = change.getBy().isEmpty() ? "" : "  by " + Texts.escape(change.getBy());
     output.print(
         () -> "%d  %-13s  %s%s%s%s".formatted(index, kind(change), path, size, moved, by),
-        () -> json(index, position, path, change));
+        () -> json(index, path, change));
   }
 
-  private static ObjectNode json(long index, WatchPosition position, String kind) {
+  private ObjectNode json(long index, String kind) {
     return Output.object().put("index", index).put("cursor", position.token()).put("kind", kind);
   }
 
-  private static ObjectNode json(
-      long index, WatchPosition position, ObjectPath path, Change change) {
-    ObjectNode json = json(index, position, kind(change)).put("bucket", path.bucket());
+  private ObjectNode json(long index, ObjectPath path, Change change) {
+    ObjectNode json = json(index, kind(change)).put("bucket", path.bucket());
     if (change.getKind() == Change.Kind.OBJECT) {
       json.put("key", path.key());
     }

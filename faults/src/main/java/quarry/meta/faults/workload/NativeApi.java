@@ -88,8 +88,8 @@ final class NativeApi implements Api {
     return page(reads(freshness).list(query(query, token)));
   }
 
-  /** Makes any read in wire form, and returns the index of its answer. */
-  long send(Request.Builder request, Freshness freshness) {
+  /** Makes any read in wire form. */
+  Reply send(Request.Builder request, Freshness freshness) {
     if (freshness.mode() == Freshness.Mode.STALE) {
       request.setMaxStalenessMs((int) freshness.value()).setMinIndex(session.index());
     }
@@ -97,7 +97,7 @@ final class NativeApi implements Api {
     if (reply.getError() != ErrorCode.OK) {
       throw QuarryException.of(reply);
     }
-    return reply.getIndex();
+    return reply;
   }
 
   Session reads(Freshness freshness) {

@@ -1,6 +1,8 @@
 package quarry.meta.faults.workload;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -15,6 +17,9 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Listed;
 import quarry.meta.faults.history.Query;
 import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.ScanPage;
 
 /**
@@ -61,16 +66,17 @@ final class Prober implements Actor {
   private void read(Snapshot snapshot) {
     Freshness pinned = Freshness.pinnedAt(snapshot.index());
     Keyspace.Folder folder = keyspace.folder(random);
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
       case 0 -> {
         long seen = api.reads(Freshness.DEFAULT).index();
         long after = Math.max(firstIndex, seen - random.nextInt(MAX_ENTRIES_BACK));
         caller.stat(folder.bucket(), keyspace.keys(folder, 1, random), Freshness.DEFAULT);
         changes.read(caller, api.reads(Freshness.DEFAULT), after);
       }
-      case 1 -> {
-        Query all = new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE);
-        caller.walk(all, pinned, 1, (_, _) -> scan(snapshot, folder));
+      case 1 -> caller.walk(all(folder), pinned, 1, (_, _) -> scan(snapshot, folder));
+      case 2 -> {
+        Freshness freshness = Worker.anyFreshness(random);
+        caller.walk(all(folder), freshness, 1, (_, _) -> scanWithoutPin(folder, freshness));
       }
       default ->
           caller.walk(
@@ -102,17 +108,35 @@ final class Prober implements Actor {
   private static Indexed<Api.Page> scan(Snapshot snapshot, Keyspace.Folder folder) {
     Snapshot.Range range = new Snapshot.Range(position(folder, ""), position(folder, "~"));
     try {
-      ScanPage page = snapshot.scanPage(range, false).join();
-      List<Item> items =
-          page.getBucketsList().stream()
-              .flatMap(bucket -> bucket.getObjectsList().stream())
-              .map(record -> NativeApi.item(ObjectInfo.of(record)))
-              .toList();
-      Listed listed = new Listed(items, List.of(), !page.getNext().isEmpty());
-      return new Indexed<>(snapshot.index(), new Api.Page(listed, ""));
+      return page(snapshot.index(), snapshot.scanPage(range, false).join());
     } catch (CompletionException e) {
       throw e.getCause() instanceof QuarryException failure ? failure : e;
     }
+  }
+
+  private Indexed<Api.Page> scanWithoutPin(Keyspace.Folder folder, Freshness freshness) {
+    Scan.Builder scan =
+        Scan.newBuilder().setFrom(position(folder, "")).setTo(position(folder, "~"));
+    Reply reply = api.send(Request.newBuilder().setScan(scan), freshness);
+    try {
+      return page(reply.getIndex(), ScanPage.parseFrom(reply.getBody()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Indexed<Api.Page> page(long index, ScanPage page) {
+    List<Item> items =
+        page.getBucketsList().stream()
+            .flatMap(bucket -> bucket.getObjectsList().stream())
+            .map(record -> NativeApi.item(ObjectInfo.of(record)))
+            .toList();
+    Listed listed = new Listed(items, List.of(), !page.getNext().isEmpty());
+    return new Indexed<>(index, new Api.Page(listed, ""));
+  }
+
+  private static Query all(Keyspace.Folder folder) {
+    return new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE);
   }
 
   private static ByteString position(Keyspace.Folder folder, String name) {

@@ -52,7 +52,9 @@ final class Tour implements Actor {
             .filter(operation -> operation != OperationCase.STAT_MANY)
             .<Function<Freshness, Long>>map(
                 operation ->
-                    freshness -> api.send(request(operation, bucket, witness.cursor()), freshness))
+                    freshness ->
+                        api.send(request(operation, bucket, witness.cursor()), freshness)
+                            .getIndex())
             .toList(),
         random);
   }
