@@ -6,6 +6,8 @@ A voter restored from a copy has forgotten votes and acknowledgements, and canno
 start ids, verification, and a quorum of either a verified majority or every voter. Its model left out membership
 changes, snapshots and pre-votes. These are the places where the rules needed more.
 
+"Every voter" later proved able to lose a write, and [the roll call](roll-call.md) replaced it.
+
 ## Start ids live in the membership
 
 Naming a start id is a membership entry that leaves the set of voters alone. So it is truncated, checkpointed and sent

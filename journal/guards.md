@@ -100,7 +100,7 @@ seldom crosses the lag limit.
 | `--trust-disk` applies to a lost disk | 18, progress | `DistrustedDisksTest.anEmptiedDiskCannotBeTrustedEvenAfterAnotherRestart` |
 | Two membership changes at once | 229, P6 | `MembershipTest.anIsolatedLeaderCannotShrinkTheClusterToItself` |
 | A change before the leader's first commit | - | `ReplicationRulesTest.theMembershipDoesNotChangeBeforeTheLeadersFirstCommit` |
-| A new voter that is being removed does not campaign | 387, progress | `MembershipTest.aNewVoterThatAloneHoldsItsOwnRemovalStillCampaigns` |
+| A new voter that is being removed does not campaign | 387, progress | `MembershipTest.aLeavingMemberThatAloneHoldsItsOwnRemovalStillCampaigns` |
 
 ## Writes and views
 

@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import quarry.meta.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -58,6 +59,10 @@ final class AdminChange {
     } catch (QuarryException e) {
       if (!begun && !(e instanceof OutcomeUnknownException)) {
         throw e;
+      }
+      if (e.code() == ErrorCode.INVALID_ARGUMENT) {
+        throw new OutcomeUnknownException("The change has begun, but is held up: " + e.getMessage())
+            .withCallersStack();
       }
     }
   }

@@ -1,5 +1,7 @@
 package quarry.meta.server;
 
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,22 +26,29 @@ final class VoterList implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VoterList.class);
   private static final long PERIOD_MS = 250;
 
+  /** A full disk is soon tried again, and a file that is read-only for good only seldom. */
+  private static final long MAX_RETRY_MS = TimeUnit.HOURS.toMillis(1);
+
   private final Path configFile;
   private final PolledLoop core;
   private final VoterReplica voter;
-  private final ScheduledExecutorService writer =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("voter-list", true));
+  private final ScheduledThreadPoolExecutor writer =
+      new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("voter-list", true));
 
   private record Contents(Set<Peer> voters, int votersAdded) {}
 
-  /** What was last written, or tried. Belongs to the core thread. */
-  private Contents tried;
+  /** What the file holds, or is being given. Belongs to the core thread. */
+  private Contents wanted;
+
+  /** Only this one may still be retried. Belongs to the writer thread. */
+  private @Nullable Membership newest;
 
   VoterList(Path configFile, NodeConfig config, PolledLoop core, VoterReplica voter) {
     this.configFile = configFile;
     this.core = core;
     this.voter = voter;
-    this.tried = new Contents(Set.copyOf(config.voters()), config.votersAdded());
+    this.wanted = new Contents(Set.copyOf(config.voters()), config.votersAdded());
+    writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     writer.scheduleWithFixedDelay(
         () -> core.execute(this::compare), PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
@@ -49,35 +58,45 @@ final class VoterList implements AutoCloseable {
     if (membership == null || writer.isShutdown()) {
       return;
     }
-    List<Peer> voters =
-        Members.voters(membership).stream()
-            .map(member -> new Peer(member.getId(), member.getAddress()))
-            .toList();
-    Contents wanted = new Contents(Set.copyOf(voters), membership.getVotersAdded());
-    if (!wanted.equals(tried)) {
-      tried = wanted;
+    Contents contents = new Contents(Set.copyOf(votersOf(membership)), membership.getVotersAdded());
+    if (!contents.equals(wanted)) {
+      wanted = contents;
       writer.execute(
           () -> {
-            boolean written = write(voters, wanted.votersAdded());
-            core.execute(() -> voter.onRecorded(membership, written));
+            newest = membership;
+            write(membership, PERIOD_MS);
           });
     }
   }
 
-  private boolean write(List<Peer> voters, int votersAdded) {
-    try {
-      NodeConfig.replaceVoters(configFile, voters, votersAdded);
-      LOG.info("The voters are now {}", voters);
-      return true;
-    } catch (IOException e) {
-      LOG.error(
-          "In {}, set \"voters\" to {} and \"votersAdded\" to {} by hand: {}",
-          configFile,
-          voters,
-          votersAdded,
-          e.toString());
-      return false;
+  private void write(Membership membership, long retryMs) {
+    if (!membership.equals(newest)) {
+      return;
     }
+    List<Peer> voters = votersOf(membership);
+    try {
+      NodeConfig.replaceVoters(configFile, voters, membership.getVotersAdded());
+      LOG.info("The voters are now {}", voters);
+      core.execute(() -> voter.onRecorded(membership, true));
+    } catch (IOException e) {
+      if (retryMs == PERIOD_MS) {
+        LOG.error(
+            "In {}, set \"voters\" to {} and \"votersAdded\" to {} by hand: {}",
+            configFile,
+            voters,
+            membership.getVotersAdded(),
+            e.toString());
+      }
+      core.execute(() -> voter.onRecorded(membership, false));
+      long nextMs = Math.min(2 * retryMs, MAX_RETRY_MS);
+      var _ = writer.schedule(() -> write(membership, nextMs), retryMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static List<Peer> votersOf(Membership membership) {
+    return Members.voters(membership).stream()
+        .map(member -> new Peer(member.getId(), member.getAddress()))
+        .toList();
   }
 
   @Override

@@ -23,7 +23,7 @@ final class VoterRecord {
 
   private static final int START_ID_BYTES = 16;
 
-  /** Ids are dropped only after this many power cuts in a row with no verification between. */
+  /** Ids are dropped only after this many starts in a row with no verification between. */
   private static final int MAX_FORMER_START_IDS = 16;
 
   private final VoterStore store;

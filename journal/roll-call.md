@@ -1,0 +1,97 @@
+# The roll call
+
+## Problem
+
+A quorum was a verified majority, or else "every voter". Reading that rule line by line gave five ways to lose an
+acknowledged write with only a minority of disks harmed. The plainest runs on three real voters:
+
+1. Leader A logs "remove B" on its own disk only, and dies.
+2. B and C acknowledge a put. B goes down, and C's disk is emptied.
+3. A and C are "every voter" of A's log. They elect A, and the key is gone.
+
+The others: `node.json` lags a promotion; a deposed leader collects "every voter" from one rolled-back disk at a time; a
+folder left on another machine is named again under its old verified id; and a wrong folder brands the real one lost.
+
+A million seeds had passed, because the simulator did less harm than the documented assumptions allow. It counted a
+requested removal as a bad disk, handed every start a perfect `node.json`, and never moved a folder.
+
+## The rules
+
+| Rule | In | Without it the model finds |
+|---|---|---|
+| The second quorum is every member, answering from the process that granted a unanimous pre-vote | `RollCall` | A term led twice, or a fork, with five voters harmed in turn |
+| A read check takes only a verified majority | `QuorumGatherer` | A check that misses a commit |
+| A voter first becomes a leaving member, and stays on the roll until that commits | `MembershipRules.remove` | The fork above |
+| A joining member is on the roll once it is named | `RollCall.roll` | A fork, growing from two to three |
+| Any member may campaign, and no leader drops itself | `MembershipRules` | A power cut that strands the cluster |
+| A promotion counts its witnesses, and the cluster outgrows them only once configurations record it | `MembershipRules.promote` | A fork, growing from one to three, or three to five |
+| A superseded start is never named again, and only a verified id outlives its process | `MembershipRules.name`, `VoterRecord` | A fork, with a moved folder |
+
+**Why a roll call is safe.** Its processes were all alive at one instant, between pre-vote and vote. If the roll covers
+that instant's voters, most were unharmed, so one holds each commit and refuses a log without it. Otherwise the candidate
+missed a promotion. That promotion's witnesses are on its roll, and stored an entry that it lacks. One of them still knows,
+by its disk or its configuration, and refuses. This is an argument and a bounded search, not a proof.
+
+## Promotion: three designs
+
+1. **Wait until every voter has stored the newest membership.** Simple, and the first design. But a dead voter then blocks
+   every `voter add`, which is when one is needed. `voter replace` would have to remove first. Rejected on paper: removing
+   the dead voter first leaves exactly the same witnesses, so the wait buys nothing.
+2. **Count the witnesses** (built). The leader waits for every voter that is up, and logs how few that has ever been. While
+   they outnumber the largest minority, the first assumption alone keeps one of them whole.
+3. **Refuse to grow past twice the witnesses.** Safe with no help from outside the disk, but a cluster founded with one voter
+   could never reach three.
+
+Past that size something outside the disk must remember, since the old disk of a sole voter looks just like a power cut. So
+`node.json` has `votersAdded`, and the leader promotes only when enough voters report having written it. Where the file is
+read-only, `voter add` is refused with the value to set.
+
+The first idea for that guard was to record a log index, and mark a shorter log as lost. It fails on paper. Shrink from
+three to one and grow back: a removed voter that missed its removal and the rolled-back founder are one lost disk of two,
+which is no majority. A count that vetoes any roll call under an older membership has no such gap. Unlike the old list of
+names, a count that is out of date never makes the cluster wait.
+
+## What remains an assumption
+
+With one folder left behind, the model passes. With three of five it should not, though that is argued and too large to
+search. Move all three at once, so that a roll call names the new starts. The three old folders then still make a verified
+majority of their old log, and can vote one at a time. No rule on the old machines can know. The runbook says to delete them.
+
+## Other choices
+
+- **A leader hands over before its own removal.** Otherwise it would have to step down between the two steps, and its caller
+  could only be told "unknown".
+- **Level 1 removes through a joining member**, which the first release can read, so a dead voter does not block an upgrade.
+  It adds no voter, since it has nowhere to count witnesses.
+- **A mark judges only its own start id, path and boot.** The price is that a copy from before the voter's last start id is
+  now unproven, where it used to be lost. It still counts for nothing until verified.
+- **The log records its own trimming**, in `log/trimmed`. Keeping any log that passes its checksums would be simpler, but a
+  voter tells its peers that its base is committed, and that is false if someone deleted the first files.
+
+## Evidence
+
+`QuorumModelTest` calls the product's rules. It was ported from a model that shared no code with the product, and on the
+same bounds the two agree closely: 53,941 against 53,955 states for a removal, and 3,902,366 against 3,902,367 for two removals
+from four. These larger searches also pass, and are not in the tests:
+
+| Bounds | States |
+|---|---|
+| `voters=3 harm=2 write=1 read=1 terms=3 log=4 late` | 12,272,899 |
+| `voters=3 spares=1 add=1 remove=1 harm=2 terms=2 log=6` | 17,907,113 |
+| `voters=1 spares=2 add=2 record=2 harm=2 terms=3 log=8` | 12,513,738 |
+| `voters=4 remove=2 harm=2 terms=2 log=6` | 3,902,366 |
+| `voters=5 remove=1 harm=2 terms=2 log=4` | 6,101,233 |
+
+The loosened simulator found two things in the new code, neither a lost write.
+
+- A sole voter that had just restarted left a parked read waiting, because it answered the check before it was verified.
+  A voter now answers parked checks again when it is verified.
+- In 5 of 60,000 seeds a new voter with a stale configuration knew nobody who was left, and never got its checkpoint. It now
+  asks the leader or candidate that is calling it.
+
+Two more seeds were the checker's fault: it waited for a read at a voter whose abandoned removal had meanwhile committed.
+
+## Costs
+
+- When a majority reboots under a live leader, that leader must step down and a roll call must elect one. That takes about a second.
+- After a power cut the cluster also waits for a member that is joining or leaving.
