@@ -55,7 +55,9 @@ final class VoterCommand {
     }
   }
 
-  @Command(name = "add", description = "Add a voter that is running on an empty folder. Needs format level 2.")
+  @Command(
+      name = "add",
+      description = "Add a voter that is running on an empty folder. Needs format level 2.")
   static final class Add extends Growth {
     @Parameters(index = "0", paramLabel = "ID", description = "The id in its configuration.")
     private String id;
@@ -70,7 +72,9 @@ final class VoterCommand {
     }
   }
 
-  @Command(name = "remove", description = "Remove a voter, whether it is up or not. A leader hands over first.")
+  @Command(
+      name = "remove",
+      description = "Remove a voter, whether it is up or not. A leader hands over first.")
   static final class Remove extends Action {
     @Parameters(paramLabel = "ID", description = "The voter.")
     private String id;

@@ -1,11 +1,11 @@
 package quarry.meta.client;
 
-import quarry.meta.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 

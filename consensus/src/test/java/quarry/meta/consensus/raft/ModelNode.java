@@ -121,7 +121,11 @@ final class ModelNode {
 
   /** All that does not depend on the nodes' numbers. */
   long describe() {
-    long flags = (voted ? 8 : 0) | (harmed ? 4 : 0) | role.ordinal();
+    long flags =
+        (voted ? 8 : 0)
+            | (harmed ? 4 : 0)
+            | (role == Role.LEADER ? 2 : 0)
+            | (role == Role.CANDIDATE ? 1 : 0);
     long own = ModelState.mix(start.describe(), reply == null ? 0 : reply.describe());
     return ModelState.mix(own, term << 24 | commit << 16 | lastStartId << 8 | flags);
   }
