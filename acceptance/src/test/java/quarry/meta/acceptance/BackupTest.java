@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,9 +20,14 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.Ports;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.snapshot.StateFolder;
 
 @ExtendWith(SharedCluster.Extension.class)
 class BackupTest {
@@ -89,6 +95,39 @@ class BackupTest {
       }
     }
     assertThat(temp.resolve("new")).doesNotExist();
+  }
+
+  @Test
+  @Tag("slow")
+  void aNodeThatHasLostARowGivesNeitherABackupNorAnExport(SharedCluster old) throws Exception {
+    String bucket = old.newBucket();
+    old.client().put(bucket, PutOp.of("lost", 1, "e"));
+    old.client().admin().addStorageClass("BACKED_UP");
+    Path file = temp.resolve("backup.qmb");
+    Cli.PLAIN.ok("backup", file, "--dir", old.dir());
+    Path dir = temp.resolve("restored");
+    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(3));
+    Path live = StateFolder.liveIn(dir.resolve("voter-1/data/state"));
+    try (RocksStore store = RocksStore.open(live, StoreOptions.SMALL)) {
+      byte[] key = Keys.object(ByteString.copyFromUtf8(bucket), ByteString.copyFromUtf8("lost"));
+      store.write(List.of(new Row(key, null)));
+      store.flush();
+    }
+
+    LocalCluster cluster =
+        LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      assertThat(client.admin().storageClasses()).contains("BACKED_UP");
+      for (String command : List.of("backup", "export")) {
+        Path copy = temp.resolve("short.jsonl");
+        Cli.Run run = new Cli(dir).run(command, copy);
+        assertThat(run.code()).isEqualTo(1);
+        assertThat(run.err()).contains("where the log counts");
+        assertThat(copy).doesNotExist();
+      }
+    } finally {
+      cluster.discard();
+    }
   }
 
   private static List<String> namesUnder(String prefix, List<ObjectInfo> objects) {

@@ -88,6 +88,18 @@ class FixtureTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"voter-1", "listener-1"})
+  void aNodesFolderGivesABackup(String id) throws IOException {
+    Path file = temp.resolve("rescued.qmb");
+    Cli.PLAIN.ok("backup", file, "--data-dir", temp.resolve(id).resolve("data"));
+    MemoryStore store = new MemoryStore();
+    BackupReader.load(file, store);
+    try (Namespace restored = open(store)) {
+      assertContents(restored);
+    }
+  }
+
   @Test
   void theBackupHoldsTheNamespace() throws IOException {
     MemoryStore store = new MemoryStore();

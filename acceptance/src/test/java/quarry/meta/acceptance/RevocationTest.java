@@ -102,6 +102,8 @@ class RevocationTest {
       awaitStatus(node, token, 401);
     }
 
+    assertThat(cluster.as("admin", "credentials", "rotate", cluster.folder("")).err())
+        .contains("format level 2");
     cluster.credentials("add", "tenant", "--role", "write", "--bucket", "photos");
     assertThat(put("listener", cluster.token("tenant"))).isEqualTo(401);
     assertThat(put("voter-1", cluster.token("tenant"))).isEqualTo(409);

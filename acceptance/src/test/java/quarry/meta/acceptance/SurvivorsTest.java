@@ -1,8 +1,12 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +22,7 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.Ports;
+import quarry.meta.storage.Disk;
 
 /** Follows the runbook's steps for a cluster that has lost most of its voters. */
 @Tag("slow")
@@ -43,10 +48,13 @@ class SurvivorsTest {
       String listenerData = nodes.node("listener-1").dataDir();
       try (QuarryClient client = QuarryClient.builder(nodes.addresses()).build()) {
         client.createBucket("photos");
-        client.put("photos", PutOp.of("early", 1, "e"));
+        client.admin().addStorageClass("TAPE");
+        client.put("photos", PutOp.of("early", 1, "e").storageClass("TAPE"));
         client.put("photos", PutOp.of("removed", 2, "e"));
         client.at(nodes.node("listener-1").address()).readIndex();
         assertThat(Cli.PLAIN.run("backup", file, "--data-dir", voterData).err()).contains("in use");
+        // A listener never syncs for a write, and still must not keep it in memory only.
+        await().until(() -> logHolds(listenerData, "removed"));
         lost.process("listener-1").kill();
         client.put("photos", PutOp.of("late", 3, "e"));
         client.delete("photos", "removed");
@@ -74,9 +82,19 @@ class SurvivorsTest {
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     try (QuarryClient client = QuarryClient.builder(restored.describe().addresses()).build()) {
       assertThat(OperationsTest.objects(client, "photos")).hasSize(2).isEqualTo(acknowledged);
+      assertThat(client.admin().storageClasses()).contains("TAPE");
     } finally {
       restored.discard();
     }
+  }
+
+  private static boolean logHolds(String dataDir, String key) throws IOException {
+    for (Path segment : Disk.list(Path.of(dataDir, "log"))) {
+      if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static JsonNode reach(String dataDir) {

@@ -12,8 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.consensus.Peer;
 import quarry.meta.launcher.DurationConverter;
 import quarry.meta.security.Authority;
@@ -169,7 +171,7 @@ final class CredentialsCommand {
       try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
         authority.rotate(
             !overlap.isZero(), fingerprint -> client.admin().rotateSecret(fingerprint, overlap));
-      } catch (QuarryException e) {
+      } catch (UnavailableException | OutcomeUnknownException e) {
         output.err().println("The cluster has not confirmed the new secret. Run this again.");
         throw e;
       }

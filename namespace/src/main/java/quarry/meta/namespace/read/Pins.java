@@ -78,6 +78,12 @@ public final class Pins {
     return id;
   }
 
+  /** The other half is kept from tenants, who could otherwise shut out backups and the audit. */
+  public synchronized boolean isHalfFull() {
+    expire();
+    return pins.size() >= MAX_PINS / 2;
+  }
+
   /** Renews a pin and returns its view, which the caller must close, or null if it is lost. */
   public synchronized @Nullable View acquire(long id) {
     Held held = pins.get(id);

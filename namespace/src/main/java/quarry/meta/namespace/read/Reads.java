@@ -145,9 +145,12 @@ public final class Reads {
 
   private Reply openPin(View view, OpenPin request, boolean limited) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
-    long id = pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
+    long id =
+        limited && pins.isHalfFull()
+            ? 0
+            : pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
     if (id == 0) {
-      return Replies.unavailable("this node already holds " + Pins.MAX_PINS + " pins");
+      return Replies.unavailable("this node already holds as many pins as it allows");
     }
     Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited);
     // Splits are other buckets' keys, and the figures are about other buckets too.

@@ -25,7 +25,6 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
@@ -43,8 +42,9 @@ public final class TlsAccess implements Access {
   /** How long a connection may outlive its certificate, and a new secret's file go unnoticed. */
   private static final long POLL_MS = 500;
 
+  /** Worth a retry: the caller's next connection may show a renewed one. */
   private static final Reply EXPIRED =
-      Replies.error(ErrorCode.ACCESS_DENIED, "this connection's certificate has expired");
+      Replies.unavailable("this connection's certificate has expired");
 
   /** The certificate at the other end of a native connection. */
   private record Shown(Holder holder, long expiresMs) {}
