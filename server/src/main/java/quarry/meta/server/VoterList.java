@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +69,7 @@ final class VoterList implements AutoCloseable {
   }
 
   private void write(Membership membership, long retryMs) {
-    if (!membership.equals(newest)) {
+    if (!Objects.equals(membership, newest)) {
       return;
     }
     List<Peer> voters = votersOf(membership);

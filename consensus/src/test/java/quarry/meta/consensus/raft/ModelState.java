@@ -33,13 +33,19 @@ final class ModelState {
     RECORD,
     /** A leader reports its commit to a read check, whose replies then come one by one. */
     READ,
-    CAMPAIGN
+    CAMPAIGN;
+
+    /** Where its budget is kept. Nothing stores it, so the order of events is free. */
+    @SuppressWarnings("EnumOrdinal")
+    private int shift() {
+      return 4 * ordinal();
+    }
   }
 
   /** The nodes in some order, with four bits for each place. */
   record Order(int packed, int size) {
     int node(int place) {
-      return packed >> 4 * place & 15;
+      return (packed >> (4 * place)) & 15;
     }
 
     int renumber(int nodes) {
@@ -101,15 +107,15 @@ final class ModelState {
   }
 
   void allow(Event event, int times) {
-    budgets |= (long) times << 4 * event.ordinal();
+    budgets |= (long) times << event.shift();
   }
 
   boolean may(Event event) {
-    return (budgets >> 4 * event.ordinal() & 15) > 0;
+    return ((budgets >> event.shift()) & 15) > 0;
   }
 
   ModelState spend(Event event) {
-    budgets -= 1L << 4 * event.ordinal();
+    budgets -= 1L << event.shift();
     return this;
   }
 
@@ -183,7 +189,7 @@ final class ModelState {
     Arrays.sort(keys);
     int packed = 0;
     for (int place = 0; place < keys.length; place++) {
-      packed |= (int) (keys[place] & 15) << 4 * place;
+      packed |= (int) (keys[place] & 15) << (4 * place);
     }
     return new Order(packed, keys.length);
   }
