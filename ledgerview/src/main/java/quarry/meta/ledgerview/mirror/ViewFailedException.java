@@ -10,8 +10,8 @@ final class ViewFailedException extends IllegalStateException {
   ViewFailedException(String view, StoredObject object, Throwable cause) {
     super(
         Texts.escape(
-            "%s fails on the key '%s' in bucket %s: %s"
-                .formatted(view, object.key(), object.bucket(), cause)),
+            "the key '%s' in bucket %s makes %s fail: %s"
+                .formatted(object.key(), object.bucket(), view, cause)),
         cause);
   }
 }
