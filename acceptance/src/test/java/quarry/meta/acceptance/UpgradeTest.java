@@ -60,10 +60,12 @@ class UpgradeTest {
 
     // The releases feed and fill one another.
     restartEmpty("voter-2", NEW);
+    restartEmpty("listener-1", NEW);
     restart("voter-3", NEW);
     restartEmpty("listener-2", OLD);
     restartEmpty("voter-2", OLD);
     restart("voter-1", OLD);
+    assertTheOldReleaseLeavesTheFolderAlone("listener-1");
     restartEmpty("listener-1", OLD);
 
     for (String id : List.of("voter-1", "voter-2", "listener-1", "listener-2")) {

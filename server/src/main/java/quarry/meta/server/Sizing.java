@@ -62,7 +62,7 @@ final class Sizing {
   }
 
   private boolean usesRuns() {
-    return !isVoter() && "runs".equals(System.getProperty("quarry.listenerStore"));
+    return !isVoter();
   }
 
   /** Listeners see the same writes, so with equal buffers they would all flush at one moment. */

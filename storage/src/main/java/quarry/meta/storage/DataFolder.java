@@ -131,7 +131,8 @@ final class DataFolder implements AutoCloseable {
         level == FormatLevel.FIRST
             ? identity
             : identity.toBuilder().setRequiredLevel(level).build();
-    formatAt(level).write(disk, path(IDENTITY), stored);
+    // A listener's store is new to this release at any level.
+    formatAt(identity.getVoter() ? level : FormatLevel.NEWEST).write(disk, path(IDENTITY), stored);
     requiredLevel = level;
   }
 
@@ -148,6 +149,9 @@ final class DataFolder implements AutoCloseable {
             "%s belongs to %s, not to %s".formatted(root, describe(found), describe(identity)));
       }
       requiredLevel = FormatLevel.of(found.getRequiredLevel());
+      if (!identity.getVoter() && requiredLevel == FormatLevel.FIRST) {
+        writeIdentity(requiredLevel);
+      }
     } catch (DamagedDataException e) {
       for (String part : PARTS) {
         setAside(part, e);

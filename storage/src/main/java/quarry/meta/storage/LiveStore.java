@@ -1,5 +1,7 @@
 package quarry.meta.storage;
 
+import quarry.meta.listenerstore.run.StoreLimits;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class LiveStore implements LiveState, AutoCloseable {
 
   static void create(Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
       throws IOException {
-    Path first = StateFolder.create(disk, root);
+    Path first = StateFolder.create(disk, root, options.engine());
     RunOptions runs = options.runs();
     try (DiskStore store =
         runs == null
@@ -41,7 +43,7 @@ final class LiveStore implements LiveState, AutoCloseable {
 
   LiveStore(Disk disk, Path root, StorageOptions options, ReplicaStorage.Host host)
       throws IOException {
-    this.folder = new StateFolder(disk, root);
+    this.folder = new StateFolder(disk, root, options.engine());
     this.options = options;
     this.host = host;
     this.pool = options.runs() == null ? null : new PagePool(options.runs().poolBytes());
@@ -94,6 +96,11 @@ final class LiveStore implements LiveState, AutoCloseable {
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
     }
+  }
+
+  @Override
+  public StoreLimits runLimits() {
+    return Objects.requireNonNull(options.runs()).limits();
   }
 
   @Override

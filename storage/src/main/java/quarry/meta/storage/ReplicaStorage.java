@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import quarry.meta.consensus.wire.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -97,7 +98,6 @@ public final class ReplicaStorage implements AutoCloseable {
       this.voterStore =
           options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);
-      this.log = openLog(disk, options, host);
       this.snapshots =
           keep(
               new FileSnapshots(
@@ -107,6 +107,7 @@ public final class ReplicaStorage implements AutoCloseable {
                   folder::requiredLevel,
                   host.core(),
                   host.onFailure()));
+      this.log = openLog(disk, options, host);
     } catch (IOException | RuntimeException e) {
       try {
         close();
@@ -189,9 +190,11 @@ public final class ReplicaStorage implements AutoCloseable {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
     FileLog.Host logHost =
         new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
+    Position converting = snapshots.unfinishedConversion();
+    long stateIndex = converting == null ? state.openedAt() : converting.getIndex();
     return openPart(
         DataFolder.LOG,
-        () -> new FileLog(folder.path(DataFolder.LOG), state.openedAt(), options.log(), logHost),
+        () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, options.log(), logHost),
         path -> {
           if (voterStore != null) {
             voterStore.recordLoss();

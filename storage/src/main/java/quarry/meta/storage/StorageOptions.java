@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.storage.log.LogOptions;
@@ -31,6 +32,10 @@ public record StorageOptions(
       StoreOptions store,
       Path markFolder) {
     this(folder, clusterId, nodeId, voter, log, store, null, markFolder);
+  }
+
+  Engine engine() {
+    return runs == null ? Engine.ROCKSDB : Engine.RUNS;
   }
 
   /** The usual place for start marks: this user's folder on tmpfs. */

@@ -1,5 +1,11 @@
 package quarry.meta.storage;
 
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Cursor;
+import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,4 +57,19 @@ public final class Calls {
       }
     }
   }
+
+  /** Every row of a store, in hex. */
+  public static List<String> contents(OrderedStore store) {
+    List<String> rows = new ArrayList<>();
+    HexFormat hex = HexFormat.of();
+    try (StoreView view = store.view();
+        Cursor row = view.cursor(new byte[0], new byte[] {-1})) {
+      while (row.next()) {
+        rows.add(
+            hex.formatHex(row.copyKey()) + "=" + hex.formatHex(row.valueBuffer(), 0, row.valueLength()));
+      }
+    }
+    return rows;
+  }
+
 }

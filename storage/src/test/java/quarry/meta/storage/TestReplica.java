@@ -1,5 +1,7 @@
 package quarry.meta.storage;
 
+import quarry.meta.storage.runs.RunOptions;
+import quarry.meta.listenerstore.run.StoreLimits;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +27,8 @@ import quarry.meta.storage.rocks.StoreOptions;
 final class TestReplica implements AutoCloseable {
   /** Where {@link #create} leaves a store. */
   static final long INDEX = 7;
+
+  static final StoreLimits SMALL_RUNS = new StoreLimits(1 << 20, 32 << 10, 100, 256, 0);
 
   private static final int CHUNK_BYTES = 64 << 10;
 
@@ -68,7 +72,9 @@ final class TestReplica implements AutoCloseable {
 
   private static StorageOptions options(Path folder, boolean voter) {
     Path marks = folder.resolveSibling(folder.getFileName() + "-marks");
-    return new StorageOptions(folder, "c", "node", voter, Logs.TINY, StoreOptions.SMALL, marks);
+    RunOptions runs = voter ? null : new RunOptions(1 << 20, SMALL_RUNS);
+    return new StorageOptions(
+        folder, "c", "node", voter, Logs.TINY, StoreOptions.SMALL, runs, marks);
   }
 
   SnapshotManifest checkpoint() {
@@ -106,17 +112,7 @@ final class TestReplica implements AutoCloseable {
 
   /** Every row of the live store, in hex. */
   List<String> rows() {
-    List<String> rows = new ArrayList<>();
-    try (StoreView view = storage.store().view();
-        Cursor row = view.cursor(new byte[0], new byte[] {-1})) {
-      while (row.next()) {
-        rows.add(
-            HexFormat.of().formatHex(row.copyKey())
-                + "="
-                + HexFormat.of().formatHex(row.valueBuffer(), 0, row.valueLength()));
-      }
-    }
-    return rows;
+    return Calls.contents(storage.store());
   }
 
   @Override

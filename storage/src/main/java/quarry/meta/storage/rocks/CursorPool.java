@@ -27,7 +27,7 @@ final class CursorPool {
     this.readOnly = readOnly;
   }
 
-  Cursor take(Snapshot snapshot, byte[] from, byte[] to) {
+  Cursor take(@Nullable Snapshot snapshot, byte[] from, byte[] to) {
     RocksCursor cursor = poll();
     if (cursor == null) {
       cursor = new RocksCursor(db, this);

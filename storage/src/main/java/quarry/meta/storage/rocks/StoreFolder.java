@@ -46,6 +46,11 @@ final class StoreFolder {
     return start(folder, true, RocksSettings.forInspection());
   }
 
+  /** As {@link #inspect}, but tables can be deleted. Nothing is compacted. */
+  static Opened drain(Path folder) throws IOException {
+    return start(folder, false, RocksSettings.forInspection().setDisableAutoCompactions(true));
+  }
+
   static long indexBytes(Path folder) throws IOException {
     try (Opened store = inspect(folder)) {
       return IndexMemory.neededBytes(store.db);

@@ -1,5 +1,6 @@
 package quarry.meta.storage.runs;
 
+import quarry.meta.listenerstore.FileInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,11 @@ public final class ListenerStore implements DiskStore {
   /** Opens a checkpoint or a closed store for reading, and changes no file. */
   public static ListenerStore inspect(Path folder) throws IOException {
     return new ListenerStore(call(() -> RunStore.openReadOnly(new DiskFolder(folder))));
+  }
+
+  /** Returns the files of a checkpoint or a closed store, without reading their contents. */
+  public static List<FileInfo> describe(Path folder) throws IOException {
+    return call(() -> RunStore.describe(new DiskFolder(folder)));
   }
 
   public synchronized void startMerging(Consumer<Throwable> onFailure) {

@@ -1,5 +1,6 @@
 package quarry.meta.storage.snapshot;
 
+import quarry.meta.consensus.wire.Position;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,6 @@ import quarry.meta.storage.Worker;
  * folder, one reads whole files to check them, and one serves chunks.
  */
 public final class FileSnapshots implements Snapshots, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FileSnapshots.class);
 
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, KeptCheckpoint> kept = new ConcurrentHashMap<>();
@@ -40,6 +40,10 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   private final Worker changer;
   private final Worker checker;
   private final Worker sender;
+  private final Installer installer;
+
+  /** The core thread's. */
+  private @Nullable Position unfinishedConversion;
 
   /** The changer's. */
   private @Nullable Staging staging;
@@ -50,7 +54,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
       LiveState state,
       IntSupplier requiredLevel,
       Executor core,
-      Consumer<Throwable> onFailure) {
+      Consumer<Throwable> onFailure) throws IOException {
     this.disk = disk;
     this.folder = folder;
     this.state = state;
@@ -60,6 +64,8 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     this.changer = new Worker("snapshot-change", onFailure);
     this.checker = new Worker("snapshot-check", onFailure);
     this.sender = new Worker("snapshot-send", onFailure);
+    this.installer = new Installer(disk, folder, state, changer, onFailure);
+    this.unfinishedConversion = installer.openConversion();
   }
 
   @Override
@@ -78,8 +84,11 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
         SnapshotManifest.newBuilder()
             .setId(id)
             .setBasis(state.basisOf(checkpoint))
+            .setEngine(folder.engine())
             .addAllFiles(
-                manifests.describe(checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
+                folder.engine() == SnapshotManifest.Engine.RUNS
+                    ? Manifests.describeRuns(checkpoint)
+                    : manifests.describe(checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
             .build();
     kept.put(id, KeptCheckpoint.madeHere(manifest, checkpoint));
     return manifest;
@@ -113,8 +122,18 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   public void release(long snapshotId) {
     KeptCheckpoint released = kept(snapshotId);
     kept.remove(snapshotId);
-    // Behind any recheck and any read.
-    checker.submit(() -> sender.submit(() -> Disk.deleteTree(released.folder())));
+    if (released.received()) {
+      changer.submit(
+          () -> {
+            // Files whose install has failed are still staged, for the next attempt.
+            if (staging == null || !released.folder().equals(folder.staging())) {
+              Disk.deleteTree(released.folder());
+            }
+          });
+    } else {
+      // Behind any recheck and any read.
+      checker.submit(() -> sender.submit(() -> Disk.deleteTree(released.folder())));
+    }
   }
 
   @Override
@@ -155,37 +174,46 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
 
   @Override
   public void install(Consumer<Boolean> done) {
+    Consumer<Boolean> finished =
+        installed ->
+            core.execute(
+                () -> {
+                  unfinishedConversion = null;
+                  done.accept(installed);
+                });
+    boolean resumed = unfinishedConversion != null;
     changer.submit(
         () -> {
-          Staging received = staged();
-          checker.await();
-          if (!received.verifyAll() || !assemble(received)) {
-            complete(done, false);
-            return;
+          if (resumed || assembleStaged()) {
+            installer.finish(finished);
+          } else {
+            finished.accept(false);
           }
-          Path old = folder.live();
-          folder.advance();
-          state.switchTo(folder.live());
-          staging = null;
-          complete(done, true);
-          Disk.deleteTree(old);
         });
   }
 
-  /** Builds the next folder. Returns false if it is not the checkpoint that the manifest says. */
-  private boolean assemble(Staging received) throws IOException {
-    received.linkInto(folder.next());
-    try {
-      if (state.basisOf(folder.next()).equals(received.manifest().getBasis())) {
-        return true;
-      }
-      LOG.warn("A received checkpoint stands elsewhere than its manifest says; discarding it");
-    } catch (DamagedDataException e) {
-      LOG.warn("A received checkpoint cannot be opened; discarding it: {}", e.getMessage());
+  private boolean assembleStaged() throws IOException {
+    checker.await();
+    if (!staged().verifyAll() || !installer.assemble(staged())) {
+      return false;
     }
-    Disk.deleteTree(folder.next());
-    received.delete();
-    return false;
+    staging = null;
+    return true;
+  }
+
+  @Override
+  public boolean converts(SnapshotManifest manifest) {
+    return installer.converts(manifest);
+  }
+
+  @Override
+  public @Nullable Position unfinishedConversion() {
+    return unfinishedConversion;
+  }
+
+  @Override
+  public void abandonConversion() {
+    installer.stopConversion();
   }
 
   private KeptCheckpoint kept(long snapshotId) {
@@ -202,6 +230,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
 
   @Override
   public void close() {
+    installer.close();
     changer.close();
     checker.close();
     sender.close();

@@ -1,5 +1,6 @@
 package quarry.meta.storage.snapshot;
 
+import quarry.meta.listenerstore.run.StoreLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import quarry.meta.consensus.wire.Basis;
@@ -14,6 +15,11 @@ public interface LiveState {
 
   /** Reads where a checkpoint stands, and changes nothing. */
   Basis basisOf(Path checkpoint) throws IOException;
+
+  /** The sizes of the runs that a conversion writes. */
+  default StoreLimits runLimits() {
+    return StoreLimits.DEFAULT;
+  }
 
   /** Serves from another folder. On return the old one is closed. */
   void switchTo(Path folder) throws IOException;

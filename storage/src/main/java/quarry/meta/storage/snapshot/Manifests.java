@@ -1,5 +1,6 @@
 package quarry.meta.storage.snapshot;
 
+import quarry.meta.storage.runs.ListenerStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -51,6 +52,19 @@ final class Manifests {
               .build());
     }
     return files;
+  }
+
+  /** Describes a checkpoint of the listener store, by the checksums that it was written with. */
+  static List<SnapshotFile> describeRuns(Path folder) throws IOException {
+    return ListenerStore.describe(folder).stream()
+        .map(
+            file ->
+                SnapshotFile.newBuilder()
+                    .setName(file.name())
+                    .setSize(file.size())
+                    .setChecksum(file.checksum())
+                    .build())
+        .toList();
   }
 
   /** Reads a whole file, and throws {@link DamagedDataException} unless it is as described. */

@@ -3,15 +3,21 @@ package quarry.meta.storage.snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Set;
+import quarry.meta.consensus.wire.SnapshotManifest.Engine;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.convert.Conversion;
 import quarry.meta.storage.format.LivePointer;
+import quarry.meta.storage.runs.ListenerStore;
 
 /**
- * Holds numbered RocksDB folders, and the one durable pointer that says which is live. Whatever the
- * pointer does not name is rubbish at start, except a download that can be resumed. Thread-safe.
+ * Holds numbered stores, and the one durable pointer that says which is live. Whatever the pointer
+ * does not name is rubbish at start, except a download or a conversion that can be resumed.
+ * Thread-safe.
  */
 public final class StateFolder {
   private static final StoredFile<LivePointer> POINTER =
@@ -20,39 +26,67 @@ public final class StateFolder {
 
   private final Disk disk;
   private final Path root;
+  private final Engine engine;
   private long generation;
 
-  /** Sets up a folder, and returns the path at which the first RocksDB folder must be made. */
-  public static Path create(Disk disk, Path root) throws IOException {
+  /** Sets up a folder, and returns the path at which the first store must be made. */
+  public static Path create(Disk disk, Path root, Engine engine) throws IOException {
     disk.createFolder(root);
     POINTER.write(
         disk, root.resolve(POINTER_NAME), LivePointer.newBuilder().setGeneration(1).build());
-    return store(root, 1);
+    return store(root, engine, 1);
   }
 
-  /** Returns the live folder of a node that is not running, even a condemned one. Only reads. */
+  /** Returns the live store of a node that is not running, even a condemned one. Only reads. */
   public static Path liveIn(Path root) throws IOException {
-    return store(root, POINTER.read(root.resolve(POINTER_NAME)).getGeneration());
+    long generation = POINTER.read(root.resolve(POINTER_NAME)).getGeneration();
+    if (Conversion.existsIn(conversion(root, generation))) {
+      throw new IOException(
+          root + " is half converted. Start the listener, which needs no cluster to finish that");
+    }
+    Path runs = store(root, Engine.RUNS, generation);
+    return Files.isDirectory(runs) ? runs : store(root, Engine.ROCKSDB, generation);
   }
 
-  public StateFolder(Disk disk, Path root) throws IOException {
+  public StateFolder(Disk disk, Path root, Engine engine) throws IOException {
     this.disk = disk;
     this.root = root;
+    this.engine = engine;
     LivePointer pointer = POINTER.read(root.resolve(POINTER_NAME));
     if (!pointer.getDamage().isEmpty()) {
       throw new DamagedDataException(pointer.getDamage());
     }
     this.generation = pointer.getGeneration();
+    // The process may have died between a rename and its sync.
+    disk.syncFolder(root);
+    if (engine == Engine.RUNS && Files.notExists(live())) {
+      leaveRocksDb();
+    }
     if (!Files.isDirectory(live())) {
       throw new DamagedDataException(live() + " is missing");
     }
-    // The process may have died between the pointer's rename and its sync.
-    disk.syncFolder(root);
     deleteRubbish();
   }
 
+  /** A listener of release 0.1.0 becomes an empty one that has just downloaded its old store. */
+  private void leaveRocksDb() throws IOException {
+    Path old = store(root, Engine.ROCKSDB, generation);
+    if (Files.isDirectory(old)) {
+      Conversion.prepare(disk, old, conversion());
+    }
+    if (Conversion.existsIn(conversion())) {
+      Disk.deleteTree(next());
+      ListenerStore.create(next(), StoreLimits.DEFAULT).close();
+      disk.rename(next(), live());
+    }
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
   public synchronized Path live() {
-    return store(root, generation);
+    return store(root, engine, generation);
   }
 
   /** Durably marks the live folder as damaged, so that opening it fails from now on. */
@@ -61,11 +95,15 @@ public final class StateFolder {
   }
 
   synchronized Path next() {
-    return store(root, generation + 1);
+    return store(root, engine, generation + 1);
   }
 
   synchronized Path staging() {
     return root.resolve("staging-" + (generation + 1));
+  }
+
+  synchronized Path conversion() {
+    return conversion(root, generation);
   }
 
   Path checkpoint(long id) {
@@ -83,7 +121,8 @@ public final class StateFolder {
   }
 
   private void deleteRubbish() throws IOException {
-    Set<Path> kept = Set.of(root.resolve(POINTER_NAME), live(), staging());
+    Path resumed = Conversion.existsIn(conversion()) ? conversion() : staging();
+    Set<Path> kept = Set.of(root.resolve(POINTER_NAME), live(), resumed);
     for (Path child : Disk.list(root)) {
       if (!kept.contains(child)) {
         Disk.deleteTree(child);
@@ -91,7 +130,11 @@ public final class StateFolder {
     }
   }
 
-  private static Path store(Path root, long generation) {
-    return root.resolve("rocksdb-" + generation);
+  private static Path store(Path root, Engine engine, long generation) {
+    return root.resolve(engine.name().toLowerCase(Locale.ROOT) + "-" + generation);
+  }
+
+  private static Path conversion(Path root, long liveGeneration) {
+    return root.resolve("converting-" + (liveGeneration + 1));
   }
 }

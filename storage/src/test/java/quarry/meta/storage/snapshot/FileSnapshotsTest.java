@@ -1,5 +1,6 @@
 package quarry.meta.storage.snapshot;
 
+import static quarry.meta.consensus.wire.SnapshotManifest.Engine.ROCKSDB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +38,7 @@ class FileSnapshotsTest {
     int chunksReceived;
 
     Side(Disk disk, Path root) throws IOException {
-      folder = new StateFolder(disk, root);
+      folder = new StateFolder(disk, root, ROCKSDB);
       snapshots =
           new FileSnapshots(
               disk, folder, this, () -> FormatLevel.FIRST, Runnable::run, failure::complete);
@@ -99,7 +100,7 @@ class FileSnapshotsTest {
   }
 
   private Side create(Disk disk, Path root, int index) throws IOException {
-    Path store = StateFolder.create(disk, root);
+    Path store = StateFolder.create(disk, root, ROCKSDB);
     disk.createFolder(store);
     byte[] table = new byte[2500];
     new Random(index).nextBytes(table);
@@ -209,7 +210,7 @@ class FileSnapshotsTest {
       assertThat(Calls.await(failure)).isInstanceOf(DamagedDataException.class);
     }
     assertThat(offered).isNotDone();
-    assertThatThrownBy(() -> new StateFolder(new Disk(), temp.resolve("source")))
+    assertThatThrownBy(() -> new StateFolder(new Disk(), temp.resolve("source"), ROCKSDB))
         .hasMessageContaining("block checksum mismatch");
   }
 }

@@ -1,0 +1,164 @@
+package quarry.meta.storage.convert;
+
+import quarry.meta.namespace.Namespace;
+import quarry.meta.storage.DiskStore;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.listenerstore.FileInfo;
+import quarry.meta.listenerstore.RangeWriter;
+import quarry.meta.listenerstore.RunStore;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.listenerstore.io.DiskFolder;
+import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.format.ConversionPlan;
+import quarry.meta.storage.rocks.DrainedStore;
+import quarry.meta.storage.rocks.RocksStore;
+
+/**
+ * One conversion, in a folder of its own: the RocksDB store, the runs so far, and the plan, which
+ * keeps what can no longer be read from a store that is partly gone. It resumes after a crash.
+ */
+public final class Conversion {
+  private static final StoredFile<ConversionPlan> PLAN =
+      new StoredFile<>("QCNV", ConversionPlan.parser());
+
+  /** Each range ends in a short run, and leaves a few tables that straddle its ends. */
+  private static final int RANGES = 16;
+
+  /** Each holds a table of every level open. The node does little else meanwhile. */
+  private static final int MAX_THREADS = 8;
+
+  private final RandomGenerator random = new SecureRandom();
+  private final Disk disk;
+  private final Path folder;
+  private final StoreLimits limits;
+  private final ConversionPlan plan;
+  private volatile boolean stopped;
+
+  /** Whether a folder holds a conversion. */
+  public static boolean existsIn(Path folder) {
+    return Files.isDirectory(sourceIn(folder));
+  }
+
+  /** Durably ends a conversion that will not be finished, and deletes it. */
+  public static void delete(Disk disk, Path folder) throws IOException {
+    disk.rename(sourceIn(folder), folder.resolve("abandoned"));
+    Disk.deleteTree(folder);
+  }
+
+  /** Durably moves a closed, durable RocksDB store into a folder, where it awaits conversion. */
+  public static void prepare(Disk disk, Path store, Path folder) throws IOException {
+    Disk.deleteTree(folder);
+    disk.createFolder(folder);
+    disk.rename(store, sourceIn(folder));
+  }
+
+  public Conversion(Disk disk, Path folder, StoreLimits limits) throws IOException {
+    this.disk = disk;
+    this.folder = folder;
+    this.limits = limits;
+    Path planFile = folder.resolve("plan");
+    if (Files.notExists(planFile)) {
+      PLAN.write(disk, planFile, plan(sourceIn(folder)));
+    }
+    // The process may have died between the plan's rename and its sync.
+    disk.syncFolder(folder);
+    this.plan = PLAN.read(planFile);
+  }
+
+  private static ConversionPlan plan(Path source) throws IOException {
+    try (RocksStore store = RocksStore.inspect(source)) {
+      return ConversionPlan.newBuilder()
+          .setBasis(ByteString.copyFrom(Namespace.basisOf(store)))
+          .addAllSplits(store.splits(RANGES).stream().map(ByteString::copyFrom).toList())
+          .build();
+    } catch (StoreException e) {
+      throw DiskStore.asIoException(e);
+    }
+  }
+
+  /** Where the rows stand. */
+  public Basis basis() throws IOException {
+    return Basis.parseFrom(plan.getBasis());
+  }
+
+  /** Makes {@link #run} return false after the runs that it is writing. Any thread. */
+  public void stop() {
+    stopped = true;
+  }
+
+  /** Converts what is left, and durably links the finished store into a new folder. */
+  public boolean run(Path target) throws IOException {
+    disk.createFolder(folder.resolve("runs"));
+    Folder runs = new DiskFolder(folder.resolve("runs"));
+    try {
+      if (!RunStore.isStore(runs)) {
+        convertRanges(runs);
+        if (stopped) {
+          return false;
+        }
+      }
+      RangeWriter.assemble(runs, plan.getSplitsCount() + 1);
+      Disk.deleteTree(target);
+      disk.createFolder(target);
+      for (FileInfo file : RunStore.describe(runs)) {
+        Files.createLink(target.resolve(file.name()), folder.resolve("runs").resolve(file.name()));
+      }
+      disk.syncFolder(target);
+      return true;
+    } catch (StoreException e) {
+      throw DiskStore.asIoException(e);
+    }
+  }
+
+  private void convertRanges(Folder runs) throws IOException {
+    List<byte[]> bounds = new ArrayList<>();
+    bounds.add(new byte[0]);
+    plan.getSplitsList().forEach(split -> bounds.add(split.toByteArray()));
+    bounds.add(new byte[] {-1});
+    int threads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS);
+    List<CompletableFuture<?>> ranges = new ArrayList<>();
+    try (DrainedStore source = new DrainedStore(sourceIn(folder));
+        ExecutorService pool =
+            Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("convert").daemon().factory())) {
+      for (int i = 0; i + 1 < bounds.size(); i++) {
+        int range = i;
+        ranges.add(CompletableFuture.runAsync(() -> convert(source, runs, bounds, range), pool));
+      }
+    }
+    try {
+      ranges.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof StoreException failure ? failure : e;
+    }
+  }
+
+  private void convert(RowSource source, Folder runs, List<byte[]> bounds, int range) {
+    try (RangeWriter writer = RangeWriter.open(runs, range, limits, random::nextLong)) {
+      new RangeConverter(source, bounds.get(range), bounds.get(range + 1), writer)
+          .run(() -> stopped);
+    } catch (RuntimeException | Error e) {
+      stop();
+      throw e;
+    }
+  }
+
+  private static Path sourceIn(Path folder) {
+    return folder.resolve("rocksdb");
+  }
+}
