@@ -1,12 +1,12 @@
 package quarry.meta.storage;
 
-import quarry.meta.listenerstore.run.StoreLimits;
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.rocks.RocksStore;

@@ -1,6 +1,5 @@
 package quarry.meta.storage;
 
-import quarry.meta.consensus.wire.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;

@@ -1,8 +1,8 @@
 package quarry.meta.storage;
 
-import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.StoreOptions;
 import quarry.meta.storage.runs.RunOptions;

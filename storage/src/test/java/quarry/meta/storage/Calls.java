@@ -1,17 +1,18 @@
 package quarry.meta.storage;
 
-import quarry.meta.namespace.store.StoreView;
-import quarry.meta.namespace.store.OrderedStore;
-import quarry.meta.namespace.store.Cursor;
-import java.util.HexFormat;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.rocks.Tables;
 
 /** Small helpers for storage tests. */
@@ -44,7 +45,11 @@ public final class Calls {
     Files.copy(from, to);
     if (Files.isDirectory(from)) {
       for (Path child : Disk.list(from)) {
-        copyTree(child, to.resolve(child.getFileName()));
+        try {
+          copyTree(child, to.resolve(child.getFileName()));
+        } catch (NoSuchFileException e) {
+          // An open RocksDB deletes its obsolete files in the background.
+        }
       }
     }
   }
@@ -66,10 +71,11 @@ public final class Calls {
         Cursor row = view.cursor(new byte[0], new byte[] {-1})) {
       while (row.next()) {
         rows.add(
-            hex.formatHex(row.copyKey()) + "=" + hex.formatHex(row.valueBuffer(), 0, row.valueLength()));
+            hex.formatHex(row.copyKey())
+                + "="
+                + hex.formatHex(row.valueBuffer(), 0, row.valueLength()));
       }
     }
     return rows;
   }
-
 }

@@ -1,12 +1,8 @@
 package quarry.meta.storage;
 
-import quarry.meta.storage.runs.RunOptions;
-import quarry.meta.listenerstore.run.StoreLimits;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +11,13 @@ import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Loader;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.OrderedStore;
-import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.runs.RunOptions;
 
 /** A replica's real storage, which copies checkpoints from another without a network. */
 final class TestReplica implements AutoCloseable {

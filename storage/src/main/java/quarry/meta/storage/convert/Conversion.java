@@ -1,7 +1,5 @@
 package quarry.meta.storage.convert;
 
-import quarry.meta.namespace.Namespace;
-import quarry.meta.storage.DiskStore;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,11 +16,13 @@ import quarry.meta.consensus.wire.Basis;
 import quarry.meta.listenerstore.FileInfo;
 import quarry.meta.listenerstore.RangeWriter;
 import quarry.meta.listenerstore.RunStore;
-import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.listenerstore.io.DiskFolder;
 import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.Disk;
+import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.ConversionPlan;
 import quarry.meta.storage.rocks.DrainedStore;

@@ -1,6 +1,5 @@
 package quarry.meta.storage.runs;
 
-import quarry.meta.listenerstore.FileInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.FileInfo;
 import quarry.meta.listenerstore.MaintenanceThread;
 import quarry.meta.listenerstore.RunStore;
 import quarry.meta.listenerstore.io.DiskFolder;

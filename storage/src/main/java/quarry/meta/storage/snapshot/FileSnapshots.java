@@ -1,6 +1,5 @@
 package quarry.meta.storage.snapshot;
 
-import quarry.meta.consensus.wire.Position;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,10 +12,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
@@ -54,7 +52,8 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
       LiveState state,
       IntSupplier requiredLevel,
       Executor core,
-      Consumer<Throwable> onFailure) throws IOException {
+      Consumer<Throwable> onFailure)
+      throws IOException {
     this.disk = disk;
     this.folder = folder;
     this.state = state;
@@ -88,7 +87,8 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
             .addAllFiles(
                 folder.engine() == SnapshotManifest.Engine.RUNS
                     ? Manifests.describeRuns(checkpoint)
-                    : manifests.describe(checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
+                    : manifests.describe(
+                        checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
             .build();
     kept.put(id, KeptCheckpoint.madeHere(manifest, checkpoint));
     return manifest;

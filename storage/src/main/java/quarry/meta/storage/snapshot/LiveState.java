@@ -1,9 +1,9 @@
 package quarry.meta.storage.snapshot;
 
-import quarry.meta.listenerstore.run.StoreLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import quarry.meta.consensus.wire.Basis;
+import quarry.meta.listenerstore.run.StoreLimits;
 
 /** What copying a checkpoint needs from the store. Called on background threads. */
 public interface LiveState {

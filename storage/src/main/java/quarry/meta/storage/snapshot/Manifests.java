@@ -1,6 +1,5 @@
 package quarry.meta.storage.snapshot;
 
-import quarry.meta.storage.runs.ListenerStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,6 +13,7 @@ import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.rocks.Tables;
+import quarry.meta.storage.runs.ListenerStore;
 
 /** Describes and checks the files of a checkpoint. */
 final class Manifests {

@@ -1,14 +1,13 @@
 package quarry.meta.storage.convert;
 
-import static quarry.meta.storage.Calls.contents;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.storage.Calls.contents;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -22,10 +21,8 @@ import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.MemoryStore;
-import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
-import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.rocks.DrainedStore;
 import quarry.meta.storage.rocks.RocksStore;

@@ -1,8 +1,8 @@
 package quarry.meta.storage.snapshot;
 
-import static quarry.meta.consensus.wire.SnapshotManifest.Engine.ROCKSDB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quarry.meta.consensus.wire.SnapshotManifest.Engine.ROCKSDB;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
