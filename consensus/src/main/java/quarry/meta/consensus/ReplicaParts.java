@@ -6,8 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.catchup.SnapshotReceiver;
 import quarry.meta.consensus.catchup.SnapshotSource;
+import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
-import quarry.meta.consensus.check.Witness;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -43,14 +43,14 @@ final class ReplicaParts {
       Applier applier,
       KnownVoters voters,
       Progress progress,
-      Witness witness) {
+      ProbeTarget target) {
     this.settings = settings;
     this.fence = new HistoryFence(ports.transport(), applier::applied);
     this.host = ports.withTransport(fence);
     this.applier = applier;
     this.voters = voters;
     this.progress = progress;
-    this.checks = new ReadChecks(settings, host, voters, witness);
+    this.checks = new ReadChecks(settings, host, voters, target);
     this.source = new SnapshotSource(settings, host, progress, voters);
     this.tree = new RelayTree(settings, host, progress, voters, new TreeOwner());
   }

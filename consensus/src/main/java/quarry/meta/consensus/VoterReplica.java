@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.check.CheckRoute;
+import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
-import quarry.meta.consensus.check.Witness;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
@@ -64,7 +64,7 @@ public final class VoterReplica extends AbstractReplica {
     this.clocks = new VoterClocks(options.self().id(), host.clock());
     this.proposals = new Proposals(host.events());
     this.parts =
-        new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::testify);
+        new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::probeState);
     voters.learn(0, "", options.startupMembership(), 0);
   }
 
@@ -247,15 +247,16 @@ public final class VoterReplica extends AbstractReplica {
     }
   }
 
-  private Witness.@Nullable Testimony testify() {
+  private ProbeTarget.@Nullable State probeState() {
     if (raft == null) {
       return null;
     }
-    Witness.Leadership leadership =
+    ProbeTarget.Leadership leadership =
         raft.hasCommittedInTerm()
-            ? new Witness.Leadership(host.log().positionAt(raft.commitIndex()), raft.membership())
+            ? new ProbeTarget.Leadership(
+                host.log().positionAt(raft.commitIndex()), raft.membership())
             : null;
-    return new Witness.Testimony(raft.term(), raft.standing(), leadership);
+    return new ProbeTarget.State(raft.term(), raft.incarnation(), leadership);
   }
 
   private final class VoterProgress implements Progress {

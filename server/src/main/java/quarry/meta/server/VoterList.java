@@ -57,7 +57,8 @@ final class VoterList implements AutoCloseable {
     if (membership == null || writer.isShutdown()) {
       return;
     }
-    Contents contents = new Contents(Set.copyOf(votersOf(membership)), membership.getVotersAdded());
+    Contents contents =
+        new Contents(Set.copyOf(Members.voterPeers(membership)), membership.getVotersAdded());
     if (!contents.equals(wanted)) {
       wanted = contents;
       writer.execute(
@@ -72,7 +73,7 @@ final class VoterList implements AutoCloseable {
     if (!Objects.equals(membership, newest)) {
       return;
     }
-    List<Peer> voters = votersOf(membership);
+    List<Peer> voters = Members.voterPeers(membership);
     try {
       NodeConfig.replaceVoters(configFile, voters, membership.getVotersAdded());
       LOG.info("The voters are now {}", voters);
@@ -90,12 +91,6 @@ final class VoterList implements AutoCloseable {
       long nextMs = Math.min(2 * retryMs, MAX_RETRY_MS);
       var _ = writer.schedule(() -> write(membership, nextMs), retryMs, TimeUnit.MILLISECONDS);
     }
-  }
-
-  private static List<Peer> votersOf(Membership membership) {
-    return Members.voters(membership).stream()
-        .map(member -> new Peer(member.getId(), member.getAddress()))
-        .toList();
   }
 
   @Override

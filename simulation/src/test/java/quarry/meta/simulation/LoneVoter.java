@@ -14,11 +14,11 @@ import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.Vote;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.disk.Disk;
@@ -69,7 +69,7 @@ final class LoneVoter {
   /** Follows v2 in term 1, and holds one committed entry, which names all three. */
   static LoneVoter verified() {
     LoneVoter voter = new LoneVoter();
-    voter.append(1, voter.log.last(), 1, voter.naming(1, voter.raft.standing().getStartId()));
+    voter.append(1, voter.log.last(), 1, voter.naming(1, voter.raft.incarnation().getStartId()));
     return voter;
   }
 
@@ -90,7 +90,9 @@ final class LoneVoter {
     return RaftMessage.newBuilder()
         .setTerm(term)
         .setSender(
-            Standing.newBuilder().setStartId(ByteString.copyFromUtf8(startId)).setVerified(true));
+            Incarnation.newBuilder()
+                .setStartId(ByteString.copyFromUtf8(startId))
+                .setVerified(true));
   }
 
   /** The next entry, as a membership that gives this voter a start id. */
@@ -151,6 +153,6 @@ final class LoneVoter {
   }
 
   private RaftMessage.Builder reply(String startId) {
-    return sentBy(startId, raft.term()).setAskerStartId(raft.standing().getStartId());
+    return sentBy(startId, raft.term()).setAskerStartId(raft.incarnation().getStartId());
   }
 }

@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.wire.CheckMessage;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.LeaderReport;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.ProbeReply;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -38,12 +38,14 @@ class ReadCheckTest {
     story.world.runFor(50 * World.MILLIS);
 
     Membership membership = Story.status(voter).membership();
-    Standing.Builder standing =
-        Standing.newBuilder().setStartId(membership.getMembers(0).getStartId()).setVerified(true);
+    Incarnation.Builder incarnation =
+        Incarnation.newBuilder()
+            .setStartId(membership.getMembers(0).getStartId())
+            .setVerified(true);
     ProbeReply.Builder reply =
         ProbeReply.newBuilder()
             .setTerm(Story.status(voter).term())
-            .setStanding(standing)
+            .setIncarnation(incarnation)
             .setLeader(LeaderReport.newBuilder().setMembership(membership));
     CheckMessage.Builder late =
         CheckMessage.newBuilder()

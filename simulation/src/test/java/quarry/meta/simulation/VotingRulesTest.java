@@ -6,11 +6,11 @@ import static quarry.meta.simulation.world.World.MILLIS;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.VoteRequest;
 
-/** Rules of elections and standing whose breach needs more bad luck than random runs have. */
+/** Rules of elections and verification whose breach needs more bad luck than random runs have. */
 class VotingRulesTest {
   @Test
   void aVoteIsForOneStartOfTheCandidate() {
@@ -68,33 +68,33 @@ class VotingRulesTest {
   @Test
   void aVoterIsVerifiedOnceTheEntryThatNamesItIsCommitted() {
     LoneVoter voter = new LoneVoter();
-    voter.append(1, voter.log.last(), 0, voter.naming(1, voter.raft.standing().getStartId()));
+    voter.append(1, voter.log.last(), 0, voter.naming(1, voter.raft.incarnation().getStartId()));
 
-    assertThat(voter.raft.standing().getVerified()).isFalse();
+    assertThat(voter.raft.incarnation().getVerified()).isFalse();
     voter.append(1, voter.log.last(), 1);
-    assertThat(voter.raft.standing().getVerified()).isTrue();
+    assertThat(voter.raft.incarnation().getVerified()).isTrue();
   }
 
   @Test
   void aVoterIsVerifiedOnceTheEntryThatNamesItIsOnItsDisk() {
     LoneVoter voter = new LoneVoter();
     voter.log.stall(100 * MILLIS);
-    voter.append(1, voter.log.last(), 1, voter.naming(1, voter.raft.standing().getStartId()));
+    voter.append(1, voter.log.last(), 1, voter.naming(1, voter.raft.incarnation().getStartId()));
 
-    assertThat(voter.raft.standing().getVerified()).isFalse();
+    assertThat(voter.raft.incarnation().getVerified()).isFalse();
     voter.runFor(100);
-    assertThat(voter.raft.standing().getVerified()).isTrue();
+    assertThat(voter.raft.incarnation().getVerified()).isTrue();
   }
 
   @Test
   void aVoterThatIsSupersededStartsAgainUnverified() {
     LoneVoter voter = LoneVoter.verified();
-    Standing before = voter.raft.standing();
+    Incarnation before = voter.raft.incarnation();
     voter.append(1, voter.log.last(), 1, voter.naming(1, ByteString.copyFromUtf8("a clone")));
 
     assertThat(before.getVerified()).isTrue();
-    assertThat(voter.raft.standing().getVerified()).isFalse();
-    assertThat(voter.raft.standing().getStartId()).isNotEqualTo(before.getStartId());
+    assertThat(voter.raft.incarnation().getVerified()).isFalse();
+    assertThat(voter.raft.incarnation().getStartId()).isNotEqualTo(before.getStartId());
   }
 
   private static boolean askForVote(LoneVoter voter, String startId) {

@@ -26,7 +26,7 @@ final class ProbeResponder {
 
   private record Asked(Peer asker, CheckMessage probe, long nanos) {}
 
-  private final Witness witness;
+  private final ProbeTarget target;
   private final BiConsumer<Peer, CheckMessage> send;
   private final LinkedHashMap<String, Asked> newest = new LinkedHashMap<>();
   private final Map<String, Asked> unanswered = new LinkedHashMap<>();
@@ -36,8 +36,8 @@ final class ProbeResponder {
   private Membership membership = Membership.getDefaultInstance();
   private long membershipFingerprint;
 
-  ProbeResponder(Witness witness, BiConsumer<Peer, CheckMessage> send) {
-    this.witness = witness;
+  ProbeResponder(ProbeTarget target, BiConsumer<Peer, CheckMessage> send) {
+    this.target = target;
     this.send = send;
   }
 
@@ -55,31 +55,31 @@ final class ProbeResponder {
   }
 
   void poll(long now) {
-    Witness.Testimony testimony = witness.testify();
-    if (testimony != null) {
-      boolean tookLead = testimony.leadership() != null && testimony.term() != ledTerm;
-      if (tookLead || verified != testimony.standing().getVerified()) {
-        ledTerm = tookLead ? testimony.term() : ledTerm;
-        verified = testimony.standing().getVerified();
+    ProbeTarget.State state = target.probeState();
+    if (state != null) {
+      boolean tookLead = state.leadership() != null && state.term() != ledTerm;
+      if (tookLead || verified != state.incarnation().getVerified()) {
+        ledTerm = tookLead ? state.term() : ledTerm;
+        verified = state.incarnation().getVerified();
         newest.values().removeIf(asked -> now - asked.nanos() > PARKED_NANOS);
         unanswered.putAll(newest);
       }
-      unanswered.values().forEach(asked -> reply(asked, testimony));
+      unanswered.values().forEach(asked -> reply(asked, state));
     }
     unanswered.clear();
   }
 
-  private void reply(Asked asked, Witness.Testimony testimony) {
+  private void reply(Asked asked, ProbeTarget.State state) {
     ProbeReply.Builder reply =
-        ProbeReply.newBuilder().setTerm(testimony.term()).setStanding(testimony.standing());
-    Witness.Leadership leadership = testimony.leadership();
+        ProbeReply.newBuilder().setTerm(state.term()).setIncarnation(state.incarnation());
+    ProbeTarget.Leadership leadership = state.leadership();
     if (leadership != null) {
       reply.setLeader(report(leadership, asked.probe().getProbe().getKnownMembership()));
     }
     send.accept(asked.asker(), asked.probe().toBuilder().setProbeReply(reply).build());
   }
 
-  private LeaderReport report(Witness.Leadership leadership, long knownFingerprint) {
+  private LeaderReport report(ProbeTarget.Leadership leadership, long knownFingerprint) {
     if (!leadership.membership().equals(membership)) {
       membership = leadership.membership();
       membershipFingerprint = Hashing.xxh3_64().hashBytesToLong(membership.toByteArray());

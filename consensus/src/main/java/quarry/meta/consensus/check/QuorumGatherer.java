@@ -175,7 +175,7 @@ final class QuorumGatherer {
                   && counted.test(voterId)
                   && newest.checkId() >= report.checkId()
                   && newest.reply().getTerm() <= report.term();
-          return agrees ? Objects.requireNonNull(newest).reply().getStanding() : null;
+          return agrees ? Objects.requireNonNull(newest).reply().getIncarnation() : null;
         });
   }
 }

@@ -58,7 +58,7 @@ public final class ReadChecks {
   private long lastAnsweredNanos;
   private boolean diverged;
 
-  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, Witness witness) {
+  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, ProbeTarget target) {
     long maxLagNanos = settings.maxLag().toNanos();
     this.self = settings.self();
     this.host = host;
@@ -70,7 +70,7 @@ public final class ReadChecks {
         new CheckPacer(
             Math.min(MAX_IDLE_INTERVAL_NANOS, maxLagNanos / 10), settings.pace().toNanos());
     this.gatherer = new QuorumGatherer(voters);
-    this.responder = new ProbeResponder(witness, this::sendDirect);
+    this.responder = new ProbeResponder(target, this::sendDirect);
   }
 
   public ReadGate gate() {

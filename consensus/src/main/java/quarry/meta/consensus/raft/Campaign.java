@@ -6,15 +6,15 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.VoteRequest;
 
 /** One round of requests for votes or pre-votes, and the latest answer from each member. */
 final class Campaign {
-  private record Answer(Standing standing, boolean granted, long at) {}
+  private record Answer(Incarnation incarnation, boolean granted, long at) {}
 
   private final Voter voter;
   private final VoteRequest request;
@@ -116,16 +116,18 @@ final class Campaign {
     return voter.log().membership();
   }
 
-  private @Nullable Standing granting(String id) {
+  private @Nullable Incarnation granting(String id) {
     Answer answer = answers.get(id);
     return answer == null || answer.granted() ? answering(id) : null;
   }
 
-  private @Nullable Standing answering(String id) {
+  private @Nullable Incarnation answering(String id) {
     if (id.equals(voter.id())) {
-      return voter.record().standing();
+      return voter.record().incarnation();
     }
     Answer answer = answers.get(id);
-    return answer != null && voter.now() - answer.at() < answerLifeNanos ? answer.standing() : null;
+    return answer != null && voter.now() - answer.at() < answerLifeNanos
+        ? answer.incarnation()
+        : null;
   }
 }

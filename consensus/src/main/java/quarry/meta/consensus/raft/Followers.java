@@ -8,9 +8,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 
 /** A leader's links to the other members, and what their answers add up to. */
 final class Followers {
@@ -44,19 +44,19 @@ final class Followers {
     return links.get(id);
   }
 
-  /** The latest standing heard from a member, the leader included. */
-  @Nullable Standing standingOf(String id) {
-    return standingIf(id, true, link -> true);
+  /** The latest incarnation heard from a member, the leader included. */
+  @Nullable Incarnation incarnationOf(String id) {
+    return incarnationIf(id, true, link -> true);
   }
 
-  /** The standings of the leader, and of the members that pass the test. */
-  Function<String, @Nullable Standing> standingsIf(Predicate<Replicator> test) {
-    return id -> standingIf(id, true, test);
+  /** The incarnations of the leader, and of the members that pass the test. */
+  Function<String, @Nullable Incarnation> standingsIf(Predicate<Replicator> test) {
+    return id -> incarnationIf(id, true, test);
   }
 
-  /** The standing of a member, the leader included, if it has the log on disk up to an index. */
-  @Nullable Standing standingIfStored(String id, long index) {
-    return standingIf(
+  /** The incarnation of a member, the leader included, if it has the log on disk up to an index. */
+  @Nullable Incarnation incarnationIfStored(String id, long index) {
+    return incarnationIf(
         id, voter.log().durableIndex() >= index, link -> link.durableIndex() >= index);
   }
 
@@ -68,8 +68,8 @@ final class Followers {
 
   boolean isVerified(Replicator link) {
     Member member = Members.find(voter.log().membership(), link.peer().id());
-    Standing standing = link.standing();
-    return member != null && standing != null && Quorum.isVerified(member, standing);
+    Incarnation incarnation = link.incarnation();
+    return member != null && incarnation != null && Quorum.isVerified(member, incarnation);
   }
 
   /** Whether it has answered so recently that it is probably up. */
@@ -101,19 +101,19 @@ final class Followers {
   }
 
   private long raise(long best, long index) {
-    return index > best && isQuorumOf(id -> standingIfStored(id, index)) ? index : best;
+    return index > best && isQuorumOf(id -> incarnationIfStored(id, index)) ? index : best;
   }
 
-  private boolean isQuorumOf(Function<String, @Nullable Standing> agreeing) {
+  private boolean isQuorumOf(Function<String, @Nullable Incarnation> agreeing) {
     Membership membership = voter.log().membership();
     return Quorum.isMet(membership, agreeing) || rollCall.isMet(membership, agreeing);
   }
 
-  private @Nullable Standing standingIf(String id, boolean self, Predicate<Replicator> test) {
+  private @Nullable Incarnation incarnationIf(String id, boolean self, Predicate<Replicator> test) {
     if (id.equals(voter.id())) {
-      return self ? voter.record().standing() : null;
+      return self ? voter.record().incarnation() : null;
     }
     Replicator link = links.get(id);
-    return link != null && test.test(link) ? link.standing() : null;
+    return link != null && test.test(link) ? link.incarnation() : null;
   }
 }

@@ -52,6 +52,11 @@ public final class Members {
     return membership.getMembersList().stream().filter(Members::isVoter).toList();
   }
 
+  /** The voters, as a configuration lists them. */
+  public static List<Peer> voterPeers(Membership membership) {
+    return voters(membership).stream().map(Members::peer).toList();
+  }
+
   /** Replaces the member with the same id, or adds it. */
   static Membership with(Membership membership, Member member) {
     for (int i = 0; i < membership.getMembersCount(); i++) {

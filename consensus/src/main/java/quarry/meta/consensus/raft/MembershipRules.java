@@ -1,9 +1,9 @@
 package quarry.meta.consensus.raft;
 
 import java.util.List;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 
 /**
  * The steps by which a membership may change, on which {@link Quorum} and {@link RollCall} rely.
@@ -18,17 +18,17 @@ final class MembershipRules {
    * count has been superseded, perhaps on another machine. Naming it again would make it count at
    * once, so it must first see the log and draw a new id.
    */
-  static Membership name(Membership membership, Member member, Standing standing) {
-    return isSuperseded(member, standing) || member.getStartId().equals(standing.getStartId())
+  static Membership name(Membership membership, Member member, Incarnation incarnation) {
+    return isSuperseded(member, incarnation) || member.getStartId().equals(incarnation.getStartId())
         ? membership
-        : Members.with(membership, member.toBuilder().setStartId(standing.getStartId()).build());
+        : Members.with(membership, member.toBuilder().setStartId(incarnation.getStartId()).build());
   }
 
   /** A member without a start id has yet to be named, which supersedes nobody. */
-  static boolean isSuperseded(Member member, Standing standing) {
-    return standing.getVerified()
+  static boolean isSuperseded(Member member, Incarnation incarnation) {
+    return incarnation.getVerified()
         && !member.getStartId().isEmpty()
-        && !Quorum.isVerified(member, standing);
+        && !Quorum.isVerified(member, incarnation);
   }
 
   /**
@@ -64,7 +64,7 @@ final class MembershipRules {
    *
    * @param witnesses the voters that have stored this membership and the leader's barrier
    */
-  static Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+  static Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
     int count = witnesses.size();
     int fewest = membership.getFewestWitnesses();
     if (outgrowsWitnesses(membership)) {
@@ -87,8 +87,8 @@ final class MembershipRules {
   }
 
   /** Whether a voter's configuration records every promotion so far. */
-  static boolean hasRecorded(Membership membership, Standing standing) {
-    return standing.getConfiguredVotersAdded() >= membership.getVotersAdded();
+  static boolean hasRecorded(Membership membership, Incarnation incarnation) {
+    return incarnation.getConfiguredVotersAdded() >= membership.getVotersAdded();
   }
 
   /** The largest minority of one more voter than there are now. */

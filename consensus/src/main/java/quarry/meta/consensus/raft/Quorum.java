@@ -2,9 +2,9 @@ package quarry.meta.consensus.raft;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 
 /**
  * The usual quorum, and the only one for a read check: a majority of the voters, all verified.
@@ -20,26 +20,26 @@ public final class Quorum {
    * Whether the members that agree include a verified majority of the voters.
    *
    * @param membership the newest in the candidate's or leader's log
-   * @param agreeing gives the standing of a member that agrees, and null for any other id
+   * @param agreeing gives the incarnation of a member that agrees, and null for any other id
    */
   public static boolean isMet(
-      Membership membership, Function<String, @Nullable Standing> agreeing) {
+      Membership membership, Function<String, @Nullable Incarnation> agreeing) {
     int voters = 0;
     int verified = 0;
     for (Member member : membership.getMembersList()) {
       if (Members.isVoter(member)) {
         voters++;
-        Standing standing = agreeing.apply(member.getId());
-        verified += standing != null && isVerified(member, standing) ? 1 : 0;
+        Incarnation incarnation = agreeing.apply(member.getId());
+        verified += incarnation != null && isVerified(member, incarnation) ? 1 : 0;
       }
     }
     return 2 * verified > voters;
   }
 
   /** A member is verified only under the start id that the membership names for it. */
-  static boolean isVerified(Member member, Standing standing) {
-    return standing.getVerified()
-        && (member.getStartId().equals(standing.getStartId())
-            || standing.getVouchedStartIdsList().contains(member.getStartId()));
+  static boolean isVerified(Member member, Incarnation incarnation) {
+    return incarnation.getVerified()
+        && (member.getStartId().equals(incarnation.getStartId())
+            || incarnation.getVouchedStartIdsList().contains(member.getStartId()));
   }
 }

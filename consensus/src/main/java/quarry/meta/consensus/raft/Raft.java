@@ -13,10 +13,10 @@ import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.Vote;
 import quarry.meta.consensus.wire.VoteRequest;
 
@@ -119,8 +119,8 @@ public final class Raft {
     return role instanceof Leader leader && leader.hasCommittedInTerm();
   }
 
-  public Standing standing() {
-    return record.standing();
+  public Incarnation incarnation() {
+    return record.incarnation();
   }
 
   /** The newest membership in the log, committed or not. */
@@ -196,7 +196,7 @@ public final class Raft {
         leader(),
         log.commitIndex(),
         log.lastIndex(),
-        standing().getVerified(),
+        incarnation().getVerified(),
         log.membership(),
         log.isMembershipCommitted(),
         role instanceof Leader leader ? leader.followers().status() : List.of(),

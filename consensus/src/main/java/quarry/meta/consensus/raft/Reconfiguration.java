@@ -9,9 +9,9 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.History;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.protocol.FormatLevel;
 
 /**
@@ -48,9 +48,9 @@ final class Reconfiguration {
       named = named.toBuilder().setFormatLevel(level).setHistory(history()).build();
     }
     for (Member member : membership().getMembersList()) {
-      Standing standing = followers.standingOf(member.getId());
-      if (standing != null && (RollCall.isOnRoll(member) || mayLengthenRoll())) {
-        named = MembershipRules.name(named, member, standing);
+      Incarnation incarnation = followers.incarnationOf(member.getId());
+      if (incarnation != null && (RollCall.isOnRoll(member) || mayLengthenRoll())) {
+        named = MembershipRules.name(named, member, incarnation);
       }
     }
     append(named);
@@ -152,11 +152,11 @@ final class Reconfiguration {
   /** Waits for every voter that is up to be a witness, since each one more is safer. */
   private void promote(Member member) {
     long index = Math.max(barrierIndex, membership().getIndex());
-    List<Standing> witnesses = new ArrayList<>();
+    List<Incarnation> witnesses = new ArrayList<>();
     for (Member each : Members.voters(membership())) {
-      Standing standing = followers.standingIfStored(each.getId(), index);
-      if (standing != null && !isAboutToRecord(standing)) {
-        witnesses.add(standing);
+      Incarnation incarnation = followers.incarnationIfStored(each.getId(), index);
+      if (incarnation != null && !isAboutToRecord(incarnation)) {
+        witnesses.add(incarnation);
       } else if (!followers.isDown(each.getId())) {
         return;
       }
@@ -166,10 +166,10 @@ final class Reconfiguration {
     }
   }
 
-  private boolean isAboutToRecord(Standing standing) {
+  private boolean isAboutToRecord(Incarnation incarnation) {
     return MembershipRules.outgrowsWitnesses(membership())
-        && !MembershipRules.hasRecorded(membership(), standing)
-        && !standing.getConfigurationReadOnly();
+        && !MembershipRules.hasRecorded(membership(), incarnation)
+        && !incarnation.getConfigurationReadOnly();
   }
 
   /** Why no member could be promoted until an operator has acted, if that is so. */
@@ -182,10 +182,10 @@ final class Reconfiguration {
     List<String> stuck = new ArrayList<>();
     List<Member> voters = Members.voters(membership());
     for (Member each : voters) {
-      Standing standing = followers.standingOf(each.getId());
-      if (standing != null
-          && standing.getConfigurationReadOnly()
-          && !MembershipRules.hasRecorded(membership(), standing)) {
+      Incarnation incarnation = followers.incarnationOf(each.getId());
+      if (incarnation != null
+          && incarnation.getConfigurationReadOnly()
+          && !MembershipRules.hasRecorded(membership(), incarnation)) {
         stuck.add(each.getId());
       }
     }

@@ -10,8 +10,8 @@ import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Heartbeat;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.Standing;
 
 /**
  * The leader's link to one member. It probes with empty appends until the logs are known to meet,
@@ -28,7 +28,7 @@ final class Replicator {
   private final Deque<InFlight> window = new ArrayDeque<>();
   private long windowBytes;
 
-  private @Nullable Standing standing;
+  private @Nullable Incarnation incarnation;
   private long heardAt;
   private long serial;
 
@@ -61,8 +61,8 @@ final class Replicator {
   }
 
   /** Null until the member has answered in this term. */
-  @Nullable Standing standing() {
-    return standing;
+  @Nullable Incarnation incarnation() {
+    return incarnation;
   }
 
   long durableIndex() {
@@ -70,7 +70,7 @@ final class Replicator {
   }
 
   boolean answeredWithin(long nanos) {
-    return standing != null && silenceNanos() < nanos;
+    return incarnation != null && silenceNanos() < nanos;
   }
 
   /** Since its last answer, or since this link was made. */
@@ -83,7 +83,7 @@ final class Replicator {
     return streaming && sentIndex == voter.log().lastIndex();
   }
 
-  void onAck(Standing sender, Ack ack) {
+  void onAck(Incarnation sender, Ack ack) {
     if (!recognise(sender, ack.getSerial())) {
       return;
     }
@@ -135,21 +135,21 @@ final class Replicator {
    * Accepts a different run only in answer to a message sent after the present one was first heard.
    * That proves it the later run, so a delayed reply cannot bring back an earlier one.
    */
-  private boolean recognise(Standing sender, long answeredSerial) {
-    if (standing != null && RollCall.isSameRun(standing, sender)) {
+  private boolean recognise(Incarnation sender, long answeredSerial) {
+    if (incarnation != null && RollCall.isSameRun(incarnation, sender)) {
       if (sender.getVerified()) {
-        standing = sender;
+        incarnation = sender;
       }
       return true;
     }
     if (answeredSerial <= runSerial) {
       return false;
     }
-    if (standing != null) {
+    if (incarnation != null) {
       durableIndex = 0;
       rewind(voter.log().lastIndex());
     }
-    standing = sender;
+    incarnation = sender;
     runSerial = serial;
     return true;
   }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 
 /**
  * The quorum for when too few voters are verified, as after a site-wide power cut: every member,
@@ -22,21 +22,21 @@ final class RollCall {
   /** Of an election without a unanimous pre-vote. It is never met. */
   static final RollCall NONE = new RollCall(Map.of());
 
-  private final Map<String, Standing> present;
+  private final Map<String, Incarnation> present;
 
-  private RollCall(Map<String, Standing> present) {
+  private RollCall(Map<String, Incarnation> present) {
     this.present = present;
   }
 
   /** Notes who granted a pre-vote. Call it before any request for a real vote is sent. */
-  static RollCall take(Membership membership, Function<String, @Nullable Standing> granting) {
-    Map<String, Standing> present = new HashMap<>();
+  static RollCall take(Membership membership, Function<String, @Nullable Incarnation> granting) {
+    Map<String, Incarnation> present = new HashMap<>();
     for (Member member : roll(membership)) {
-      Standing standing = granting.apply(member.getId());
-      if (standing == null) {
+      Incarnation incarnation = granting.apply(member.getId());
+      if (incarnation == null) {
         return NONE;
       }
-      present.put(member.getId(), standing);
+      present.put(member.getId(), incarnation);
     }
     return new RollCall(present);
   }
@@ -54,13 +54,13 @@ final class RollCall {
   }
 
   /** Takes the same arguments as {@link Quorum#isMet}. */
-  boolean isMet(Membership membership, Function<String, @Nullable Standing> agreeing) {
+  boolean isMet(Membership membership, Function<String, @Nullable Incarnation> agreeing) {
     if (present.isEmpty()) {
       return false;
     }
     for (Member member : roll(membership)) {
-      Standing then = present.get(member.getId());
-      Standing now = agreeing.apply(member.getId());
+      Incarnation then = present.get(member.getId());
+      Incarnation now = agreeing.apply(member.getId());
       if (then == null || now == null || !isSameRun(then, now) || isOutdated(membership, now)) {
         return false;
       }
@@ -69,18 +69,18 @@ final class RollCall {
   }
 
   /** Release 0.1.0 sends no run id, which leaves the start id to tell its processes apart. */
-  static boolean isSameRun(Standing one, Standing other) {
+  static boolean isSameRun(Incarnation one, Incarnation other) {
     return one.getRunId() == other.getRunId() && one.getStartId().equals(other.getStartId());
   }
 
   /** Then the harm is plainly more than a minority. */
   static boolean haveMostLostData(
-      Membership membership, Function<String, @Nullable Standing> answering) {
+      Membership membership, Function<String, @Nullable Incarnation> answering) {
     List<Member> voters = Members.voters(membership);
     long lost =
         voters.stream()
             .map(voter -> answering.apply(voter.getId()))
-            .filter(standing -> standing != null && standing.getLost())
+            .filter(incarnation -> incarnation != null && incarnation.getLost())
             .count();
     return 2 * lost > voters.size();
   }
@@ -89,15 +89,15 @@ final class RollCall {
    * Whether a member's configuration, which outlives its disk, knows of a voter that was added
    * after this membership. Level 1 keeps no count of them, so there only the names can tell.
    */
-  static boolean isOutdated(Membership membership, Standing standing) {
-    if (standing.getConfiguredVotersAdded() > membership.getVotersAdded()) {
+  static boolean isOutdated(Membership membership, Incarnation incarnation) {
+    if (incarnation.getConfiguredVotersAdded() > membership.getVotersAdded()) {
       return true;
     }
     if (!Members.isAtFirstLevel(membership)) {
       return false;
     }
     List<String> known = roll(membership).stream().map(Member::getId).toList();
-    return standing.getConfiguredVotersList().stream()
+    return incarnation.getConfiguredVotersList().stream()
         .anyMatch(id -> !known.contains(id) && !id.equals(membership.getLastRemoved()));
   }
 }

@@ -32,7 +32,7 @@ record Voter(
   }
 
   void send(Peer to, RaftMessage.Builder message) {
-    message.setTerm(record.term()).setSender(record.standing());
+    message.setTerm(record.term()).setSender(record.incarnation());
     Transport.Lane lane = message.hasAppend() ? Transport.Lane.STREAM : Transport.Lane.CONTROL;
     transport.send(to, lane, PeerMessage.newBuilder().setRaft(message).build());
   }

@@ -9,14 +9,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.VoterState;
 
 /**
- * A voter's term, vote, start id and standing. Changes show at once and are saved in order; a
- * message that relies on the term or the vote must wait until {@link #isSaved}.
+ * A voter's term, vote and incarnation. Changes show at once and are saved in order; a message that
+ * relies on the term or the vote must wait until {@link #isSaved}.
  */
 final class VoterRecord {
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecord.class);
@@ -33,7 +33,7 @@ final class VoterRecord {
   private int configuredVotersAdded;
   private boolean configurationReadOnly;
   private VoterState state;
-  private Standing standing = Standing.getDefaultInstance();
+  private Incarnation incarnation = Incarnation.getDefaultInstance();
   private int unsavedPromises;
 
   /** Takes the newest membership of the log that was found on the disk. */
@@ -51,7 +51,7 @@ final class VoterRecord {
     boolean vouched =
         options.trustDisk() && !lost && configuredVotersAdded <= found.getVotersAdded();
     if (keepsStartId(disk, state)) {
-      publishStanding();
+      publishIncarnation();
     } else {
       if (options.trustDisk() && !vouched) {
         LOG.warn("Ignoring --trust-disk: this disk is known to be empty, damaged or out of date");
@@ -72,7 +72,7 @@ final class VoterRecord {
   void onConfigured(int votersAdded, boolean written) {
     configuredVotersAdded = written ? votersAdded : configuredVotersAdded;
     configurationReadOnly = !written;
-    standing = withConfiguration(standing.toBuilder());
+    incarnation = withConfiguration(incarnation.toBuilder());
   }
 
   long term() {
@@ -83,8 +83,8 @@ final class VoterRecord {
     return state.getStartId();
   }
 
-  Standing standing() {
-    return standing;
+  Incarnation incarnation() {
+    return incarnation;
   }
 
   boolean isSaved() {
@@ -111,13 +111,13 @@ final class VoterRecord {
   }
 
   /**
-   * Brings the standing in line with the log.
+   * Brings the incarnation in line with the log.
    *
    * @param newest this voter in the newest membership of its log
    * @param settled this voter in the newest membership that is committed and on its disk
    */
   void review(@Nullable Member newest, @Nullable Member settled) {
-    if (newest != null && MembershipRules.isSuperseded(newest, standing)) {
+    if (newest != null && MembershipRules.isSuperseded(newest, incarnation)) {
       LOG.warn("The log names another start of this voter; starting again unverified");
       startAgain(false, state.getLost());
     } else if ((!state.getVerified() || state.getFormerStartIdsCount() > 0)
@@ -131,11 +131,14 @@ final class VoterRecord {
     return member != null && member.getStartId().equals(state.getStartId());
   }
 
-  /** The standing rises only once saved, so that a process crash cannot take it back. */
+  /**
+   * It is reported as verified only once that is saved, so that a process crash cannot take it
+   * back.
+   */
   private void verify() {
     LOG.info("Verified: this voter now counts toward a majority");
     state = state.toBuilder().setVerified(true).setLost(false).clearFormerStartIds().build();
-    store.save(state, this::publishStanding);
+    store.save(state, this::publishIncarnation);
   }
 
   private void startAgain(boolean verified, boolean lost) {
@@ -154,7 +157,7 @@ final class VoterRecord {
             .setLost(lost)
             .clearFormerStartIds()
             .addAllFormerStartIds(former));
-    publishStanding();
+    publishIncarnation();
   }
 
   private void promise(VoterState.Builder next) {
@@ -163,10 +166,10 @@ final class VoterRecord {
     store.save(state, () -> unsavedPromises--);
   }
 
-  private void publishStanding() {
-    standing =
+  private void publishIncarnation() {
+    incarnation =
         withConfiguration(
-            Standing.newBuilder()
+            Incarnation.newBuilder()
                 .setRunId(runId)
                 .setStartId(state.getStartId())
                 .setVerified(state.getVerified())
@@ -176,7 +179,7 @@ final class VoterRecord {
                 .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));
   }
 
-  private Standing withConfiguration(Standing.Builder builder) {
+  private Incarnation withConfiguration(Incarnation.Builder builder) {
     return builder
         .setConfiguredVotersAdded(configuredVotersAdded)
         .setConfigurationReadOnly(configurationReadOnly)

@@ -7,10 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.LeaderReport;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.ProbeReply;
-import quarry.meta.consensus.wire.Standing;
 
 class QuorumGathererTest {
   private static final Position COMMIT = Position.newBuilder().setIndex(7).build();
@@ -88,8 +88,8 @@ class QuorumGathererTest {
   private static ProbeReply follower(String startId, long term) {
     return ProbeReply.newBuilder()
         .setTerm(term)
-        .setStanding(
-            Standing.newBuilder().setVerified(true).setStartId(ByteString.copyFromUtf8(startId)))
+        .setIncarnation(
+            Incarnation.newBuilder().setVerified(true).setStartId(ByteString.copyFromUtf8(startId)))
         .build();
   }
 

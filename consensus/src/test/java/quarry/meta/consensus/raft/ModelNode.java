@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.wire.Standing;
+import quarry.meta.consensus.wire.Incarnation;
 
 /** A node in the model. Sets of nodes or of start ids are bit masks. */
 final class ModelNode {
@@ -23,7 +23,7 @@ final class ModelNode {
    * @param configured the voters in its configuration; only for {@link ModelRules#RELEASED}
    */
   record Start(int id, boolean verified, boolean lost, int vouched, int recorded, int configured) {
-    private static final Map<Long, Standing> STANDINGS = new ConcurrentHashMap<>();
+    private static final Map<Long, Incarnation> INCARNATIONS = new ConcurrentHashMap<>();
 
     Start verify() {
       return new Start(id, true, false, 0, recorded, 0);
@@ -38,14 +38,14 @@ final class ModelNode {
       return vouched << 12 | recorded << 8 | id << 2 | (verified ? 2 : 0) | (lost ? 1 : 0);
     }
 
-    Standing standing(boolean onRoll) {
+    Incarnation incarnation(boolean onRoll) {
       long key = (long) describe() << 16 | configured << 1 | (onRoll ? 1 : 0);
-      return STANDINGS.computeIfAbsent(key, _ -> toStanding(onRoll));
+      return INCARNATIONS.computeIfAbsent(key, _ -> toIncarnation(onRoll));
     }
 
-    private Standing toStanding(boolean onRoll) {
-      Standing.Builder standing =
-          Standing.newBuilder()
+    private Incarnation toIncarnation(boolean onRoll) {
+      Incarnation.Builder incarnation =
+          Incarnation.newBuilder()
               .setStartId(startId(id))
               .setRunId(onRoll ? ModelRules.ON_ROLL : ModelRules.ON_ROLL + 1)
               .setVerified(verified)
@@ -53,13 +53,13 @@ final class ModelNode {
               .setConfiguredVotersAdded(recorded);
       for (int bit = 0; bit < Short.SIZE; bit++) {
         if (verified && ModelState.has(vouched, bit)) {
-          standing.addVouchedStartIds(startId(bit));
+          incarnation.addVouchedStartIds(startId(bit));
         }
         if (ModelState.has(configured, bit)) {
-          standing.addConfiguredVoters(ModelState.id(bit));
+          incarnation.addConfiguredVoters(ModelState.id(bit));
         }
       }
-      return standing.build();
+      return incarnation.build();
     }
   }
 

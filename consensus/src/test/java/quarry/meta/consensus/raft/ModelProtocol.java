@@ -2,7 +2,6 @@ package quarry.meta.consensus.raft;
 
 import static quarry.meta.consensus.raft.ModelState.id;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -10,11 +9,11 @@ import quarry.meta.consensus.raft.ModelNode.Answer;
 import quarry.meta.consensus.raft.ModelNode.Role;
 import quarry.meta.consensus.raft.ModelNode.Start;
 import quarry.meta.consensus.raft.ModelState.Event;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 
-/** What nodes can do in the model: campaign, vote, replicate, commit, reconfigure and confirm. */
+/** What leaders and followers can do in the model: replicate, commit, reconfigure and confirm. */
 final class ModelProtocol {
   private final ModelBounds bounds;
   private final ModelRules rules;
@@ -31,102 +30,11 @@ final class ModelProtocol {
 
   void explore(ModelState state, int n) {
     ModelNode node = state.nodes[n];
-    if (state.may(Event.CAMPAIGN)
-        && !bounds.isCalm(state)
-        && rules.mayCampaign(node.log.membership, id(n))) {
-      for (int term = node.term + 1; term <= bounds.terms(); term++) {
-        campaign(state, n, term);
-      }
-    }
-    if (node.role == Role.CANDIDATE) {
-      collectVotes(state, n);
-    } else if (node.role == Role.LEADER) {
+    if (node.role == Role.LEADER) {
       lead(state, n);
     }
     verify(state, n);
     replyToCheck(state, n);
-  }
-
-  private void campaign(ModelState state, int c, int term) {
-    int willing = 0;
-    for (int n = 0; n < state.nodes.length && !bounds.late(); n++) {
-      willing |= mayVote(state, n, c, term) ? 1 << n : 0;
-    }
-    int voters = willing;
-    do {
-      ModelState after =
-          state.then(bounds.late() ? "%d campaigns in term %d" : "%d wins term %d", c, term, 0);
-      if (bounds.limitsCampaigns()) {
-        after.spend(Event.CAMPAIGN);
-      }
-      ModelNode candidate = after.nodes[c];
-      candidate.follow(term);
-      candidate.voted = true;
-      candidate.role = Role.CANDIDATE;
-      for (int n = 0; n < state.nodes.length; n++) {
-        // A pre-vote binds nobody, so the model lets every process grant it.
-        candidate.roll |= n == c || candidate.log.member(n) != null ? 1 << n : 0;
-      }
-      for (int n = 0; n < state.nodes.length; n++) {
-        if (ModelState.has(voters, n)) {
-          vote(after, n, c);
-        }
-      }
-      if (bounds.late() || win(after, c)) {
-        next.accept(after);
-      }
-      voters = (voters - 1) & willing;
-    } while (voters != willing);
-  }
-
-  private void collectVotes(ModelState state, int c) {
-    for (int n = 0; n < state.nodes.length; n++) {
-      if (mayVote(state, n, c, state.nodes[c].term)) {
-        ModelState after = state.then("%d votes for %d", n, c, 0);
-        vote(after, n, c);
-        next.accept(after);
-      }
-    }
-    ModelState after = state.then("%d counts its votes, and leads", c);
-    if (win(after, c)) {
-      next.accept(after);
-    }
-  }
-
-  private static boolean mayVote(ModelState state, int n, int c, int term) {
-    ModelNode node = state.nodes[n];
-    ModelLog log = state.nodes[c].log;
-    return n != c
-        && log.member(n) != null
-        && node.log.isNoNewerThan(log)
-        && (node.term < term || (node.term == term && !node.voted));
-  }
-
-  private static void vote(ModelState state, int n, int c) {
-    state.nodes[n].follow(state.nodes[c].term);
-    state.nodes[n].voted = true;
-    state.nodes[c].answers[n] = answer(state, c, n, 0);
-  }
-
-  private boolean win(ModelState state, int c) {
-    ModelNode node = state.nodes[c];
-    ModelRules.Answers votes = answers(state, c, 0);
-    if (!rules.elects(node.log.membership, votes)) {
-      if (!rules.isMajority(node.log.membership, votes)) {
-        return false;
-      }
-      node.roll = 0;
-    }
-    if (ModelState.has(state.ledTerms, node.term) && bounds.checksInvariants()) {
-      state.broken = "a term is led twice";
-    }
-    state.ledTerms |= 1 << node.term;
-    node.role = Role.LEADER;
-    Arrays.fill(node.answers, null);
-    node.log = node.log.append(node.term, c, node.log.membership);
-    name(state, c, c, node.start);
-    commitAtOnce(state, c);
-    return true;
   }
 
   private void lead(ModelState state, int l) {
@@ -179,7 +87,7 @@ final class ModelProtocol {
       leader.answers[f] = answer(after, l, f, upTo < leader.log.barrierIndex ? 0 : upTo);
     }
     Member self = follower.log.member(f);
-    if (self != null && MembershipRules.isSuperseded(self, start.standing(false))) {
+    if (self != null && MembershipRules.isSuperseded(self, start.incarnation(false))) {
       faults.startAgain(after, f);
     }
     if (answered) {
@@ -208,8 +116,8 @@ final class ModelProtocol {
       }
       return;
     }
-    Standing standing = answers(state, l, 0).apply(id(n));
-    if (member.getJoining() && standing != null && Quorum.isVerified(member, standing)) {
+    Incarnation incarnation = answers(state, l, 0).apply(id(n));
+    if (member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation)) {
       Membership promoted = rules.promote(membership, member, witnesses(state, l));
       if (!Objects.requireNonNull(Members.find(promoted, id(n))).getJoining()) {
         change(state.then("%d promotes %d", l, n, 0), l, promoted);
@@ -221,7 +129,7 @@ final class ModelProtocol {
     }
   }
 
-  private static List<Standing> witnesses(ModelState state, int l) {
+  private static List<Incarnation> witnesses(ModelState state, int l) {
     ModelLog log = state.nodes[l].log;
     ModelRules.Answers stored = answers(state, l, Math.max(log.membershipIndex, log.barrierIndex));
     return Members.voters(log.membership).stream()
@@ -248,7 +156,7 @@ final class ModelProtocol {
     next.accept(state);
   }
 
-  private void commitAtOnce(ModelState state, int l) {
+  void commitAtOnce(ModelState state, int l) {
     if (!bounds.late()) {
       commit(state, l);
     }
@@ -316,7 +224,7 @@ final class ModelProtocol {
     ModelRules.Answers replies =
         id -> {
           Start reply = after.nodes[ModelState.node(id)].reply;
-          return reply == null ? null : reply.standing(false);
+          return reply == null ? null : reply.incarnation(false);
         };
     if (rules.confirms(report.log().membership, replies)) {
       after.broken = "a check misses a commit";
@@ -324,29 +232,29 @@ final class ModelProtocol {
     next.accept(after);
   }
 
-  private void name(ModelState state, int l, int n, Start start) {
+  void name(ModelState state, int l, int n, Start start) {
     ModelNode leader = state.nodes[l];
     Membership membership = leader.log.membership;
     Member member = leader.log.member(n);
     Membership named =
-        member == null ? membership : rules.name(membership, member, start.standing(false));
+        member == null ? membership : rules.name(membership, member, start.incarnation(false));
     if (!named.equals(membership)) {
       leader.log = leader.log.append(leader.term, l, named);
     }
   }
 
-  private static Answer answer(ModelState state, int asker, int n, int stored) {
+  static Answer answer(ModelState state, int asker, int n, int stored) {
     return new Answer(state.nodes[n].start, ModelState.has(state.nodes[asker].roll, n), stored);
   }
 
-  /** The standings of the asker, and of those that have stored at least so many entries. */
-  private static ModelRules.Answers answers(ModelState state, int asker, int atLeast) {
+  /** The incarnations of the asker, and of those that have stored at least so many entries. */
+  static ModelRules.Answers answers(ModelState state, int asker, int atLeast) {
     return id -> {
       int n = ModelState.node(id);
       Answer answer = n == asker ? answer(state, asker, n, atLeast) : state.nodes[asker].answers[n];
       return answer == null || answer.stored() < atLeast
           ? null
-          : answer.start().standing(answer.onRoll());
+          : answer.start().incarnation(answer.onRoll());
     };
   }
 }

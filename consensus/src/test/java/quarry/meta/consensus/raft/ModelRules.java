@@ -6,9 +6,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.consensus.wire.VoterState;
 
 /** Every decision in the model. {@link #PRODUCT} asks the product, and the rest weaken it. */
@@ -21,9 +21,9 @@ enum ModelRules {
     boolean elects(Membership membership, Answers votes) {
       List<Member> voters = Members.voters(membership);
       for (Member voter : voters) {
-        Standing standing = votes.apply(voter.getId());
-        if (standing == null
-            || standing.getConfiguredVotersList().stream()
+        Incarnation incarnation = votes.apply(voter.getId());
+        if (incarnation == null
+            || incarnation.getConfiguredVotersList().stream()
                 .anyMatch(
                     id -> votes.apply(id) == null && !id.equals(membership.getLastRemoved()))) {
           return false;
@@ -48,13 +48,13 @@ enum ModelRules {
     }
 
     @Override
-    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
       return Members.with(membership, member.toBuilder().setJoining(false).build());
     }
 
     @Override
-    Membership name(Membership membership, Member member, Standing standing) {
-      return NAMES_A_SUPERSEDED_START.name(membership, member, standing);
+    Membership name(Membership membership, Member member, Incarnation incarnation) {
+      return NAMES_A_SUPERSEDED_START.name(membership, member, incarnation);
     }
 
     @Override
@@ -82,7 +82,7 @@ enum ModelRules {
       long count =
           voters.stream()
               .map(voter -> acks.apply(voter.getId()))
-              .filter(standing -> standing != null && standing.getRunId() == ON_ROLL)
+              .filter(incarnation -> incarnation != null && incarnation.getRunId() == ON_ROLL)
               .count();
       return 2 * count > voters.size();
     }
@@ -134,22 +134,22 @@ enum ModelRules {
   },
   OUTGROWS_ITS_WITNESSES {
     @Override
-    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
       return super.promote(
           membership.toBuilder().clearFewestWitnesses().build(), member, witnesses);
     }
   },
   TAKES_EVERY_VOTER_FOR_A_WITNESS {
     @Override
-    Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
       int voters = Members.voters(membership).size();
       return super.promote(membership, member, Collections.nCopies(voters, witnesses.getFirst()));
     }
   },
   NAMES_A_SUPERSEDED_START {
     @Override
-    Membership name(Membership membership, Member member, Standing standing) {
-      return super.name(membership, member, standing.toBuilder().setVerified(false).build());
+    Membership name(Membership membership, Member member, Incarnation incarnation) {
+      return super.name(membership, member, incarnation.toBuilder().setVerified(false).build());
     }
   },
   KEEPS_AN_UNVERIFIED_START {
@@ -162,12 +162,12 @@ enum ModelRules {
   /** The run id of every process that is still the one which granted the pre-vote. */
   static final long ON_ROLL = 1;
 
-  /** The standing of each member that agrees. */
-  interface Answers extends Function<String, @Nullable Standing> {
-    default Answers edit(UnaryOperator<Standing.Builder> change) {
+  /** The incarnation of each member that agrees. */
+  interface Answers extends Function<String, @Nullable Incarnation> {
+    default Answers edit(UnaryOperator<Incarnation.Builder> change) {
       return id -> {
-        Standing standing = apply(id);
-        return standing == null ? null : change.apply(standing.toBuilder()).build();
+        Incarnation incarnation = apply(id);
+        return incarnation == null ? null : change.apply(incarnation.toBuilder()).build();
       };
     }
   }
@@ -190,15 +190,15 @@ enum ModelRules {
     return Quorum.isMet(membership, replies);
   }
 
-  Membership name(Membership membership, Member member, Standing standing) {
-    return MembershipRules.name(membership, member, standing);
+  Membership name(Membership membership, Member member, Incarnation incarnation) {
+    return MembershipRules.name(membership, member, incarnation);
   }
 
   Membership remove(Membership membership, Member member, String leaderId) {
     return MembershipRules.remove(membership, member, leaderId);
   }
 
-  Membership promote(Membership membership, Member member, List<Standing> witnesses) {
+  Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
     return MembershipRules.promote(membership, member, witnesses);
   }
 
@@ -223,10 +223,10 @@ enum ModelRules {
   private boolean meetsRoll(Membership then, Membership now, Answers answers) {
     Answers preVotes =
         id -> {
-          Standing standing = answers.apply(id);
-          return standing != null && standing.getRunId() == ON_ROLL
-              ? standing
-              : Standing.getDefaultInstance();
+          Incarnation incarnation = answers.apply(id);
+          return incarnation != null && incarnation.getRunId() == ON_ROLL
+              ? incarnation
+              : Incarnation.getDefaultInstance();
         };
     return RollCall.take(called(then), preVotes).isMet(called(now), heard(answers));
   }

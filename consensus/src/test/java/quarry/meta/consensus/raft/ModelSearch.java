@@ -51,6 +51,7 @@ final class ModelSearch {
 
   private Result run() {
     ModelProtocol protocol = new ModelProtocol(bounds, rules, faults, this::visit);
+    ModelElections elections = new ModelElections(bounds, rules, protocol, this::visit);
     visit(first());
     while (failure == null && !unexplored.isEmpty()) {
       ModelState state = unexplored.pop();
@@ -62,6 +63,7 @@ final class ModelSearch {
         if (!calm) {
           faults.explore(state, n);
         }
+        elections.explore(state, n);
         protocol.explore(state, n);
       }
     }
@@ -137,7 +139,7 @@ final class ModelSearch {
           id -> {
             int n = ModelState.node(id);
             ModelNode node = state.nodes[n];
-            return up[n] && node.log.isNoNewerThan(log) ? node.start.standing(true) : null;
+            return up[n] && node.log.isNoNewerThan(log) ? node.start.incarnation(true) : null;
           };
       if (up[c]
           && rules.mayCampaign(log.membership, ModelState.id(c))

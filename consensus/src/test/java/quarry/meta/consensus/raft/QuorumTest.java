@@ -8,9 +8,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Standing;
 import quarry.meta.protocol.FormatLevel;
 
 /** Answers are one letter for each of five voters, and then one for a member that is no voter. */
@@ -93,29 +93,29 @@ class QuorumTest {
     return membership.build();
   }
 
-  private static Map<String, Standing> answers(String letters) {
-    Map<String, Standing> answers = new HashMap<>();
+  private static Map<String, Incarnation> answers(String letters) {
+    Map<String, Incarnation> answers = new HashMap<>();
     for (int i = 0; i < letters.length(); i++) {
       if (letters.charAt(i) != '-') {
-        answers.put("v" + i, standing(startId("v" + i), letters.charAt(i)).build());
+        answers.put("v" + i, incarnation(startId("v" + i), letters.charAt(i)).build());
       }
     }
     return answers;
   }
 
-  private static Standing.Builder standing(ByteString namedId, char letter) {
-    Standing.Builder standing = Standing.newBuilder().setStartId(namedId).setRunId(1);
+  private static Incarnation.Builder incarnation(ByteString namedId, char letter) {
+    Incarnation.Builder incarnation = Incarnation.newBuilder().setStartId(namedId).setRunId(1);
     ByteString otherId = startId("other");
     return switch (letter) {
-      case 'V' -> standing.setVerified(true);
-      case 'P' -> standing.setVerified(true).setRunId(2);
-      case 'L' -> standing.setLost(true);
-      case 'S' -> standing.setVerified(true).setStartId(otherId);
-      case 'T' -> standing.setVerified(true).setStartId(otherId).addVouchedStartIds(namedId);
-      case 'A' -> standing.setConfiguredVotersAdded(1);
-      case 'X' -> standing.addConfiguredVoters("stranger");
-      case 'R' -> standing.addConfiguredVoters("removed");
-      default -> standing;
+      case 'V' -> incarnation.setVerified(true);
+      case 'P' -> incarnation.setVerified(true).setRunId(2);
+      case 'L' -> incarnation.setLost(true);
+      case 'S' -> incarnation.setVerified(true).setStartId(otherId);
+      case 'T' -> incarnation.setVerified(true).setStartId(otherId).addVouchedStartIds(namedId);
+      case 'A' -> incarnation.setConfiguredVotersAdded(1);
+      case 'X' -> incarnation.addConfiguredVoters("stranger");
+      case 'R' -> incarnation.addConfiguredVoters("removed");
+      default -> incarnation;
     };
   }
 

@@ -8,8 +8,6 @@ import quarry.meta.consensus.wire.Membership;
 /** What a node's configuration file says of the voters. */
 public record Configuration(List<Peer> voters, int votersAdded) {
   public static Configuration of(Membership membership) {
-    return new Configuration(
-        Members.voters(membership).stream().map(m -> new Peer(m.getId(), m.getAddress())).toList(),
-        membership.getVotersAdded());
+    return new Configuration(Members.voterPeers(membership), membership.getVotersAdded());
   }
 }

@@ -1,0 +1,108 @@
+package quarry.meta.consensus.raft;
+
+import static quarry.meta.consensus.raft.ModelState.id;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import quarry.meta.consensus.raft.ModelNode.Role;
+import quarry.meta.consensus.raft.ModelState.Event;
+
+/** Campaigns and votes in the model. */
+record ModelElections(
+    ModelBounds bounds, ModelRules rules, ModelProtocol protocol, Consumer<ModelState> next) {
+  void explore(ModelState state, int n) {
+    ModelNode node = state.nodes[n];
+    if (state.may(Event.CAMPAIGN)
+        && !bounds.isCalm(state)
+        && rules.mayCampaign(node.log.membership, id(n))) {
+      for (int term = node.term + 1; term <= bounds.terms(); term++) {
+        campaign(state, n, term);
+      }
+    }
+    if (node.role == Role.CANDIDATE) {
+      collectVotes(state, n);
+    }
+  }
+
+  private void campaign(ModelState state, int c, int term) {
+    int willing = 0;
+    for (int n = 0; n < state.nodes.length && !bounds.late(); n++) {
+      willing |= mayVote(state, n, c, term) ? 1 << n : 0;
+    }
+    int voters = willing;
+    do {
+      ModelState after =
+          state.then(bounds.late() ? "%d campaigns in term %d" : "%d wins term %d", c, term, 0);
+      if (bounds.limitsCampaigns()) {
+        after.spend(Event.CAMPAIGN);
+      }
+      ModelNode candidate = after.nodes[c];
+      candidate.follow(term);
+      candidate.voted = true;
+      candidate.role = Role.CANDIDATE;
+      for (int n = 0; n < state.nodes.length; n++) {
+        // A pre-vote binds nobody, so the model lets every process grant it.
+        candidate.roll |= n == c || candidate.log.member(n) != null ? 1 << n : 0;
+      }
+      for (int n = 0; n < state.nodes.length; n++) {
+        if (ModelState.has(voters, n)) {
+          vote(after, n, c);
+        }
+      }
+      if (bounds.late() || win(after, c)) {
+        next.accept(after);
+      }
+      voters = (voters - 1) & willing;
+    } while (voters != willing);
+  }
+
+  private void collectVotes(ModelState state, int c) {
+    for (int n = 0; n < state.nodes.length; n++) {
+      if (mayVote(state, n, c, state.nodes[c].term)) {
+        ModelState after = state.then("%d votes for %d", n, c, 0);
+        vote(after, n, c);
+        next.accept(after);
+      }
+    }
+    ModelState after = state.then("%d counts its votes, and leads", c);
+    if (win(after, c)) {
+      next.accept(after);
+    }
+  }
+
+  private static boolean mayVote(ModelState state, int n, int c, int term) {
+    ModelNode node = state.nodes[n];
+    ModelLog log = state.nodes[c].log;
+    return n != c
+        && log.member(n) != null
+        && node.log.isNoNewerThan(log)
+        && (node.term < term || (node.term == term && !node.voted));
+  }
+
+  private static void vote(ModelState state, int n, int c) {
+    state.nodes[n].follow(state.nodes[c].term);
+    state.nodes[n].voted = true;
+    state.nodes[c].answers[n] = ModelProtocol.answer(state, c, n, 0);
+  }
+
+  private boolean win(ModelState state, int c) {
+    ModelNode node = state.nodes[c];
+    ModelRules.Answers votes = ModelProtocol.answers(state, c, 0);
+    if (!rules.elects(node.log.membership, votes)) {
+      if (!rules.isMajority(node.log.membership, votes)) {
+        return false;
+      }
+      node.roll = 0;
+    }
+    if (ModelState.has(state.ledTerms, node.term) && bounds.checksInvariants()) {
+      state.broken = "a term is led twice";
+    }
+    state.ledTerms |= 1 << node.term;
+    node.role = Role.LEADER;
+    Arrays.fill(node.answers, null);
+    node.log = node.log.append(node.term, c, node.log.membership);
+    protocol.name(state, c, c, node.start);
+    protocol.commitAtOnce(state, c);
+    return true;
+  }
+}
