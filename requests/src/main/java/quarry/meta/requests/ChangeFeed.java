@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +39,19 @@ public final class ChangeFeed {
 
   static final int MAX_WAITING = 1024;
 
+  /** How long past its own wait a reader waits for its turn to have a page built. */
+  private static final long MAX_TURN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final Reply OVERLOADED = Replies.overloaded("too many change readers");
   private static final Reply AHEAD =
       Replies.error(ErrorCode.CURSOR_AHEAD, "the cursor is beyond the end of the cluster's log");
 
   private record Poll(
-      ReadChanges request, List<String> buckets, Consumer<Reply> done, long deadlineNanos) {}
+      ReadChanges request,
+      List<String> buckets,
+      Consumer<Reply> done,
+      Executor loop,
+      long deadlineNanos) {}
 
   private final String clusterId;
   private final Executor core;
@@ -52,15 +60,30 @@ public final class ChangeFeed {
   private final Log log;
   private final ReadGate gate;
   private final List<Poll> waiting = new ArrayList<>();
+  private final int maxPages;
+
+  /** Pages from their start until their connection's loop has them, and so has paid for them. */
+  private final AtomicInteger pages = new AtomicInteger();
+
+  /** Those of them that come from the disk. They leave half of the turns to readers of the tail. */
+  private final AtomicInteger fetches = new AtomicInteger();
 
   /**
    * Makes a feed with no reader.
    *
    * @param core runs an input on the core thread, which then calls {@link #poll}
    * @param decoders turn entries into pages, and may reject a task
+   * @param maxPages how many pages may be under way at once
    */
   public ChangeFeed(
-      String clusterId, Executor core, Executor decoders, Clock clock, Log log, ReadGate gate) {
+      String clusterId,
+      Executor core,
+      Executor decoders,
+      Clock clock,
+      Log log,
+      ReadGate gate,
+      int maxPages) {
+    this.maxPages = maxPages;
     this.clusterId = clusterId;
     this.core = core;
     this.decoders = decoders;
@@ -70,7 +93,7 @@ public final class ChangeFeed {
   }
 
   /** From any thread, once the gate has passed the request with its cursor as the least index. */
-  void read(Request whole, Consumer<Reply> done) {
+  void read(Request whole, Consumer<Reply> done, Executor loop) {
     ReadChanges request = whole.getReadChanges();
     if (Long.compareUnsigned(request.getAfterIndex(), gate.appliedIndex()) > 0) {
       done.accept(AHEAD);
@@ -82,6 +105,7 @@ public final class ChangeFeed {
             request,
             whole.getCallerBucketsList(),
             done,
+            loop,
             clock.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs));
     core.execute(() -> admit(poll));
   }
@@ -125,7 +149,7 @@ public final class ChangeFeed {
   private boolean tryAnswer(Poll poll, long applied, long now) {
     long after = poll.request().getAfterIndex();
     if (after < applied) {
-      answer(poll, applied);
+      return (pages.get() < maxPages && answer(poll, applied)) || refuseIfLate(poll, now);
     } else if (now - poll.deadlineNanos() < 0) {
       return false;
     } else if (!refuseIfLagging(poll)) {
@@ -134,22 +158,48 @@ public final class ChangeFeed {
     return true;
   }
 
-  private void answer(Poll poll, long applied) {
+  /** Returns false if the poll must wait for its turn at the disk. */
+  private boolean answer(Poll poll, long applied) {
     long from = poll.request().getAfterIndex() + 1;
     // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
     long to = Math.min(applied, log.last().getIndex());
     if (from <= log.base().getIndex() || from > to) {
       poll.done().accept(compacted());
-      return;
+      return true;
     }
     int asked = poll.request().getMaxBytes();
     int maxBytes = asked <= 0 ? DEFAULT_PAGE_BYTES : Math.min(asked, MAX_PAGE_BYTES);
     List<Entry> recent = log.recent(from, to, maxBytes);
-    if (recent == null) {
-      log.fetch(from, to, maxBytes, entries -> send(poll, entries, applied));
+    if (recent != null) {
+      send(counted(poll, pages), recent, applied);
+    } else if (2 * fetches.get() < maxPages) {
+      Poll fetching = counted(counted(poll, fetches), pages);
+      log.fetch(from, to, maxBytes, entries -> send(fetching, entries, applied));
     } else {
-      send(poll, recent, applied);
+      return false;
     }
+    return true;
+  }
+
+  /** Counts a poll until its loop has run the task that delivers the reply. */
+  private Poll counted(Poll poll, AtomicInteger count) {
+    count.incrementAndGet();
+    Runnable end =
+        () -> {
+          count.decrementAndGet();
+          // Every input is followed by a poll, which starts the next page.
+          core.execute(() -> {});
+        };
+    Consumer<Reply> done = poll.done.andThen(sent -> poll.loop.execute(end));
+    return new Poll(poll.request, poll.buckets, done, poll.loop, poll.deadlineNanos);
+  }
+
+  private static boolean refuseIfLate(Poll poll, long now) {
+    boolean late = now - poll.deadlineNanos() > MAX_TURN_NANOS;
+    if (late) {
+      poll.done().accept(OVERLOADED);
+    }
+    return late;
   }
 
   private void send(Poll poll, List<Entry> entries, long applied) {

@@ -2,10 +2,14 @@ package quarry.meta.requests;
 
 import java.util.function.Consumer;
 import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.wire.Reply;
 
 /** The way to some workers, by way of each read's {@link FairShare}. Called on the read's loop. */
 public final class FairQueue implements Consumer<Read> {
+  private static final Reply ABANDONED = Replies.unavailable("the caller has gone");
+
   private final ReadGate gate;
   private final Consumer<Read> workers;
 
@@ -27,7 +31,9 @@ public final class FairQueue implements Consumer<Read> {
   /** Many workers build replies at once, so a large one must have its room first. */
   void pass(Read read, boolean wasHeld) {
     BudgetedCall call = read.call();
-    if (call != null && BudgetedCall.needsRoom(read.request())) {
+    if (call != null && call.isAbandoned()) {
+      read.done().accept(ABANDONED);
+    } else if (call != null && BudgetedCall.needsRoom(read.request())) {
       call.reserve(read.request(), () -> start(read, true), read.done());
     } else {
       start(read, wasHeld);

@@ -35,7 +35,7 @@ public final class ReadPath {
     this.gate = gate;
     this.store = store;
     this.changes = changes;
-    this.toChanges = new FairQueue(gate, read -> changes.read(read.request(), read.done()));
+    this.toChanges = new FairQueue(gate, read -> changes.read(read.request(), read.done(), loop));
     this.parked = new ParkedReads(loop, gate, requestCheck, this::serve, counters);
   }
 

@@ -44,6 +44,28 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void onlyAFewPagesComeFromTheDiskAtOnceAndTheyDoNotHoldUpTheTail() {
+    log.cold = true;
+    for (int i = 0; i < 10; i++) {
+      poll(after(2));
+    }
+    log.cold = false;
+    poll(after(4));
+    assertThat(replies).hasSize(7);
+    replies.clear();
+    log.cold = true;
+    for (int i = 0; i < 6; i++) {
+      poll(after(2));
+    }
+    for (int left = 10; left > 0; left--) {
+      assertThat(log.fetches).hasSize(Math.min(left, 4));
+      log.fetches.removeFirst().run();
+      take(OK);
+      changes.poll();
+    }
+  }
+
+  @Test
   void aCursorWithAnotherHashIsRefusedEvenWithoutAHistoryId() {
     poll(after(2).setAfterHash(log.positionAt(2).getHash()));
     take(OK);

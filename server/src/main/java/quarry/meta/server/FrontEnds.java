@@ -69,7 +69,8 @@ final class FrontEnds {
             workers.changes(),
             new SystemClock(),
             host.storage.log(),
-            replica.gate());
+            replica.gate(),
+            new Sizing(config).changePages());
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ClusterLevel level = new ClusterLevel(replica, host.peers);
     Dispatcher.Parts parts =

@@ -28,8 +28,11 @@ final class Sizing {
   /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
   private static final long RUNTIME_BYTES = 192 << 20;
 
-  /** A loop builds replies before they are charged to the budget: up to sixteen pages at once. */
+  /** What a loop builds is charged to the budget only afterwards: up to sixteen pages at once. */
   private static final long HEAP_BYTES_PER_LOOP = 96 << 20;
+
+  /** So is a page of changes, which takes up to 64 MiB to build. */
+  private static final long HEAP_BYTES_PER_CHANGE_PAGE = 256 << 20;
 
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
@@ -134,6 +137,10 @@ final class Sizing {
             ? unix.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
     return BudgetLimits.of(heapBytes, descriptors);
+  }
+
+  int changePages() {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_CHANGE_PAGE, 1, 16);
   }
 
   int requestLoops() {

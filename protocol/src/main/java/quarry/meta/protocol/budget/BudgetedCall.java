@@ -22,6 +22,11 @@ public abstract class BudgetedCall implements Consumer<Reply> {
     return Costs.ofLargestReply(request) > 0;
   }
 
+  /** Whether the connection has closed, so that any work on the reply is wasted. */
+  public final boolean isAbandoned() {
+    return budget.isClosed();
+  }
+
   /**
    * Runs {@code build} once there is room for the request's largest reply, or else gives {@code
    * done} a refusal. Called on the connection's thread, at most once.

@@ -124,6 +124,10 @@ public final class ConnectionBudget {
     reservations.refuseAll();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   long limitReservation(long bytes) {
     return reservations.limit(bytes);
   }

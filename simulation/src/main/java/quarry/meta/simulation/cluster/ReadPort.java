@@ -64,7 +64,8 @@ public final class ReadPort {
     ReadGate gate = replica.gate();
     Loop loop = new ProcessLoop(node.process());
     changes =
-        new ChangeFeed(Cluster.ID, loop, Runnable::run, node.machine().clock(), node.log(), gate);
+        new ChangeFeed(
+            Cluster.ID, loop, Runnable::run, node.machine().clock(), node.log(), gate, 2);
     path =
         new ReadPath(
             loop,
