@@ -31,3 +31,30 @@ the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s.
 
 At 50 million keys, on four busy cores, the backup took 129 s (70 s of CPU) and the restore 64 s, with the JVM flags of a short
 command, which leave out the optimizing compiler. With those of `export` they took 93 s (45 s of CPU) and 53 s.
+
+## Comparing with the log
+
+With one row of 100 removed from a stopped store, `backup` wrote 99 and `restore --check` called the file whole: each counted only what it had
+received. A restore then computed a new digest, which hid the loss for good. The pin now gives the log's count and digest. The command encodes each
+record as the store does and sums the digest itself, so a fault anywhere between the disk and the file is caught. Having the node sum it would have
+been cheaper for the command, and blind to the last part of the way.
+
+At three million keys, on a busy machine, in two runs each: 11.3 and 11.5 s of CPU before, 12.8 and 13.4 s after. `restore --check` took 4.1 s of CPU
+before and 4.4 s after.
+
+## From a stopped node's folder
+
+- **Copy the folder, and start a replica on the copy.** No new reader, but it needs room for two billion keys twice, and a starting node sets damaged
+  parts aside where a rescue should read around them.
+- **Open the store read-only, and lay the log over it.** Chosen. The log's changes go into a scratch RocksDB beside the backup, since half a gigabyte
+  of compressed entries need not fit in a heap. Entries are taken only while the hash chain leads on from the store's position, so damage, voided
+  entries and a half-done catch-up need no rules of their own.
+
+A voter does not store its commit index, so everything after its store is reported as possibly unacknowledged, which overstates it: 187 entries in
+the run below, all of them committed. Leaving them out would lose acknowledged writes.
+
+After `kill -9` at three million keys, the voter's and the listener's folders each took 8 s, and gave identical files with the digest of a
+backup taken while they ran.
+
+Two guesses were wrong. A read-only RocksDB cannot refresh an iterator, which the cursor pool relied on. And the first test on real processes found a
+killed listener's folder empty: nothing syncs a listener's log, and entries waited in memory until 256 KiB had gathered. They are now written within 100 ms.

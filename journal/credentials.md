@@ -3,8 +3,8 @@
 ## Problem
 
 A thousand listeners must be started from identical files, credentials must come and go without
-downtime, and nothing but a voter may vote or append. None of this was measured: it is a choice among
-designs, made on paper.
+downtime, and nothing but a voter may vote or append. These are choices among designs, made on paper;
+only the cost of a check was measured.
 
 ## Decisions
 
@@ -20,6 +20,9 @@ is out of date. With the prefix the check needs no state.
 that was down gets it with its first link. Polling the voters would have cost a connection from
 every listener. X.509 CRLs name certificates, but a revocation here must cover a credential's
 renewals and its tokens too, so the list names key ids.
+
+That list alone was not durable: see [logged-credentials.md](logged-credentials.md). It stays, because a
+node judges its peers before it has the log.
 
 **Renewal keeps the key.** Only one file changes, so no node can see a new key with an old
 certificate. A leaked key is handled by revoking it and adding the name again.

@@ -101,7 +101,7 @@ final class Gatekeeper {
    * Once the log names any secret, one that it does not name may have been replaced before that,
    * and so counts as retired too.
    */
-  private boolean isRetired(String fingerprint) {
+  boolean isRetired(String fingerprint) {
     return !fingerprint.isEmpty() && !logged().secretEnds().isEmpty() && !isInForce(fingerprint);
   }
 

@@ -57,7 +57,7 @@ public final class TlsAccess implements Access {
   private final RevocationList list;
   private volatile Runnable spread = () -> {};
   private volatile @Nullable Gatekeeper attached;
-  private String lastFileProblem = "";
+  private String lastSecretProblem = "";
 
   public TlsAccess(NodeSecurity security, InstantSource clock) {
     this.security = security;
@@ -226,13 +226,17 @@ public final class TlsAccess implements Access {
       if (security.reloadAccessKeys()) {
         LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
       }
-    } catch (IOException | IllegalArgumentException e) {
-      problem = e.toString();
-      if (!problem.equals(lastFileProblem)) {
-        LOG.warn("Keeping the old root secret: {}", problem);
+      String newest = security.accessKeys().fingerprints().getFirst();
+      if (gatekeeper().isRetired(newest)) {
+        problem = "The log does not accept the root secret " + newest + "; its keys are refused";
       }
+    } catch (IOException | IllegalArgumentException e) {
+      problem = "Keeping the old root secret: " + e;
     }
-    lastFileProblem = problem;
+    if (!problem.isEmpty() && !problem.equals(lastSecretProblem)) {
+      LOG.warn(problem);
+    }
+    lastSecretProblem = problem;
   }
 
   private void warnOfExpiry() {
