@@ -1,5 +1,6 @@
 package quarry.meta.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -18,12 +19,16 @@ public final class Responses {
   }
 
   public static FullHttpResponse of(HttpResponseStatus status, CharSequence type, byte[] body) {
-    var response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    return of(status, type, Unpooled.wrappedBuffer(body));
+  }
+
+  /** The response takes over the buffer. */
+  public static FullHttpResponse of(HttpResponseStatus status, CharSequence type, ByteBuf body) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
     response
         .headers()
         .add(HttpHeaderNames.CONTENT_TYPE, type)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     return response;
   }
 }

@@ -6,16 +6,19 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.JsonEOFException;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import quarry.meta.gateway.http.Refusal;
@@ -74,18 +77,26 @@ public final class Json {
     return parts;
   }
 
-  /** Returns a response that is one JSON object on one line. */
+  /**
+   * Returns a response that is one JSON object on one line. It is written straight into the buffer
+   * that the socket will read, so that a page of megabytes takes no heap.
+   */
   public static FullHttpResponse response(HttpResponseStatus status, Content content) {
-    ByteArrayBuilder bytes = new ByteArrayBuilder();
-    try (JsonGenerator out = MAPPER.getFactory().createGenerator(bytes)) {
-      out.writeStartObject();
-      content.write(out);
-      out.writeEndObject();
-      out.writeRaw('\n');
+    ByteBuf bytes = ByteBufAllocator.DEFAULT.ioBuffer();
+    OutputStream stream = new ByteBufOutputStream(bytes);
+    try {
+      try (JsonGenerator out = MAPPER.getFactory().createGenerator(stream)) {
+        out.writeStartObject();
+        content.write(out);
+        out.writeEndObject();
+        out.writeRaw('\n');
+      }
+      return Responses.of(status, HttpHeaderValues.APPLICATION_JSON, bytes.retain());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      bytes.release();
     }
-    return Responses.of(status, HttpHeaderValues.APPLICATION_JSON, bytes.toByteArray());
   }
 
   /**
