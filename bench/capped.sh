@@ -1,17 +1,17 @@
 #!/usr/bin/env bash
-# Measures a listener whose memory, page cache included, is capped at a quarter of its stored state.
+# Measures a listener whose memory, page cache included, is capped at CAP_MIB (default 800).
 # Starts or restarts one voter, one listener and Ledgerview, loads the keys, restarts the listener in
 # a new memory cgroup, and runs 'bench' once for each further argument. Needs jq, curl, and the right
 # to make a cgroup under the current one, or under PARENT_GROUP (with cgroup v2: a delegated folder
-# that holds no process). UP_OPTIONS is passed on to 'up'.
+# that holds no process). UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
 # Usage: bench/capped.sh FOLDER KEYS '--reads 20000 --writes 20000 --seconds 60' ...
 set -euo pipefail
 
 dir=${1:?give a folder for the cluster}
 keys=${2:?give the number of keys}
 shift 2
-quarry=$(dirname "$0")/../quarry-meta
-: "${VOTER_CORES:=0-1}" "${LISTENER_CORES:=2-3}" "${BENCH_CORES:=4-7}"
+quarry=${QUARRY:-$(dirname "$0")/../quarry-meta}
+: "${CAP_MIB:=800}" "${VOTER_CORES:=0-1}" "${LISTENER_CORES:=2-3}" "${BENCH_CORES:=4-7}"
 : "${PARENT_GROUP:=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)}"
 group=$PARENT_GROUP/quarry-meta-$$
 listener=$dir/listener-1
@@ -42,8 +42,8 @@ find "$listener/data" -type f -exec sync {} + -exec dd if={} iflag=nocache count
 state_mib=$(du -sm "$listener/data/state" | cut -f1)
 limit=$group/memory.max
 [[ -e $limit ]] || limit=$group/memory.limit_in_bytes
-echo "$((state_mib / 4))M" >"$limit"
-echo "The listener has $state_mib MiB of state, and $((state_mib / 4)) MiB of memory."
+echo "${CAP_MIB}M" >"$limit"
+echo "The listener has $state_mib MiB of state, and $CAP_MIB MiB of memory."
 
 (
   echo $BASHPID >"$group/cgroup.procs"

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Starts or restarts a cluster with two cores for each listener, runs 'bench' once for each further
-# argument, and stops it. Needs 32 cores. UP_OPTIONS is passed on to 'up'.
+# argument, and stops it. Needs 32 cores. UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
 # Usage: bench/pinned.sh FOLDER '--keys 50000000 --reads 200000 --writes 20000 --seconds 60' ...
 set -euo pipefail
 
 dir=${1:?give a folder for the cluster}
 shift
-quarry=$(dirname "$0")/../quarry-meta
+quarry=${QUARRY:-$(dirname "$0")/../quarry-meta}
 mkdir -p "$dir"
 rm -f "$dir/cluster.json"
 

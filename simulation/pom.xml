@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
-      <artifactId>quarry-meta-namespace</artifactId>
+      <artifactId>quarry-meta-listener-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -118,7 +118,7 @@ class FixtureTest {
   }
 
   private static Namespace open(OrderedStore store) {
-    return new Namespace(store, new NamespaceOptions("c", 1 << 20, 0, System::nanoTime, () -> 1));
+    return new Namespace(store, new NamespaceOptions("c", 1 << 20, System::nanoTime, () -> 1));
   }
 
   private static Namespace replay(FileLog log) {

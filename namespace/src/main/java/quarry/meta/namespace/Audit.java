@@ -66,7 +66,7 @@ public final class Audit implements AutoCloseable {
   }
 
   private Verdict read(View view, int maxRows) {
-    try (Cursor cursor = view.stored().cursor(from, Keys.end(Keys.OBJECT))) {
+    try (Cursor cursor = view.rows().cursor(from, Keys.end(Keys.OBJECT))) {
       for (int count = 0; cursor.next(); count++) {
         if (count == maxRows) {
           from = cursor.copyKey();

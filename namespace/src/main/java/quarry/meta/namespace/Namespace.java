@@ -3,11 +3,10 @@ package quarry.meta.namespace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.read.Pins;
-import quarry.meta.namespace.read.QuickReads;
 import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.AppliedState;
@@ -33,16 +32,12 @@ public final class Namespace implements AutoCloseable {
   private final AppliedState state;
   private final Pins pins;
   private final Reads reads;
-  private final QuickReads quickReads;
 
   /** Takes ownership of the store. */
   public Namespace(OrderedStore store, NamespaceOptions options) {
-    this.state =
-        new AppliedState(store, options.cacheBytes(), options.residentBytes(), options.cellRows());
+    this.state = new AppliedState(store, options.cacheBytes());
     this.pins = new Pins(options.nanoClock(), options.random());
-    Tokens tokens = new Tokens(options.clusterId());
-    this.reads = new Reads(state, pins, tokens);
-    this.quickReads = new QuickReads(state, tokens);
+    this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
   }
 
   /** Returns the basis in a store that no namespace has open; empty if nothing was ever applied. */
@@ -72,33 +67,10 @@ public final class Namespace implements AutoCloseable {
     state.apply(decoded, lastIndex, basis);
   }
 
-  /**
-   * Counts rows where deletes are dense, and copies some more into memory. Returns false if there
-   * was nothing to do. One background thread calls it, again at once after true and after a short
-   * pause otherwise. It affects only speed.
-   */
-  public boolean warmUp() {
-    boolean counted = state.countRows();
-    return state.buildResident() || counted;
-  }
-
-  /** The copying part of {@link #warmUp}, which any number of further threads may share. */
-  public boolean fill() {
-    return state.buildResident();
-  }
-
-  /** Returns whether reads are served from a complete copy in memory. */
-  public boolean isResident() {
-    View view = state.views().peek();
-    return view != null && view.isAllCopied();
-  }
-
-  /**
-   * Returns whether a copy in memory was begun on opening, and still lacks some rows. Later copies
-   * do not count: they follow from writes, so all listeners make them at once.
-   */
-  public boolean isWarmingUp() {
-    return state.isWarmingUp();
+  /** Lets go of what only expired pins and old views hold, as an apply would. Any thread. */
+  public void tidy() {
+    pins.expire();
+    state.refresh();
   }
 
   public long appliedIndex() {
@@ -141,18 +113,12 @@ public final class Namespace implements AutoCloseable {
 
   /** Answers a stat, listing, scan, pin or read-index request. May wait for the disk. */
   public Reply read(Request request) {
-    Reply listed = request.hasListObjects() ? quickReads.readLong(request.getListObjects()) : null;
-    return listed != null ? listed : reads.read(request);
+    return reads.read(request);
   }
 
-  /** As {@link #read} if the answer is in memory, and otherwise null. Never waits for the disk. */
-  public @Nullable Reply readCached(Request request) {
-    return readCached(List.of(request))[0];
-  }
-
-  /** Answers each of a few requests as {@link #readCached(Request)} would, in much less time. */
-  public @Nullable Reply[] readCached(List<Request> requests) {
-    return quickReads.read(requests);
+  /** For a {@link LoopReader}. */
+  public Reads reads() {
+    return reads;
   }
 
   /** Starts an audit at {@link #appliedIndex}. */

@@ -19,8 +19,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 
 /**
- * Readers fill the caches, or the copy in memory, while one thread applies. Every answer must fit
- * the index it names.
+ * Readers fill the row cache while one thread applies. Every answer must fit the index it names.
  */
 class ConcurrentReadsTest {
   private static final int KEYS = 8;
@@ -29,12 +28,6 @@ class ConcurrentReadsTest {
 
   /** The bucket is created at index 1, and write number n lands at index n + 2. */
   private static final int FIRST_WRITE_INDEX = 2;
-
-  /** A replica opens with so many entries applied, so that it has rows to copy. */
-  private static final int STORED = 100;
-
-  /** The copy then takes about a third of the writes to become whole. */
-  private static final int READS_PER_FILL = 600;
 
   @Test
   void everyAnswerIsExactAtItsIndex() throws Exception {
@@ -45,31 +38,12 @@ class ConcurrentReadsTest {
     }
     // The small cache evicts all the time, so that fills keep racing with changes.
     for (long cacheBytes : List.of(1_000L, 1L << 20)) {
-      raceWarm(leader.log, new TestNode(WriteLimits.DEFAULT, cacheBytes));
+      race(leader.log, new TestNode(WriteLimits.DEFAULT, cacheBytes));
     }
-    raceWarm(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
-    raceWhileFilling(leader.log, new TestNode(WriteLimits.DEFAULT, 0, 1 << 22));
-  }
-
-  /** Any copy is whole before the first write. */
-  private static void raceWarm(List<LoggedPayload> log, TestNode replica) throws Exception {
-    replica.namespace.apply(log.subList(0, 1), 1, new byte[0]);
-    while (replica.namespace.warmUp()) {
-      Thread.onSpinWait();
-    }
-    race(log.subList(1, log.size()), replica);
-  }
-
-  private static void raceWhileFilling(List<LoggedPayload> log, TestNode replica) throws Exception {
-    replica.namespace.apply(log.subList(0, STORED), STORED, new byte[0]);
-    replica.namespace.requestFlush();
-    replica.reopen();
-    assertThat(replica.namespace.isWarmingUp()).isTrue();
-    race(log.subList(STORED, log.size()), replica);
-    assertThat(replica.namespace.isWarmingUp()).isFalse();
   }
 
   private static void race(List<LoggedPayload> log, TestNode replica) throws Exception {
+    replica.namespace.apply(log.subList(0, 1), 1, new byte[0]);
     AtomicLong reads = new AtomicLong();
     try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
       List<Future<?>> readers = new ArrayList<>();
@@ -78,7 +52,7 @@ class ConcurrentReadsTest {
         readers.add(threads.submit(() -> readUntilClosed(replica, random, reads)));
       }
       try (Namespace namespace = replica.namespace) {
-        for (LoggedPayload logged : log) {
+        for (LoggedPayload logged : log.subList(1, log.size())) {
           while (reads.get() < logged.index() && readers.stream().noneMatch(Future::isDone)) {
             Thread.onSpinWait();
           }
@@ -108,9 +82,7 @@ class ConcurrentReadsTest {
               Requests.body(list, ObjectPage.parser()).getObjectsList().stream()
                   .map(ObjectRecord::getEtag))
           .isEqualTo(Stream.ofNullable(etagAt(k, list.getIndex())).toList());
-      if (reads.incrementAndGet() % READS_PER_FILL == 0) {
-        replica.namespace.fill();
-      }
+      reads.incrementAndGet();
     }
   }
 

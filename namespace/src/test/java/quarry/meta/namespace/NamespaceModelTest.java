@@ -61,7 +61,7 @@ class NamespaceModelTest {
               999,
               999,
               Duration.ofDays(1));
-      node = new TestNode(limits, 1L << random.nextInt(21), random.nextInt(2) << 22);
+      node = new TestNode(limits, 1L << random.nextInt(21));
       session = node.openSession();
     }
 
@@ -108,7 +108,6 @@ class NamespaceModelTest {
     private void flushOrCrash() {
       if (random.nextInt(10) != 0) {
         node.namespace.requestFlush();
-        IntStream.range(0, random.nextInt(8)).forEach(_ -> node.namespace.fill());
         return;
       }
       node.crashAndLead(random.nextInt(3));

@@ -51,14 +51,8 @@ final class TestNode implements PipelineHost {
   private long epoch;
 
   TestNode(WriteLimits limits, long cacheBytes) {
-    this(limits, cacheBytes, 0);
-  }
-
-  TestNode(WriteLimits limits, long cacheBytes, long residentBytes) {
     this.limits = limits;
-    options =
-        new NamespaceOptions(
-            "cluster", cacheBytes, residentBytes, () -> nanos, new Random(1)::nextLong, 1);
+    options = new NamespaceOptions("cluster", cacheBytes, () -> nanos, new Random(1)::nextLong);
     namespace = new Namespace(store, options);
     pipeline = new WritePipeline(namespace, this, limits);
     pipeline.lead(epoch);
@@ -114,10 +108,8 @@ final class TestNode implements PipelineHost {
     return Requests.body(write(Requests.openSession()), WriteResult.parser()).getSession();
   }
 
-  /** Reads as the server does: from the cache if it can. */
   Reply read(Request request) {
-    Reply cached = namespace.readCached(request);
-    return cached == null ? namespace.read(request) : cached;
+    return namespace.read(request);
   }
 
   ObjectRecord stat(String key) {
@@ -159,7 +151,6 @@ final class TestNode implements PipelineHost {
     int from = (int) namespace.appliedIndex();
     int to = Math.min(log.size(), from + entries);
     namespace.apply(log.subList(from, to), to, ("basis " + to).getBytes(UTF_8));
-    namespace.warmUp();
     pipeline.poll();
   }
 

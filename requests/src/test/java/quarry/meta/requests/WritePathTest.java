@@ -35,7 +35,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final ListLog log = new ListLog();
   private final Namespace namespace =
-      new Namespace(new MemoryStore(), new NamespaceOptions("c", 1 << 20, 0, () -> 0, () -> 1));
+      new Namespace(new MemoryStore(), new NamespaceOptions("c", 1 << 20, () -> 0, () -> 1));
   private final WritePath path =
       new WritePath(() -> namespace, log, this, this, WriteLimits.DEFAULT);
   private int formatLevel = FormatLevel.NEWEST;

@@ -51,8 +51,7 @@ final class FrontEnds {
     this.host = host;
     this.lifetime = lifetime;
     Replica replica = host.replica;
-    StatusReporter reporter =
-        new StatusReporter(config.clusterId(), replica, host.state::isWarmingUp);
+    StatusReporter reporter = new StatusReporter(config.clusterId(), replica);
     RequestCounters counters = new RequestCounters();
     ReadWorkers workers = lifetime.keep(new ReadWorkers());
     discovery = new Discovery(replica, config.self());
@@ -60,8 +59,7 @@ final class FrontEnds {
     metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
     budget = new Budget(new Sizing(config).budget());
     metrics.register(budget);
-    metrics.registerMemory(
-        () -> host.state.namespace().isResident(), () -> host.storage.store().indexShare());
+    metrics.register(host.storage);
     changes =
         new ChangeFeed(
             config.clusterId(),
@@ -78,6 +76,7 @@ final class FrontEnds {
             replica.gate(),
             () -> host.core.execute(replica::requestCheck),
             host.state,
+            host.storage.pool(),
             workers,
             changes,
             host.writes,

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +36,6 @@ public final class Node {
   private final CompletableFuture<Boolean> stopAsked = new CompletableFuture<>();
 
   private final FailureNotice notice = new FailureNotice();
-
-  /** True until the first life can say. */
-  private volatile BooleanSupplier warmingUp = () -> true;
 
   private Node(NodeConfig firstConfig, @Nullable Path configFile) {
     this.firstConfig = firstConfig;
@@ -92,8 +88,7 @@ public final class Node {
 
   private static void run(Node node, boolean trustDisk) throws IOException {
     Sizing sizing = new Sizing(node.firstConfig);
-    ThreadPlacement.start(
-        sizing.isVoter() ? 0 : sizing.requestLoops(), () -> node.warmingUp.getAsBoolean());
+    ThreadPlacement.start(sizing.isVoter() ? 0 : sizing.requestLoops());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -136,7 +131,6 @@ public final class Node {
         return Optional.of(e);
       }
       notice.withdraw();
-      warmingUp = host.state::isWarmingUp;
       Auditor auditor =
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
       new FrontEnds(config, host, auditor, lifetime).start(access);

@@ -23,7 +23,6 @@ import quarry.meta.server.request.Rehearsal;
 import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
-import quarry.meta.server.state.WarmUp;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.ReplicaStorage;
 
@@ -55,9 +54,6 @@ final class ReplicaHost {
     } catch (StoreException e) {
       condemnIfDamaged(e);
       throw e;
-    }
-    if (!sizing.isVoter()) {
-      lifetime.keep(new WarmUp(state, this::fail));
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
     writes =

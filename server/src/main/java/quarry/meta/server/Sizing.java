@@ -60,12 +60,8 @@ final class Sizing {
         isVoter(),
         LogOptions.forRetention(tuning.logRetentionBytes(), tailBytes, isVoter()),
         store(),
-        usesRuns() ? runs() : null,
+        isVoter() ? null : runs(),
         StorageOptions.defaultMarkFolder());
-  }
-
-  private boolean usesRuns() {
-    return !isVoter();
   }
 
   /** Listeners see the same writes, so with equal buffers they would all flush at one moment. */
@@ -107,14 +103,11 @@ final class Sizing {
         ReplicaSettings.DEFAULT_PROBES_PER_SECOND);
   }
 
-  /** A voter keeps its memory for writes in flight, and serves few reads. */
+  /** Only a voter caches rows, for the writes that it may have to decide. */
   NamespaceOptions namespace() {
     return new NamespaceOptions(
         config.clusterId(),
-        isVoter() ? heapBytes / 8 : usesRuns() ? 1 << 20 : heapBytes / 4,
-        isVoter() || usesRuns()
-            ? 0
-            : Math.max(0, tuning.memoryBytes() - RocksStore.MAX_MEMORY_BYTES),
+        isVoter() ? heapBytes / 8 : 0,
         System::nanoTime,
         new SecureRandom()::nextLong);
   }

@@ -46,10 +46,14 @@ class CatchUpTest {
     listener.kill();
     listener.start();
 
-    ReplicaStatus.Transfer after = awaitHalfCopied(story, listener);
+    // Chunks are written in order, so the rest may go from under half to whole in one step.
+    story.await(() -> Tree.statusOf(listener).transfer() != null);
     story.read(listener);
 
-    assertThat(after.sourceId()).isEqualTo(before.sourceId());
+    assertThat(story.cluster.voters())
+        .filteredOn(voter -> Tree.statusOf(voter).counters().snapshotBytesSent() > 0)
+        .extracting(Machine::id)
+        .containsExactly(before.sourceId());
     assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived())
         .isLessThan(before.totalBytes());
   }

@@ -8,21 +8,18 @@ final class Handicaps {
   private static final List<String> ONE_CORE = List.of("-XX:ActiveProcessorCount=1");
 
   /**
-   * Compiled, the fill of a small copy ends before the listener answers anything. Interpreted, it
-   * takes seconds, so that reads and writes meet a copy that is partly there.
+   * Compiled, a small merge ends before anything can happen to it. Interpreted, it takes seconds,
+   * so that reads, pins and faults meet one that is under way.
    */
-  private static final List<String> SLOW_FILL =
+  private static final List<String> SLOW_MERGES =
       List.of(
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=exclude,quarry.meta.namespace.resident.*::*",
-          "-XX:CompileCommand=exclude,quarry.meta.storage.rocks.*::*");
+          "-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,quarry.meta.listenerstore.*::*");
 
   private Handicaps() {}
 
-  /** In a large run the first listener has {@link Memory#AMPLE}, and so a copy to fill. */
   static List<String> jvmFlags(String id, boolean large) {
     return switch (id) {
-      case "listener-1" -> large ? SLOW_FILL : List.of();
+      case "listener-1" -> large ? SLOW_MERGES : List.of();
       case "listener-4", "listener-6" -> ONE_CORE;
       default -> List.of();
     };

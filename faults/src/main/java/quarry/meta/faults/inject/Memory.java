@@ -11,14 +11,11 @@ enum Memory {
   /** A burst of bulk writes exceeds the write buffer, and is ingested as a table file. */
   LEAN(4),
 
-  /** Beyond RocksDB's 96 MiB, room for a listener's copy of all rows. */
-  AMPLE(96 + 128),
-
-  /** The copy takes about 30 MiB, so it overflows, and is built again if it can be. */
-  TIGHT(96 + 30);
+  /** A listener's pool holds every page. With the others, large runs read from the disk. */
+  AMPLE(128);
 
   private static final List<Memory> VOTERS = List.of(LEAN, USUAL);
-  private static final List<Memory> LISTENERS = List.of(AMPLE, LEAN, TIGHT, USUAL);
+  private static final List<Memory> LISTENERS = List.of(AMPLE, LEAN, USUAL);
 
   final long bytes;
 

@@ -60,8 +60,8 @@ final class Ring {
     head = lapStart;
   }
 
-  /** Returns the key's value if its entry's index is in the inclusive range. */
-  byte @Nullable [] get(RowKey key, long minIndex, long maxIndex) {
+  /** Returns the key's value if its entry's index is at most {@code maxIndex}. */
+  byte @Nullable [] get(RowKey key, long maxIndex) {
     int slot = find(key);
     if (slot < 0) {
       return null;
@@ -69,7 +69,7 @@ final class Ring {
     long position = slots[slot] & POSITION_MASK;
     int entry = offset(position);
     long index = (long) LONG.get(ring, entry);
-    if (index < minIndex || index > maxIndex) {
+    if (index > maxIndex) {
       return null;
     }
     int start = entry + HEADER + key.bytes().length;
@@ -139,7 +139,7 @@ final class Ring {
 
   private int find(RowKey key) {
     if (head == 2L * capacity) {
-      // Followers and resident listeners never fill it, and are spared a wait for memory.
+      // Followers and listeners never fill it, and are spared a wait for memory.
       return -1;
     }
     int first = firstSlot(key);

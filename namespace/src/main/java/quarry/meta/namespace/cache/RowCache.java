@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.store.StoreView;
 
 /**
  * Hot rows, and keys known to be absent. Any thread may read and fill it.
@@ -21,15 +22,9 @@ public final class RowCache {
   /** Room for every object, even with long keys and many misses. */
   private static final int WANTED_BYTES_PER_OBJECT = 400;
 
-  /** Room for about 100,000 buckets. */
-  private static final int BUCKET_BYTES = 8 << 20;
-
   private static final int FETCHED_TOGETHER = 64;
 
   private final Shards shards;
-  private final long maxObjects;
-
-  private volatile boolean bucketsOnly;
 
   /** Only a hint: a follower never fills it, and has nothing to prefetch. */
   private boolean filled;
@@ -40,12 +35,22 @@ public final class RowCache {
 
   public RowCache(long maxBytes, long objects) {
     shards = new Shards(maxBytes, BYTES_PER_SLOT, objects * WANTED_BYTES_PER_OBJECT);
-    maxObjects = maxBytes / WANTED_BYTES_PER_OBJECT;
   }
 
-  /** Returns about how large a namespace it can hold whole. */
-  public long maxObjects() {
-    return maxObjects;
+  /** Returns a row of the view at {@code index}, or null if it is absent. May wait for the disk. */
+  public byte @Nullable [] read(StoreView rows, long index, RowKey key) {
+    byte[] cached = get(key, index);
+    if (cached != null) {
+      return valueOf(cached);
+    }
+    return admits(key) ? load(rows, index, key) : rows.get(key.bytes());
+  }
+
+  /** As {@link #read}, for a caller that has just missed the row here, and wants it kept. */
+  public byte @Nullable [] load(StoreView rows, long index, RowKey key) {
+    byte[] value = rows.get(key.bytes());
+    fill(key, value, index);
+    return value;
   }
 
   /**
@@ -55,7 +60,7 @@ public final class RowCache {
   public byte @Nullable [] get(RowKey key, long index) {
     Shards.Shard shard = shards.of(key);
     synchronized (shard) {
-      return shard.ring.get(key, 0, index);
+      return shard.ring.get(key, index);
     }
   }
 
@@ -89,7 +94,7 @@ public final class RowCache {
     Shards.Shard shard = shards.of(key);
     synchronized (shard) {
       // A later change may have been to this key, and have found no entry to correct.
-      if (shard.lastChangeIndex <= index && keeps(key)) {
+      if (shard.lastChangeIndex <= index) {
         shard.ring.put(key, value == null ? ABSENT : value, index);
       }
     }
@@ -103,36 +108,14 @@ public final class RowCache {
     for (int from = 0; from < effects.size(); from += FETCHED_TOGETHER) {
       applyGroup(effects.subList(from, Math.min(effects.size(), from + FETCHED_TOGETHER)), index);
     }
-    shards.growTowards(bucketsOnly ? BUCKET_BYTES : objects * WANTED_BYTES_PER_OBJECT);
-  }
-
-  /**
-   * Stops or resumes keeping objects, which a replica with a copy of all rows does not look for
-   * here. Never overlaps {@link #apply}.
-   *
-   * @param index the newest that has been applied
-   */
-  public void keepBucketsOnly(boolean wanted, long index) {
-    if (wanted != bucketsOnly) {
-      // No object is offered while the shards are emptied, and no older one afterwards.
-      bucketsOnly = true;
-      shards.restart(index);
-      bucketsOnly = wanted;
-    }
-  }
-
-  private boolean keeps(RowKey key) {
-    return !bucketsOnly || key.bytes()[0] != Keys.OBJECT;
+    shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
   private void applyGroup(List<Effect> effects, long index) {
-    if (filled && !bucketsOnly) {
+    if (filled) {
       prefetch(effects.stream().map(Effect::key).toList());
     }
     for (Effect effect : effects) {
-      if (!keeps(effect.key())) {
-        continue;
-      }
       Shards.Shard shard = shards.of(effect.key());
       synchronized (shard) {
         shard.lastChangeIndex = index;

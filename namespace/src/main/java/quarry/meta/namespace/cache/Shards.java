@@ -14,7 +14,7 @@ final class Shards {
   /** Enough that two threads rarely meet, and that few fills coincide with a change. */
   private static final int MAX_SHARDS = 256;
 
-  /** Takes a full page of 1,000 entries. */
+  /** Takes over a hundred of the largest records. */
   private static final int MIN_SHARD_BYTES = 1 << 20;
 
   private static final int MAX_SHARD_BYTES = 1 << 30;
@@ -71,18 +71,6 @@ final class Shards {
     }
     if (grown < shards.length) {
       resize(shards[grown++], shardBytes);
-    }
-  }
-
-  /** Starts again small and empty, as if every key had changed at an index. */
-  void restart(long index) {
-    shardBytes = shardBytesFor(0);
-    grown = shards.length;
-    for (Shard shard : shards) {
-      synchronized (shard) {
-        shard.lastChangeIndex = index;
-        resize(shard, shardBytes);
-      }
     }
   }
 

@@ -1,24 +1,42 @@
 package quarry.meta.namespace.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
-import quarry.meta.namespace.cache.PageCache;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
 
-/** Builds one page of objects and common prefixes, by the rules of S3's ListObjectsV2. */
+/**
+ * Builds one page of objects and common prefixes, by the rules of S3's ListObjectsV2. It can stop
+ * after any entry, and go on later with a new cursor.
+ */
 final class Listing {
-  /** A page's size is unknown until it is done, so it is built here and then copied once. */
-  private static final ThreadLocal<ByteWriter> SCRATCH =
-      ThreadLocal.withInitial(() -> new ByteWriter(0));
+  static final Reply BAD_TOKEN =
+      Replies.error(
+          ErrorCode.INVALID_ARGUMENT,
+          "the continuation token is damaged, or belongs to another cluster, bucket or pin");
+
+  /**
+   * A page's size is unknown until it is done, so it is built in {@code page}, then copied once.
+   */
+  private record Scratch(ByteWriter page, ByteWriter lastKey) {}
+
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(() -> new Scratch(new ByteWriter(0), new ByteWriter(0)));
 
   private final ListObjects request;
   private final Tokens tokens;
@@ -26,61 +44,103 @@ final class Listing {
   private final byte[] delimiter;
   private final int nameOffset;
   private final int maxKeys;
+  private final byte[] to;
 
-  Listing(ListObjects request, Tokens tokens) {
+  /** Where the next entry is looked for. */
+  private byte[] from;
+
+  private int count;
+
+  /** The name of the page's last entry, once it is full. What remains is whether any follows. */
+  private @Nullable ByteString last;
+
+  /** The entries so far, if it has stopped with some. */
+  private @Nullable ByteWriter held;
+
+  private Listing(ListObjects request, Tokens tokens, ByteString startAfter) {
     this.request = request;
     this.tokens = tokens;
     this.prefix = Keys.object(request.getBucketBytes(), request.getPrefix());
     this.delimiter = request.getDelimiter().toByteArray();
     this.nameOffset = Keys.nameOffset(request.getBucketBytes());
+    this.maxKeys = maxKeys(request);
+    this.to = Keys.afterPrefix(prefix, prefix.length);
+    this.from =
+        startAfter.isEmpty()
+            ? prefix
+            : Keys.max(prefix, positionAfter(Keys.object(request.getBucketBytes(), startAfter)));
+  }
+
+  /** Returns null if the answer is {@link #BAD_TOKEN}. */
+  static @Nullable Listing of(ListObjects request, Tokens tokens) {
+    ByteString startAfter = tokens.startAfter(request);
+    return startAfter == null ? null : new Listing(request, tokens, startAfter);
+  }
+
+  static int maxKeys(ListObjects request) {
     long asked =
         request.hasMaxKeys() ? Integer.toUnsignedLong(request.getMaxKeys()) : Long.MAX_VALUE;
-    this.maxKeys = (int) Math.min(asked, Limits.PAGE_KEYS);
-  }
-
-  int maxKeys() {
-    return maxKeys;
-  }
-
-  PageCache.Query query() {
-    return PageCache.Query.of(request.toByteArray(), prefix);
+    return (int) Math.min(asked, Limits.PAGE_KEYS);
   }
 
   /** Returns the encoded {@link ObjectPage}, which is empty if nothing matched. */
-  ByteString page(StoreView rows, ByteString startAfter) {
-    byte[] from = startAfter.isEmpty() ? prefix : Keys.max(prefix, positionAfter(startAfter));
-    byte[] to = Keys.afterPrefix(prefix, prefix.length);
-    ByteWriter out = SCRATCH.get().clear();
-    if (maxKeys > 0 && Keys.isBelow(from, to)) {
-      try (Cursor cursor = rows.cursor(from, to)) {
-        fill(cursor, out);
-      }
-    }
-    return UnsafeByteOperations.unsafeWrap(out.toArray());
+  ByteString page(StoreView rows) {
+    return requireNonNull(advance(rows, () -> false, Integer.MAX_VALUE));
   }
 
-  private void fill(Cursor cursor, ByteWriter out) {
-    boolean full = request.getFullRecords();
-    boolean more = cursor.next();
-    for (int count = 1; more; count++) {
-      byte[] key = cursor.keyBuffer();
-      int groupEnd = groupEnd(key, cursor.keyLength());
-      int nameLength = (groupEnd < 0 ? cursor.keyLength() : groupEnd) - nameOffset;
-      boolean isLast = count == maxKeys || (full && out.size() > Limits.FULL_PAGE_BYTES);
-      ByteString last = isLast ? ByteString.copyFrom(key, nameOffset, nameLength) : null;
-      if (groupEnd < 0) {
-        writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
-        more = cursor.next();
-      } else {
-        out.bytesField(ObjectPage.PREFIXES_FIELD_NUMBER, key, nameOffset, nameLength);
-        more = cursor.seek(Keys.afterPrefix(key, groupEnd));
-      }
-      if (more && last != null) {
-        byte[] token = tokens.encode(request, last);
-        out.bytesField(ObjectPage.CONTINUATION_TOKEN_FIELD_NUMBER, token, 0, token.length);
-        return;
+  /**
+   * As {@link #page}, or returns null if it stopped.
+   *
+   * @param isIncomplete whether a cursor that has ended only lacked a page
+   * @param entries the most to add before it stops
+   */
+  @Nullable ByteString advance(StoreView rows, BooleanSupplier isIncomplete, int entries) {
+    if (maxKeys == 0 || !Keys.isBelow(from, to)) {
+      return held == null ? ByteString.EMPTY : held.finish();
+    }
+    Scratch scratch = SCRATCH.get();
+    ByteWriter out = held == null ? scratch.page.clear() : held;
+    int before = count;
+    boolean more;
+    try (Cursor cursor = rows.cursor(from, to)) {
+      more = cursor.next();
+      while (more && last == null && count - before < entries) {
+        more = addAndMove(cursor, out, scratch.lastKey);
       }
     }
+    if (more && last != null) {
+      byte[] token = tokens.encode(request, last);
+      out.bytesField(ObjectPage.CONTINUATION_TOKEN_FIELD_NUMBER, token, 0, token.length);
+    } else if (more || isIncomplete.getAsBoolean()) {
+      if (count > before) {
+        from = positionAfter(scratch.lastKey.toArray());
+        held = held == null ? new ByteWriter(2 * out.size()).raw(out.toArray()) : held;
+      }
+      return null;
+    }
+    return held == null ? UnsafeByteOperations.unsafeWrap(out.toArray()) : held.finish();
+  }
+
+  int heldBytes() {
+    return held == null ? 0 : held.size();
+  }
+
+  /** Adds the cursor's entry, and returns whether the cursor found another. */
+  private boolean addAndMove(Cursor cursor, ByteWriter out, ByteWriter lastKey) {
+    byte[] key = cursor.keyBuffer();
+    int groupEnd = groupEnd(key, cursor.keyLength());
+    int end = groupEnd < 0 ? cursor.keyLength() : groupEnd;
+    boolean full = request.getFullRecords();
+    lastKey.clear().raw(key, 0, end);
+    if (++count == maxKeys || (full && out.size() > Limits.FULL_PAGE_BYTES)) {
+      last = ByteString.copyFrom(key, nameOffset, end - nameOffset);
+    }
+    if (groupEnd < 0) {
+      writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
+      return cursor.next();
+    }
+    out.bytesField(ObjectPage.PREFIXES_FIELD_NUMBER, key, nameOffset, end - nameOffset);
+    return cursor.seek(Keys.afterPrefix(key, groupEnd));
   }
 
   /** Writes the cursor's row as an {@link ObjectRecord} field. */
@@ -92,9 +152,8 @@ final class Listing {
     out.endMessage(start);
   }
 
-  /** A name inside a group hides the whole group, whose common prefix is not greater than it. */
-  private byte[] positionAfter(ByteString name) {
-    byte[] key = Keys.object(request.getBucketBytes(), name);
+  /** A key inside a group hides the whole group, whose common prefix is not greater than it. */
+  private byte[] positionAfter(byte[] key) {
     boolean underPrefix = Keys.startsWith(key, key.length, prefix, prefix.length);
     int groupEnd = underPrefix ? groupEnd(key, key.length) : -1;
     return groupEnd < 0 ? Keys.after(key) : Keys.afterPrefix(key, groupEnd);

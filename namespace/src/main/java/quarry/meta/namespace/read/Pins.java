@@ -13,8 +13,8 @@ import quarry.meta.namespace.state.View;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Views held open for callers. They keep old rows on disk, so they are bounded in number and in
- * time. Any thread may call it.
+ * Views held open for callers. They keep old rows on disk, so they are bounded in number, in time,
+ * and by the store in the disk that they keep. Any thread may call it.
  */
 public final class Pins {
   public static final int MAX_PINS = 256;
@@ -38,7 +38,9 @@ public final class Pins {
     }
 
     boolean isExpired(long nowNanos) {
-      return nowNanos - usedNanos > leaseNanos || nowNanos - openedNanos > MAX_AGE.toNanos();
+      return nowNanos - usedNanos > leaseNanos
+          || nowNanos - openedNanos > MAX_AGE.toNanos()
+          || view.rows().isExpired();
     }
   }
 

@@ -1,14 +1,25 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.StatResults;
 
 /** Builds the replies to reads. */
 final class ReadReplies {
+  /** Returns the row of a stored key, or null if it is absent. */
+  interface Rows {
+    byte @Nullable [] get(byte[] key);
+  }
 
   private ReadReplies() {}
 
@@ -16,18 +27,43 @@ final class ReadReplies {
     return Reply.newBuilder().setIndex(index).setBody(body).build();
   }
 
-  /** Answers a stat. A record proves that its bucket exists, so that is asked only on a miss. */
-  static Reply stat(long index, byte @Nullable [] record, BooleanSupplier bucketExists) {
+  /** A record proves that its bucket exists, so that is asked only on a miss. */
+  static Reply stat(long index, Stat request, Rows rows) {
+    byte[] record = rows.get(Keys.object(request.getBucketBytes(), request.getKey()));
     if (record != null) {
       return ok(index, Records.toWire(record));
     }
-    return bucketExists.getAsBoolean()
+    return rows.get(Keys.bucket(request.getBucketBytes())) != null
         ? Reply.newBuilder().setIndex(index).setError(ErrorCode.NO_SUCH_KEY).build()
         : noSuchBucket(index);
   }
 
-  static Reply page(long index, ByteString page, BooleanSupplier bucketExists) {
-    return !page.isEmpty() || bucketExists.getAsBoolean() ? ok(index, page) : noSuchBucket(index);
+  static Reply statMany(long index, int keys, IntFunction<byte @Nullable []> records) {
+    ByteWriter out = new ByteWriter(80 * keys);
+    for (int i = 0; i < keys; i++) {
+      int result = out.beginMessage(StatResults.RESULTS_FIELD_NUMBER);
+      byte[] record = records.apply(i);
+      if (record != null) {
+        int start = out.beginMessage(StatResult.RECORD_FIELD_NUMBER);
+        Records.writeFields(record, record.length, true, out);
+        out.endMessage(start);
+      }
+      out.endMessage(result);
+    }
+    return ok(index, out.finish());
+  }
+
+  static Reply bucket(long index, ByteString name, Rows rows) {
+    byte[] row = rows.get(Keys.bucket(name));
+    return row == null
+        ? noSuchBucket(index)
+        : Replies.ok(index, Records.decodeBucket(name, row, row.length));
+  }
+
+  static Reply page(long index, ByteString page, ListObjects request, Rows rows) {
+    return !page.isEmpty() || rows.get(Keys.bucket(request.getBucketBytes())) != null
+        ? ok(index, page)
+        : noSuchBucket(index);
   }
 
   static Reply noSuchBucket(long index) {

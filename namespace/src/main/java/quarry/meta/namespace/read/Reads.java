@@ -1,13 +1,9 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.cache.PageCache;
-import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
@@ -19,14 +15,11 @@ import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatMany;
-import quarry.meta.protocol.wire.StatResult;
-import quarry.meta.protocol.wire.StatResults;
 
 /** Answers read requests, each from one view. Any thread may call it, and may wait for the disk. */
 public final class Reads {
-  private static final Reply CLOSED =
+  static final Reply CLOSED =
       Replies.unavailable("this node is stopping, replacing its data, or too busy to open a pin");
   private static final Reply PIN_LOST =
       Replies.error(
@@ -53,16 +46,26 @@ public final class Reads {
     }
   }
 
+  /** Returns the newest view, which the caller must close, or null once closed. */
+  @Nullable View acquire() {
+    return state.views().acquire();
+  }
+
+  Tokens tokens() {
+    return tokens;
+  }
+
   private @Nullable View newestView(Request request) {
-    return request.hasOpenPin() ? state.acquireLasting() : state.views().acquire();
+    return request.hasOpenPin() ? state.acquireLasting() : acquire();
   }
 
   private Reply read(View view, Request request) {
     long index = view.index();
     return switch (request.getOperationCase()) {
-      case STAT -> stat(view, request.getStat());
+      case STAT -> ReadReplies.stat(index, request.getStat(), cached(view));
       case STAT_MANY -> statMany(view, request.getStatMany());
-      case STAT_BUCKET -> statBucket(view, request.getStatBucket().getBucketBytes());
+      case STAT_BUCKET ->
+          ReadReplies.bucket(index, request.getStatBucket().getBucketBytes(), cached(view));
       case LIST_OBJECTS -> list(view, request.getListObjects());
       case LIST_BUCKETS ->
           Replies.ok(
@@ -81,66 +84,22 @@ public final class Reads {
     };
   }
 
-  private Reply stat(View view, Stat request) {
-    ByteString bucket = request.getBucketBytes();
-    byte[] record = objectRow(view, bucket, request.getKey());
-    return ReadReplies.stat(view.index(), record, () -> bucketRow(view, bucket) != null);
-  }
-
   private Reply statMany(View view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
-    if (bucketRow(view, bucket) == null) {
-      return ReadReplies.noSuchBucket(view.index());
-    }
-    ByteWriter out = new ByteWriter(80 * request.getKeysCount());
-    for (ByteString key : request.getKeysList()) {
-      int result = out.beginMessage(StatResults.RESULTS_FIELD_NUMBER);
-      byte[] record = objectRow(view, bucket, key);
-      if (record != null) {
-        int start = out.beginMessage(StatResult.RECORD_FIELD_NUMBER);
-        Records.writeFields(record, record.length, true, out);
-        out.endMessage(start);
-      }
-      out.endMessage(result);
-    }
-    return ReadReplies.ok(view.index(), out.finish());
-  }
-
-  private Reply statBucket(View view, ByteString name) {
-    byte[] row = bucketRow(view, name);
-    return row == null
+    ReadReplies.Rows rows = cached(view);
+    return rows.get(Keys.bucket(bucket)) == null
         ? ReadReplies.noSuchBucket(view.index())
-        : Replies.ok(view.index(), Records.decodeBucket(name, row, row.length));
+        : ReadReplies.statMany(
+            view.index(),
+            request.getKeysCount(),
+            i -> rows.get(Keys.object(bucket, request.getKeys(i))));
   }
 
   private Reply list(View view, ListObjects request) {
-    ByteString startAfter = tokens.startAfter(request);
-    if (startAfter == null) {
-      return Replies.error(
-          ErrorCode.INVALID_ARGUMENT,
-          "the continuation token is damaged, or belongs to another cluster, bucket or pin");
-    }
-    Listing listing = new Listing(request, tokens);
-    ByteString page =
-        request.getPinId() == 0 && !view.isCopied(QuickReads.firstKey(request))
-            ? throughCache(view, listing, startAfter)
-            : listing.page(view.rows(), startAfter);
-    return ReadReplies.page(
-        view.index(), page, () -> bucketRow(view, request.getBucketBytes()) != null);
-  }
-
-  private ByteString throughCache(View view, Listing listing, ByteString startAfter) {
-    PageCache.Query query = listing.query();
-    byte[] cached = state.pageCache().get(query, view.index());
-    if (cached != null) {
-      return UnsafeByteOperations.unsafeWrap(cached);
-    }
-    boolean admitted = state.pageCache().prepareFill(query);
-    ByteString page = listing.page(view.rows(), startAfter);
-    if (admitted) {
-      state.pageCache().fill(query, page, view.index());
-    }
-    return page;
+    Listing listing = Listing.of(request, tokens);
+    return listing == null
+        ? Listing.BAD_TOKEN
+        : ReadReplies.page(view.index(), listing.page(view.rows()), request, cached(view));
   }
 
   private Reply openPin(View view, OpenPin request, boolean limited) {
@@ -162,12 +121,7 @@ public final class Reads {
     return Replies.ok(view.index(), pin.build());
   }
 
-  private byte @Nullable [] bucketRow(View view, ByteString name) {
-    return state.get(view, new RowKey(Keys.bucket(name)));
-  }
-
-  private byte @Nullable [] objectRow(View view, ByteString bucket, ByteString name) {
-    byte[] key = Keys.object(bucket, name);
-    return view.isCopied(key) ? view.rows().get(key) : state.get(view, new RowKey(key));
+  private ReadReplies.Rows cached(View view) {
+    return key -> state.rowCache().read(view.rows(), view.index(), new RowKey(key));
   }
 }

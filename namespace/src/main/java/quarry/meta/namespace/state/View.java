@@ -1,9 +1,6 @@
 package quarry.meta.namespace.state;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.gaps.Gaps;
-import quarry.meta.namespace.resident.ResidentView;
 import quarry.meta.namespace.store.StoreView;
 
 /**
@@ -12,17 +9,12 @@ import quarry.meta.namespace.store.StoreView;
  */
 public final class View implements AutoCloseable {
   private final Position position;
-  private final StoreView stored;
-  private final @Nullable ResidentView resident;
   private final StoreView rows;
   private final AtomicInteger references = new AtomicInteger(1);
 
-  View(Position position, StoreView stored, Gaps gaps, @Nullable ResidentView resident) {
+  View(Position position, StoreView rows) {
     this.position = position;
-    this.stored = stored;
-    this.resident = resident;
-    StoreView jumping = gaps.over(stored, position.index());
-    this.rows = resident == null ? jumping : resident.over(jumping, Integer.MAX_VALUE);
+    this.rows = rows;
   }
 
   public long index() {
@@ -33,27 +25,6 @@ public final class View implements AutoCloseable {
     return position;
   }
 
-  /** Returns the rows as the store has them. */
-  public StoreView stored() {
-    return stored;
-  }
-
-  /** Returns the copy in memory, if there is one. It needs no reference. */
-  public @Nullable ResidentView resident() {
-    return resident;
-  }
-
-  /** Whether the copy in memory lacks nothing, so that the caches have nothing to add. */
-  public boolean isAllCopied() {
-    return resident != null && resident.isWhole();
-  }
-
-  /** Whether to look for a key in the copy in memory, and not in the caches. */
-  public boolean isCopied(byte[] key) {
-    return resident != null && resident.covers(key);
-  }
-
-  /** Returns the buckets and objects from wherever is fastest. */
   public StoreView rows() {
     return rows;
   }

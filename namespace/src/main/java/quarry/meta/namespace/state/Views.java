@@ -28,11 +28,6 @@ public final class Views {
     return closed;
   }
 
-  /** Returns the newest view with no reference to its stored rows, or null once closed. */
-  public @Nullable View peek() {
-    return closed ? null : current;
-  }
-
   /** Returns the newest view, which the caller must close, or null once closed. Any thread. */
   public @Nullable View acquire() {
     while (!closed) {
@@ -75,7 +70,7 @@ public final class Views {
   private void freeUnused() {
     for (int i = retired.size() - 1; i >= 0; i--) {
       if (retired.get(i).isUnused()) {
-        retired.remove(i).stored().close();
+        retired.remove(i).rows().close();
       }
     }
   }

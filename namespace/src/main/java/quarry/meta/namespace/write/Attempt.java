@@ -162,7 +162,7 @@ public final class Attempt {
   void readStored(AppliedState state, View view, int earlierChanges) {
     for (int i = 0; i < keys.length; i++) {
       if (!resolved[i]) {
-        values[i] = state.load(view, keys[i]);
+        values[i] = state.rowCache().load(view.rows(), view.index(), keys[i]);
       }
     }
     if (kind == Write.KindCase.DELETE_BUCKET) {

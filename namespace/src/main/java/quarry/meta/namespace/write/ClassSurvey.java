@@ -85,7 +85,7 @@ final class ClassSurvey {
 
   /** Returns where to go on, or nothing at the end. */
   private ByteString scan(View view, ByteString from) {
-    try (Cursor cursor = view.stored().cursor(from.toByteArray(), Keys.end(Keys.OBJECT))) {
+    try (Cursor cursor = view.rows().cursor(from.toByteArray(), Keys.end(Keys.OBJECT))) {
       for (int rows = 0; cursor.next(); rows++) {
         if (rows == ROWS_PER_STEP) {
           return ByteString.copyFrom(cursor.copyKey());

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +37,17 @@ public final class ThreadPlacement {
           // Work that can wait for a minute gets only what reads leave.
           new Priority(19, List.of("rocksdb:low", "audit")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
+          new Priority(7, List.of("rocksdb:", "store-write", "merge", COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * The compiler keeps its priority this long, since all else is slow until it has been compiled.
+   */
+  private static final Duration COMPILING = Duration.ofMinutes(1);
 
   private static final Path TASKS = Path.of("/proc/self/task");
 
@@ -61,19 +65,18 @@ public final class ThreadPlacement {
    *
    * @param loopsToPin how many request loops there are, or 0 to leave them free. They are also left
    *     free if the process may run on more cores than that, as under a container's CPU quota.
-   * @param warmingUp while true, the compiler keeps its priority. The cores are then full, and
-   *     everything else runs slowly until it has been compiled
    */
-  public static void start(int loopsToPin, BooleanSupplier warmingUp) {
-    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin, warmingUp));
+  public static void start(int loopsToPin) {
+    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin));
   }
 
-  private static void run(int loopsToPin, BooleanSupplier warmingUp) {
+  private static void run(int loopsToPin) {
+    long started = System.nanoTime();
     try {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
-        if (warmingUp.getAsBoolean()) {
+        if (System.nanoTime() - started < COMPILING.toNanos()) {
           live.removeIf(thread -> nameOf(thread).startsWith(COMPILER));
         }
         for (int thread : live) {

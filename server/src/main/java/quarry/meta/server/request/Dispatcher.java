@@ -6,7 +6,9 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Validation;
@@ -16,6 +18,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.Histories;
 import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.ReadRoute;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.NettyLoop;
@@ -29,11 +32,13 @@ public final class Dispatcher implements RequestHandler {
    * What requests are served from.
    *
    * @param requestCheck tells the replica, from any thread, that a read is waiting
+   * @param pool a listener's pages; null on a voter
    */
   public record Parts(
       ReadGate gate,
       Runnable requestCheck,
       LiveState state,
+      @Nullable PagePool pool,
       ReadWorkers workers,
       ChangeFeed changes,
       WritePath writes,
@@ -53,13 +58,15 @@ public final class Dispatcher implements RequestHandler {
     this.clusterId = clusterId;
     this.parts = parts;
     for (EventExecutor loop : loops) {
-      StoreReads store = new StoreReads(loop, parts);
+      ReadRoute workers = new WorkerRoute(loop, parts);
+      ReadRoute route =
+          parts.pool() == null ? workers : ListenerReads.route(loop, parts, parts.pool(), workers);
       ReadPath path =
           new ReadPath(
               new NettyLoop(loop),
               parts.gate(),
-              store::requestCheck,
-              store,
+              parts.requestCheck(),
+              route,
               parts.changes(),
               parts.counters());
       readPaths.add(path);

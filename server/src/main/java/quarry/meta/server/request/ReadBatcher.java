@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -22,19 +21,16 @@ final class ReadBatcher {
 
   private final EventExecutor loop;
   private final Executor workers;
-  private final IntSupplier batchSize;
+  private final int batchSize;
   private final Function<Request, Reply> reader;
   private final RequestCounters counters;
   private final Runnable flushTask = this::flush;
   private List<Read> gathered = new ArrayList<>();
 
-  /** The size of the batch that is being gathered. */
-  private int limit;
-
   ReadBatcher(
       EventExecutor loop,
       Executor workers,
-      IntSupplier batchSize,
+      int batchSize,
       Function<Request, Reply> reader,
       RequestCounters counters) {
     this.loop = loop;
@@ -45,11 +41,8 @@ final class ReadBatcher {
   }
 
   void add(Read read) {
-    if (gathered.isEmpty()) {
-      limit = batchSize.getAsInt();
-    }
     gathered.add(read);
-    if (gathered.size() >= limit) {
+    if (gathered.size() >= batchSize) {
       flush();
     } else if (gathered.size() == 1) {
       loop.execute(flushTask);
@@ -61,7 +54,7 @@ final class ReadBatcher {
       return;
     }
     List<Read> batch = gathered;
-    gathered = new ArrayList<>(limit);
+    gathered = new ArrayList<>(batchSize);
     counters.uncachedReads.add(batch.size());
     try {
       workers.execute(() -> answer(batch));

@@ -2,8 +2,10 @@ package quarry.meta.server.request;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -27,14 +29,12 @@ public final class ReadWorkers implements AutoCloseable {
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
   private final ExecutorService changes = pool("changes", Math.clamp(CORES / 2, 1, 4), 1024, 4);
 
-  /** Whether more stats or lists are waiting than their threads could start. Any thread may ask. */
-  boolean isBehind() {
-    return isBehind(stats) || isBehind(lists);
-  }
+  /** A listener's, where it cannot use AIO. Its loops bound how many reads they start. */
+  private final ExecutorService pages =
+      pool("read-page", Math.clamp(8L * CORES, 8, 64), new LinkedBlockingQueue<>(), 4);
 
-  /** A shorter queue means little, since every task lies there until an idle thread has woken. */
-  private static boolean isBehind(ThreadPoolExecutor pool) {
-    return pool.getQueue().size() > pool.getCorePoolSize();
+  Executor pages() {
+    return pages;
   }
 
   Executor stats() {
@@ -59,15 +59,21 @@ public final class ReadWorkers implements AutoCloseable {
     lists.shutdownNow();
     scans.shutdownNow();
     changes.shutdownNow();
+    pages.shutdownNow();
   }
 
   private static ThreadPoolExecutor pool(String name, int threads, int queued, int priority) {
+    return pool(name, threads, new ArrayBlockingQueue<>(queued), priority);
+  }
+
+  private static ThreadPoolExecutor pool(
+      String name, int threads, BlockingQueue<Runnable> queue, int priority) {
     return new ThreadPoolExecutor(
         threads,
         threads,
         0,
         TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(queued),
+        queue,
         new DefaultThreadFactory(name, true, priority));
   }
 }

@@ -106,6 +106,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   }
 
   private void pollFlush(Generation generation) {
+    generation.namespace.tidy();
     if (flushWanted) {
       flushWanted = false;
       generation.namespace.requestFlush();

@@ -2,7 +2,6 @@ package quarry.meta.server.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Replies;
@@ -55,7 +55,7 @@ public final class LiveState implements AutoCloseable {
 
   /** Switches to an installed checkpoint, which is never behind the store that it replaces. */
   public synchronized void replace(OrderedStore store) {
-    // Closed first, because the heap has no room for two sets of caches.
+    // Closed first, because the heap has no room for two row caches.
     current.namespace.close();
     current = new Generation(new Namespace(store, options));
     if (stopped) {
@@ -71,34 +71,29 @@ public final class LiveState implements AutoCloseable {
     return namespace().appliedIndex();
   }
 
-  /** See {@link Namespace#isWarmingUp}. */
-  public boolean isWarmingUp() {
-    return namespace().isWarmingUp();
-  }
-
   /** May wait for the disk. */
   public Reply read(Request request) {
     try {
       return stopped ? STOPPED : namespace().read(request);
-    } catch (StoreException | Error e) {
-      onFailure.accept(e);
-      return STOPPED;
-    } catch (RuntimeException e) {
-      // Stopping would let one retried request stop node after node.
-      LOG.error("A {} request failed", request.getOperationCase(), e);
-      return FAILED;
+    } catch (RuntimeException | Error e) {
+      return failed(request, e);
     }
   }
 
-  /** Never waits. A null stands for each request that needs {@link #read}. */
-  public @Nullable Reply[] readCached(List<Request> requests) {
-    try {
-      return stopped ? new Reply[requests.size()] : namespace().readCached(requests);
-    } catch (RuntimeException e) {
-      // Each is read again by itself, so that only the one at fault fails.
-      LOG.debug("A batch of reads failed", e);
-      return new Reply[requests.size()];
+  /** Returns null once reads have been stopped. */
+  public @Nullable Reads reads() {
+    return stopped ? null : namespace().reads();
+  }
+
+  /** Returns the reply to a read that threw, and stops the node if its store is at fault. */
+  public Reply failed(Request request, Throwable cause) {
+    if (cause instanceof StoreException || cause instanceof Error) {
+      onFailure.accept(cause);
+      return STOPPED;
     }
+    // Stopping would let one retried request stop node after node.
+    LOG.error("A {} request failed", request.getOperationCase(), cause);
+    return FAILED;
   }
 
   /** Refuses every later read. */

@@ -5,14 +5,18 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.listenerstore.RunStore;
+import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.requests.RequestCounters;
+import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.runs.ListenerStore;
 
 /** The metrics that are not part of the node's status. A scrape never waits for the core thread. */
 public final class NodeMetrics {
@@ -56,9 +60,26 @@ public final class NodeMetrics {
     gauge("audited_index", "Index of the last clean audit, or 0", auditedIndex::getAsLong);
   }
 
-  public void registerMemory(BooleanSupplier resident, DoubleSupplier indexShare) {
-    gauge("index_memory_ratio", "Indexes and filters against their room", indexShare);
-    gauge("resident", "1 if all records are in memory", () -> resident.getAsBoolean() ? 1 : 0);
+  public void register(ReplicaStorage storage) {
+    gauge(
+        "index_memory_ratio",
+        "Indexes and filters against their room",
+        () -> storage.store().indexShare());
+    PagePool pool = storage.pool();
+    if (pool == null) {
+      return;
+    }
+    Supplier<RunStore.Usage> usage = () -> ((ListenerStore) storage.store()).usage();
+    gauge("pool_bytes", "Memory for the store's pages", pool::capacityBytes);
+    gauge("pool_used_bytes", "The part of it in use", pool::usedBytes);
+    counter("pages_read", "Pages read from the disk, by merges too", pool.pagesRead()::sum);
+    gauge("store_bytes", "The store's files", () -> usage.get().liveBytes());
+    gauge(
+        "store_dead_bytes",
+        "Other files, which pins or merges hold",
+        () -> usage.get().deadBytes());
+    counter("store_written_bytes", "Bytes written by merges", () -> usage.get().writtenBytes());
+    counter("store_changes", "Rows put or deleted", () -> usage.get().changes());
   }
 
   public void register(Budget budget) {

@@ -3,7 +3,6 @@ package quarry.meta.server.status;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
@@ -27,12 +26,10 @@ public final class StatusReporter {
 
   private final String clusterId;
   private final Replica replica;
-  private final BooleanSupplier warmingUp;
 
-  public StatusReporter(String clusterId, Replica replica, BooleanSupplier warmingUp) {
+  public StatusReporter(String clusterId, Replica replica) {
     this.clusterId = clusterId;
     this.replica = replica;
-    this.warmingUp = warmingUp;
   }
 
   long appliedIndex() {
@@ -89,9 +86,7 @@ public final class StatusReporter {
   private String readProblem(ReplicaStatus status) {
     NodeInfo self = status.self();
     if (replica.gate().isServing()) {
-      return warmingUp.getAsBoolean()
-          ? "It answers slowly until it has copied its records into memory. No action is needed."
-          : "";
+      return "";
     }
     if (self.getCatchingUp()) {
       return "It is copying a checkpoint from another node. No action is needed.";

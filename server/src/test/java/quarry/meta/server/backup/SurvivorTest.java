@@ -266,7 +266,7 @@ class SurvivorTest {
   }
 
   private static Namespace open(OrderedStore store) {
-    return new Namespace(store, new NamespaceOptions("c", 1 << 20, 0, System::nanoTime, () -> 1));
+    return new Namespace(store, new NamespaceOptions("c", 1 << 20, System::nanoTime, () -> 1));
   }
 
   private Map<Path, ByteString> files() throws IOException {

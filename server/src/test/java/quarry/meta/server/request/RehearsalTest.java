@@ -13,7 +13,7 @@ import quarry.meta.protocol.wire.StatBucket;
 class RehearsalTest {
   @Test
   void everyMadeUpWriteSucceedsAndNoneTakesEffect() throws Exception {
-    NamespaceOptions options = new NamespaceOptions("cluster", 1 << 20, 0, () -> 0, () -> 0);
+    NamespaceOptions options = new NamespaceOptions("cluster", 1 << 20, () -> 0, () -> 0);
     try (Namespace namespace = new Namespace(new MemoryStore(), options)) {
       var before = namespace.totals();
       assertThat(new Rehearsal.Stage(namespace).playEntry())

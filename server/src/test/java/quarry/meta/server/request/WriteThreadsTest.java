@@ -57,7 +57,7 @@ class WriteThreadsTest {
   private final LiveState state =
       new LiveState(
           new MemoryStore(),
-          new NamespaceOptions("cluster", 1 << 20, 0, () -> 0, () -> 1),
+          new NamespaceOptions("cluster", 1 << 20, () -> 0, () -> 1),
           failures::add);
   private final PolledLoop core = new PolledLoop(new DefaultEventLoop(), failures::add);
   private final WriteThreads threads =

@@ -23,7 +23,7 @@ class ApplyThreadTest {
     Entry later = after(bad, Entry.Kind.BARRIER, "");
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     List<Entry> reported = new CopyOnWriteArrayList<>();
-    NamespaceOptions options = new NamespaceOptions("cluster", 0, 0, () -> 0, () -> 0);
+    NamespaceOptions options = new NamespaceOptions("cluster", 0, () -> 0, () -> 0);
 
     try (LiveState state = new LiveState(new MemoryStore(), options, failure::complete)) {
       try (ApplyThread thread = new ApplyThread(state, Runnable::run, failure::complete)) {

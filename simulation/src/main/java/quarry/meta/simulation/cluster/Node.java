@@ -73,17 +73,11 @@ public final class Node {
             entry -> cluster.checkers().onDurable(machine.id(), entry));
     RandomGenerator random = world.dice().fork();
     long cacheBytes = world.dice().scale(1, 1 << 16);
-    // Only some nodes keep a resident copy, because native memory is slow to get and to free.
-    long residentBytes = cacheBytes % 8 == 0 ? 2 << 20 : 0;
     NamespaceOptions options =
-        new NamespaceOptions(
-            Cluster.ID,
-            cacheBytes,
-            residentBytes,
-            machine.clock()::nanos,
-            random::nextLong,
-            1 + (int) (cacheBytes % 3));
-    state = new SimState(drive, options, entries -> entries.forEach(this::onCommitted));
+        new NamespaceOptions(Cluster.ID, cacheBytes, machine.clock()::nanos, random::nextLong);
+    state =
+        new SimState(
+            drive, machine.isVoter(), options, entries -> entries.forEach(this::onCommitted));
     snapshots = new SimSnapshots(drive, state, cluster::corruptsChunk, this::onInstalled);
     configuration = machine.configuration();
     PeerTransport transport = new PeerTransport(cluster, machine);
@@ -124,6 +118,10 @@ public final class Node {
 
   public SimSnapshots snapshots() {
     return snapshots;
+  }
+
+  SimState state() {
+    return state;
   }
 
   public Namespace namespace() {
@@ -243,6 +241,7 @@ public final class Node {
     log.crash();
     voterStore.crash();
     snapshots.crash();
+    state.crash();
     namespace().close();
     onDeath.forEach(Runnable::run);
   }

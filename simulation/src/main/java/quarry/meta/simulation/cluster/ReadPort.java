@@ -71,7 +71,7 @@ public final class ReadPort {
             loop,
             gate,
             replica::requestCheck,
-            new SimReads(node, gate),
+            SimReads.route(cluster, node, gate),
             changes,
             new RequestCounters());
     slowShare = new FairShare(loop, () -> slowCallerPauses == 0);

@@ -1,29 +1,50 @@
 package quarry.meta.simulation.cluster;
 
 import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.namespace.read.LoopReader;
+import quarry.meta.namespace.read.Reads;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.FairQueue;
-import quarry.meta.requests.Read;
+import quarry.meta.requests.ListenerRoute;
 import quarry.meta.requests.ReadRoute;
+import quarry.meta.simulation.world.Probe;
 
 /** A simulated node's reads of its store. Its workers take no time. */
-final class SimReads implements ReadRoute {
+final class SimReads implements LoopReader.Host {
+  private final Cluster cluster;
   private final Node node;
-  private final FairQueue toWorkers;
 
-  SimReads(Node node, ReadGate gate) {
+  private SimReads(Cluster cluster, Node node) {
+    this.cluster = cluster;
     this.node = node;
-    this.toWorkers =
-        new FairQueue(gate, read -> read.done().accept(node.namespace().read(read.request())));
+  }
+
+  static ReadRoute route(Cluster cluster, Node node, ReadGate gate) {
+    ReadRoute workers =
+        new FairQueue(gate, read -> read.done().accept(node.namespace().read(read.request())))
+            ::accept;
+    LoopReader reader = node.state().newReader(new SimReads(cluster, node));
+    return reader == null ? workers : new ListenerRoute(gate, reader, workers);
   }
 
   @Override
-  public void answer(Read read) {
-    Reply cached = read.isCallerBackedUp() ? null : node.namespace().readCached(read.request());
-    if (cached == null) {
-      toWorkers.accept(read);
-    } else {
-      read.done().accept(cached);
-    }
+  public Reads reads() {
+    return node.namespace().reads();
+  }
+
+  @Override
+  public Reply failed(Request request, RuntimeException cause) {
+    throw cause;
+  }
+
+  @Override
+  public void later(Runnable task) {
+    node.process().after(0, task);
+  }
+
+  @Override
+  public void waited() {
+    cluster.world().hit(Probe.READ_WAITED_FOR_PAGES, node.machine().id());
   }
 }

@@ -104,6 +104,7 @@ public final class Disk {
   /** Ruins the namespace, which the node then discards. */
   public void damageState() {
     image.state = new MemoryStore();
+    image.runs = null;
   }
 
   /** The mark is in memory, which a power cut clears. */
@@ -113,7 +114,7 @@ public final class Disk {
 
   /** Judges the disk as a starting node does. */
   VoterStore.Disk open() {
-    long storeIndex = SimState.basisOf(image.state).getPosition().getIndex();
+    long storeIndex = image.storeIndex();
     if (!image.log.isKeptBeside(storeIndex)) {
       world.hit(Probe.LOG_DISCARDED, owner);
       discardLog();

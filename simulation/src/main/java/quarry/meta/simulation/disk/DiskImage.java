@@ -3,9 +3,13 @@ package quarry.meta.simulation.disk;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.VoterState;
+import quarry.meta.listenerstore.RunStore;
+import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.OrderedStore;
 
 /** Everything that is durable on one disk. */
 public final class DiskImage {
@@ -15,6 +19,10 @@ public final class DiskImage {
   LogContents log = new LogContents();
   VoterState voter = VoterState.getDefaultInstance();
   MemoryStore state = new MemoryStore();
+
+  /** A listener's store, which takes the place of {@link #state} once it has been made. */
+  @Nullable MemoryFolder runs;
+
   List<StagedFile> staged = new ArrayList<>();
 
   long logCounter;
@@ -28,15 +36,27 @@ public final class DiskImage {
     DiskImage mixed = ofVoter.copy();
     mixed.log = ofLog.log.copy();
     mixed.logCounter = ofLog.logCounter;
-    mixed.state = ofState.state.copy();
+    mixed.copyStateOf(ofState);
     return mixed;
+  }
+
+  /** The index at which its store would open. */
+  long storeIndex() {
+    try (OrderedStore store = runs == null ? state : RunStore.openReadOnly(runs)) {
+      return SimState.basisOf(store).getPosition().getIndex();
+    }
+  }
+
+  private void copyStateOf(DiskImage other) {
+    state = other.state.copy();
+    runs = other.runs == null ? null : other.runs.copy();
   }
 
   DiskImage copy() {
     DiskImage copy = new DiskImage();
     copy.log = log.copy();
     copy.voter = voter;
-    copy.state = state.copy();
+    copy.copyStateOf(this);
     copy.staged = new ArrayList<>(staged);
     copy.logCounter = logCounter;
     copy.stateCounter = stateCounter;

@@ -4,13 +4,18 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.StateMachine;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.PoolFetcher;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.WorkQueue;
 
@@ -20,24 +25,41 @@ public final class SimState implements StateMachine {
   private final NamespaceOptions options;
   private final Consumer<List<Entry>> onApply;
   private final WorkQueue applier;
-  private final WorkQueue flusher;
-  private MemoryStore store;
+
+  /** Null on a voter. */
+  private final @Nullable PagePool pool;
+
+  private @Nullable LoopReader reader;
+  private SimEngine engine;
   private Namespace namespace;
   private Basis basis;
   private long flushedIndex;
 
-  public SimState(Drive drive, NamespaceOptions options, Consumer<List<Entry>> onApply) {
+  public SimState(
+      Drive drive, boolean voter, NamespaceOptions options, Consumer<List<Entry>> onApply) {
     this.drive = drive;
     this.options = options;
     this.onApply = onApply;
     this.applier = drive.queue(0.3);
-    this.flusher = drive.queue(3);
+    this.pool = voter ? null : new PagePool(drive.world().dice().scale(1 << 13, 1 << 19));
     open();
   }
 
   /** Changes when a checkpoint is installed. */
   public Namespace namespace() {
     return namespace;
+  }
+
+  /** Returns a listener's reader of its store; null on a voter. */
+  public @Nullable LoopReader newReader(LoopReader.Host host) {
+    reader = pool == null ? null : new LoopReader(new PoolFetcher(pool, new SimPages(drive)), host);
+    return reader;
+  }
+
+  /** Tears or loses what was not synced. */
+  public void crash() {
+    DiskImage image = drive.disk().image();
+    image.runs = image.runs == null ? null : image.runs.crash(drive.world().dice().fork());
   }
 
   public void stall(long nanos) {
@@ -65,10 +87,7 @@ public final class SimState implements StateMachine {
               "P6 one history",
               () -> drive.owner() + " skips or repeats after " + namespace.appliedIndex());
           namespace.apply(payloads, after.getPosition().getIndex(), after.toByteArray());
-          namespace.warmUp();
-          if (drive.world().dice().chance(0.1)) {
-            requestFlush();
-          }
+          engine.afterApply(this::onFlushed);
           done.run();
         });
   }
@@ -80,29 +99,26 @@ public final class SimState implements StateMachine {
 
   @Override
   public void requestFlush() {
-    MemoryStore flushing = store.copy();
-    long index = namespace.appliedIndex();
-    Namespace source = namespace;
-    flusher.submit(
-        () -> {
-          if (source.equals(namespace)) {
-            drive.disk().image().state = flushing;
-            flushedIndex = index;
-          }
-        });
+    engine.requestFlush(this::onFlushed);
   }
 
   MemoryStore checkpoint() {
-    return store.copy();
+    return engine.checkpoint();
   }
 
   void install(MemoryStore checkpoint) {
+    // On one thread, nothing could end the reads that closing waits for.
+    if (reader != null) {
+      reader.abandon();
+    }
+    engine.stop();
     namespace.close();
+    drive.disk().image().runs = null;
     drive.disk().image().state = checkpoint;
     open();
   }
 
-  static Basis basisOf(MemoryStore store) {
+  static Basis basisOf(OrderedStore store) {
     try {
       return Basis.parseFrom(Namespace.basisOf(store));
     } catch (InvalidProtocolBufferException e) {
@@ -111,9 +127,13 @@ public final class SimState implements StateMachine {
   }
 
   private void open() {
-    store = drive.disk().image().state.copy();
-    basis = basisOf(store);
+    engine = pool == null ? new SimRocks(drive) : new SimRuns(drive, pool);
+    basis = basisOf(engine.store());
     flushedIndex = basis.getPosition().getIndex();
-    namespace = new Namespace(store, options);
+    namespace = new Namespace(engine.store(), options);
+  }
+
+  private void onFlushed(long index) {
+    flushedIndex = index;
   }
 }

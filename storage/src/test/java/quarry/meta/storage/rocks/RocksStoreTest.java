@@ -248,7 +248,7 @@ class RocksStoreTest {
   }
 
   private static Namespace namespace(RocksStore store) {
-    return new Namespace(store, new NamespaceOptions("cluster", 0, 0, () -> 0, () -> 1));
+    return new Namespace(store, new NamespaceOptions("cluster", 0, () -> 0, () -> 1));
   }
 
   private static List<Path> files(Path directory) throws IOException {

@@ -1,0 +1,145 @@
+package quarry.meta.namespace.read;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Answers one event loop's stats and lists on that loop. A read that lacks pages waits for them
+ * without holding a thread, and the pages that several reads lack go to the disk together. Nothing
+ * waits for a batch to fill: what has gathered is answered as soon as the loop is free. Called on
+ * the loop.
+ */
+public final class LoopReader {
+  /** What a reader needs from its node. */
+  public interface Host {
+    /** Returns the current namespace's reads, or null if the node has stopped reading. */
+    @Nullable Reads reads();
+
+    /** Returns the reply to a read that threw. A {@link StoreException} must stop the node. */
+    Reply failed(Request request, RuntimeException cause);
+
+    /** Runs a task on the loop, after those that are queued. */
+    void later(Runnable task);
+
+    /** Told of each read that has to wait for the disk. */
+    void waited();
+  }
+
+  /** Enough to share a view and a system call, and few enough that the disk starts early. */
+  private static final int BATCH = 32;
+
+  /** About a tenth of a second of a fast disk. Beyond that, another node would answer sooner. */
+  private static final int MAX_WAITING = 8192;
+
+  /** Twice what the disk is given at once. */
+  private static final int BEHIND = 256;
+
+  private static final Reply OVERLOADED = Replies.overloaded("this node's disk is overloaded");
+
+  final Fetcher fetcher;
+  final Host host;
+  private final Runnable answerTask = this::answerDue;
+  private final Deque<LoopRead> due = new ArrayDeque<>();
+  private boolean scheduled;
+
+  /** Those that hold a view between two turns of the loop. Each knows its place. */
+  private final List<LoopRead> waiting = new ArrayList<>();
+
+  public LoopReader(Fetcher fetcher, Host host) {
+    this.fetcher = fetcher;
+    this.host = host;
+  }
+
+  /** Whether it answers this kind of read. The others are long, and belong on a worker. */
+  public static boolean takes(Request request) {
+    return switch (request.getOperationCase()) {
+      case STAT, STAT_BUCKET, STAT_MANY -> true;
+      case LIST_OBJECTS -> request.getListObjects().getPinId() == 0;
+      default -> false;
+    };
+  }
+
+  /** Whether a read that it takes is likely to keep a large reply half built. */
+  public static boolean isLarge(Request request) {
+    return request.hasStatMany() || ListRead.isLikelyLong(request);
+  }
+
+  /** Whether reads are queueing for the disk, so that callers should take turns. */
+  public boolean isBehind() {
+    return waiting.size() > BEHIND;
+  }
+
+  /**
+   * Answers a read that it {@link #takes}, from a state no older than the present one.
+   *
+   * @param ifLarge null if room has been reserved for the reply. Otherwise this runs, in the place
+   *     of {@code done}, when the read turns out to need that
+   */
+  public void add(Request request, Consumer<Reply> done, @Nullable Runnable ifLarge) {
+    due.add(
+        switch (request.getOperationCase()) {
+          case LIST_OBJECTS -> new ListRead(this, request, done, ifLarge);
+          case STAT_MANY -> new StatManyRead(this, request, done);
+          default -> new StatRead(this, request, done);
+        });
+    if (!scheduled) {
+      scheduled = true;
+      host.later(answerTask);
+    }
+  }
+
+  /**
+   * Refuses the reads that are waiting, so that the store can close though the loop has stopped.
+   */
+  public void abandon() {
+    while (!waiting.isEmpty()) {
+      waiting.getLast().end(Reads.CLOSED);
+    }
+  }
+
+  /** Returns the refusal if too many are waiting already. */
+  @Nullable Reply keep(LoopRead read) {
+    if (waiting.size() >= MAX_WAITING) {
+      return OVERLOADED;
+    }
+    read.place = waiting.size();
+    waiting.add(read);
+    return null;
+  }
+
+  void forget(LoopRead read) {
+    LoopRead last = waiting.removeLast();
+    if (!last.equals(read)) {
+      last.place = read.place;
+      waiting.set(read.place, last);
+    }
+  }
+
+  private void answerDue() {
+    // A reply may let another read in, which this turn then answers too.
+    while (!due.isEmpty()) {
+      Reads reads = host.reads();
+      try (View view = reads == null ? null : reads.acquire()) {
+        for (int i = Math.min(BATCH, due.size()); i > 0; i--) {
+          if (reads == null || view == null) {
+            due.remove().end(Reads.CLOSED);
+          } else {
+            due.remove().start(view, reads.tokens());
+          }
+        }
+      }
+      fetcher.submit();
+    }
+    scheduled = false;
+  }
+}

@@ -1,0 +1,55 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.PoolFetcher;
+import quarry.meta.namespace.read.LoopReader;
+import quarry.meta.namespace.read.Reads;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.ListenerRoute;
+import quarry.meta.requests.ReadRoute;
+import quarry.meta.server.loop.DiskReads;
+
+/** Gives one of a listener's event loops its {@link ListenerRoute}, and its way to the disk. */
+final class ListenerReads implements LoopReader.Host {
+  private final EventExecutor loop;
+  private final Dispatcher.Parts parts;
+
+  private ListenerReads(EventExecutor loop, Dispatcher.Parts parts) {
+    this.loop = loop;
+    this.parts = parts;
+  }
+
+  static ReadRoute route(
+      EventExecutor loop, Dispatcher.Parts parts, PagePool pool, ReadRoute workers) {
+    DiskReads disk = new DiskReads(loop, parts.workers().pages());
+    LoopReader reader =
+        new LoopReader(new PoolFetcher(pool, disk.queue()), new ListenerReads(loop, parts));
+    disk.onStop(reader::abandon);
+    ((SingleThreadEventExecutor) loop).addShutdownHook(reader::abandon);
+    return new ListenerRoute(parts.gate(), reader, workers);
+  }
+
+  @Override
+  public @Nullable Reads reads() {
+    return parts.state().reads();
+  }
+
+  @Override
+  public Reply failed(Request request, RuntimeException cause) {
+    return parts.state().failed(request, cause);
+  }
+
+  @Override
+  public void later(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void waited() {
+    parts.counters().uncachedReads.increment();
+  }
+}

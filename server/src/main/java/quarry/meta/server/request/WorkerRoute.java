@@ -1,0 +1,41 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.Executor;
+import quarry.meta.requests.FairQueue;
+import quarry.meta.requests.Read;
+import quarry.meta.requests.ReadRoute;
+
+/** Passes one event loop's reads to workers: all of a voter's, and a listener's scans and pins. */
+final class WorkerRoute implements ReadRoute {
+  /** A batch's reads wait for the disk in turn, so it takes a millisecond or two if all miss. */
+  private static final int STATS_PER_BATCH = 8;
+
+  private static final int LISTS_PER_BATCH = 2;
+
+  private final FairQueue toStats;
+  private final FairQueue toLists;
+  private final FairQueue toScans;
+
+  WorkerRoute(EventExecutor loop, Dispatcher.Parts parts) {
+    this.toStats = queueFor(loop, parts, parts.workers().stats(), STATS_PER_BATCH);
+    this.toLists = queueFor(loop, parts, parts.workers().lists(), LISTS_PER_BATCH);
+    this.toScans = queueFor(loop, parts, parts.workers().scans(), 1);
+  }
+
+  @Override
+  public void answer(Read read) {
+    switch (read.request().getOperationCase()) {
+      case STAT, STAT_BUCKET, OPEN_PIN, CLOSE_PIN -> toStats.accept(read);
+      case SCAN -> toScans.accept(read);
+      default -> toLists.accept(read);
+    }
+  }
+
+  private static FairQueue queueFor(
+      EventExecutor loop, Dispatcher.Parts parts, Executor workers, int batchSize) {
+    ReadBatcher batcher =
+        new ReadBatcher(loop, workers, batchSize, parts.state()::read, parts.counters());
+    return new FairQueue(parts.gate(), batcher::add);
+  }
+}
