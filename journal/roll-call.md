@@ -82,12 +82,14 @@ from four. These larger searches also pass, and are not in the tests:
 | `voters=4 remove=2 harm=2 terms=2 log=6` | 3,902,366 |
 | `voters=5 remove=1 harm=2 terms=2 log=4` | 6,101,233 |
 
-The loosened simulator found two things in the new code, neither a lost write.
+The simulator and its scripted tests found three faults, none a lost write.
 
 - A sole voter that had just restarted left a parked read waiting, because it answered the check before it was verified.
   A voter now answers parked checks again when it is verified.
 - In 5 of 60,000 seeds a new voter with a stale configuration knew nobody who was left, and never got its checkpoint. It now
   asks the leader or candidate that is calling it.
+- In 1 of 60,000, a listener stayed below a removed voter for good. A seed gave the old address of the last voter, and its
+  silence made the listener avoid that id at its new address too. Nodes are now avoided by address.
 
 Two more seeds were the checker's fault: it waited for a read at a voter whose abandoned removal had meanwhile committed.
 

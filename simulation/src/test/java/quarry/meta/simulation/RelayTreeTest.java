@@ -156,6 +156,26 @@ class RelayTreeTest {
   }
 
   @OnManySeeds
+  void aSeedWithAVotersOldAddressDoesNotKeepAListenerFromItsNewOne(long seed) {
+    Story story = new Story(seed, 2, 1);
+    Machine listener = story.cluster.machine("l1");
+    Machine moved = story.cluster.machine("v2");
+    story.removeVoter(moved);
+    moved.kill();
+    moved.changeAddress();
+    story.addVoter(moved);
+    story.read(listener);
+    story.cutBothWays(listener, moved);
+    story.removeVoter(story.cluster.machine("v1"));
+    story.write();
+    story.world.runFor(3 * SECONDS);
+    story.heal();
+    story.read(listener);
+
+    assertThat(Tree.parentIdOf(listener)).isEqualTo(moved.id());
+  }
+
+  @OnManySeeds
   void writesDoNotWaitForListenersThatAreAllPaused(long seed) {
     Story story = new Story(seed, 3, 6);
     new Tree(story).listeners().forEach(m -> node(m).process().pause(20 * SECONDS, false));

@@ -42,7 +42,7 @@ final class Candidates {
    * Starts a round.
    *
    * @param demand what the asker will send to each candidate
-   * @param avoided tells the ids that are not to be asked
+   * @param avoided tells the addresses that are not to be asked
    */
   Candidates(TreeNode node, Follow demand, Predicate<String> avoided, @Nullable ParentLink parent) {
     this.node = node;
@@ -104,7 +104,7 @@ final class Candidates {
   private boolean isEligible(NodeInfo info) {
     boolean voter = info.getRole() != NodeInfo.Role.LISTENER;
     return !triedAddresses.contains(info.getAddress())
-        && !avoided.test(info.getId())
+        && !avoided.test(info.getAddress())
         && (info.getServing() || !demand.getOnlyIfServing())
         && (voter || (!node.progress().isVoter() && !info.getParentId().isEmpty()))
         && (voter || triesByDepth.getOrDefault(info.getDepth(), 0) < TRIES_PER_DEPTH)

@@ -53,7 +53,9 @@ final class ParentSearch {
   /** From refusals, and so fresher than the directory. */
   private final LinkedHashMap<String, NodeInfo> hints = new LinkedHashMap<>();
 
+  /** By address, since a seed may give the old address of a voter that has moved. */
   private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
+
   private @Nullable Candidates round;
   private @Nullable Peer awaited;
   private long nextTryNanos;
@@ -90,7 +92,7 @@ final class ParentSearch {
   }
 
   void avoid(Peer peer) {
-    avoidedUntilNanos.put(peer.id(), node.now() + AVOID_NANOS);
+    avoidedUntilNanos.put(peer.address(), node.now() + AVOID_NANOS);
   }
 
   boolean isTrial(long subscription) {
