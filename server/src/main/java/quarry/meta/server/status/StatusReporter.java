@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.VoterStatus;
 public final class StatusReporter {
   private static final String OTHER_HISTORY =
       "It holds another history than the voters, which were created again, restored or started"
-          + " from old disks. Its folder is untouched, and may be the last copy: save it with"
+          + " from old disks. It keeps its data, which may be the last copy: save it with"
           + " 'backup --data-dir'. To join the voters' history, start it on an empty folder.";
 
   private final String clusterId;
