@@ -57,8 +57,10 @@ class SavedPositionsTest {
   @Test
   void aWatchOfAQuietBucketShowsHowFarItHasGot() {
     String busy = cluster.newBucket();
-    String line = "watch %s --json --limit 1 --after %d --dir %s";
-    String[] arguments = line.formatted(bucket, client.readIndex(), cluster.dir()).split(" ");
+    String[] arguments =
+        "watch %s --json --limit 1 --after %d --dir %s"
+            .formatted(bucket, client.readIndex(), cluster.dir())
+            .split(" ");
     StringWriter out = new StringWriter();
     PrintWriter unread = new PrintWriter(new StringWriter());
     var watch =
