@@ -1,5 +1,6 @@
 package quarry.meta.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
@@ -140,6 +141,24 @@ class CatchUpTest {
     assertThat(story.cluster.voters()).allMatch(m -> Tree.statusOf(m).logBaseIndex() == 0);
     assertThat(Tree.statusOf(emptied).counters().snapshotsInstalled()).isEqualTo(1);
     assertThat(Tree.statusOf(behind).counters().snapshotsInstalled()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 1 << 20})
+  void aReleasedListenerSpoolsTheLogWhileItConvertsAndCopiesNothing(long retentionBytes) {
+    Story story = new Story(1, Setup.plain(3, 1).withCatchUp(retentionBytes, CHUNK_BYTES, 1000));
+    Machine listener = story.cluster.machine("l1");
+    node(listener).snapshots().leaveReleasedFolder();
+    listener.kill();
+    listener.start();
+    node(listener).snapshots().slowConversions(20 * SECONDS);
+    story.world.runFor(SECONDS);
+    keepWriting(story);
+
+    assertThat(story.servesRead(listener)).isFalse();
+    story.read(listener);
+    assertThat(Tree.statusOf(listener).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived()).isZero();
   }
 
   /** Below format level 2 a source reads its whole store first: 130 GB at 185 and 85 MB/s. */

@@ -105,6 +105,7 @@ public final class Disk {
   public void damageState() {
     image.state = new MemoryStore();
     image.runs = null;
+    image.converting = null;
   }
 
   /** The mark is in memory, which a power cut clears. */

@@ -23,6 +23,9 @@ public final class DiskImage {
   /** A listener's store, which takes the place of {@link #state} once it has been made. */
   @Nullable MemoryFolder runs;
 
+  /** A listener's: rows in RocksDB, which will replace its store once they are converted. */
+  @Nullable MemoryStore converting;
+
   List<StagedFile> staged = new ArrayList<>();
 
   long logCounter;
@@ -42,6 +45,9 @@ public final class DiskImage {
 
   /** The index at which its store would open. */
   long storeIndex() {
+    if (converting != null) {
+      return SimState.basisOf(converting).getPosition().getIndex();
+    }
     try (OrderedStore store = runs == null ? state : RunStore.openReadOnly(runs)) {
       return SimState.basisOf(store).getPosition().getIndex();
     }
@@ -49,6 +55,7 @@ public final class DiskImage {
 
   private void copyStateOf(DiskImage other) {
     state = other.state.copy();
+    converting = other.converting;
     runs = other.runs == null ? null : other.runs.copy();
   }
 

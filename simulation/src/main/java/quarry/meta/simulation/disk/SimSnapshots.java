@@ -1,5 +1,9 @@
 package quarry.meta.simulation.disk;
 
+import quarry.meta.simulation.world.World;
+import quarry.meta.consensus.wire.SnapshotManifest.Engine;
+import quarry.meta.consensus.wire.Position;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,11 +33,15 @@ public final class SimSnapshots implements Snapshots {
   private final WorkQueue receiver;
   private final RandomGenerator ids;
   private final Map<Long, List<ByteString>> checkpoints = new HashMap<>();
+  private final Engine engine;
   private long createNanos;
+  private long convertNanos;
+  private @Nullable Position unfinished;
+  private boolean abandoned;
   private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
   /** A chunk is corrupted on its way to the disk whenever {@code corrupts} says so. */
-  public SimSnapshots(Drive drive, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
+  public SimSnapshots(Drive drive, boolean voter, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
     this.drive = drive;
     this.state = state;
     this.corrupts = corrupts;
@@ -41,11 +49,26 @@ public final class SimSnapshots implements Snapshots {
     this.source = drive.queue(1);
     this.receiver = drive.queue(1);
     this.ids = drive.world().dice().fork();
+    this.engine = voter ? Engine.ROCKSDB : Engine.RUNS;
+    MemoryStore converting = drive.disk().image().converting;
+    this.unfinished = converting == null ? null : SimState.basisOf(converting).getPosition();
   }
 
   /** Makes each new checkpoint take this long, as reading a large store does. */
   public void slowDown(long nanos) {
     createNanos = nanos;
+  }
+
+  public void slowConversions(long nanos) {
+    convertNanos = nanos;
+  }
+
+  /** Leaves a listener's disk as its next start finds one of release 0.1.0. Then kill it. */
+  public void leaveReleasedFolder() {
+    DiskImage image = drive.disk().image();
+    image.converting = state.checkpoint();
+    image.state = new MemoryStore();
+    image.runs = null;
   }
 
   public void crash() {
@@ -70,6 +93,7 @@ public final class SimSnapshots implements Snapshots {
           SnapshotManifest.Builder manifest =
               SnapshotManifest.newBuilder()
                   .setId(ids.nextLong())
+                  .setEngine(engine)
                   .setBasis(SimState.basisOf(checkpoint));
           for (ByteString file : files) {
             manifest.addFiles(
@@ -134,22 +158,77 @@ public final class SimSnapshots implements Snapshots {
 
   @Override
   public void install(Consumer<Boolean> done) {
+    abandoned = false;
+    if (unfinished != null) {
+      drive.hit(Probe.CONVERSION_RESUMED);
+      convert(done);
+      return;
+    }
     receiver.submit(
         () -> {
-          boolean intact = staged().stream().allMatch(SimSnapshots::isIntact);
-          if (intact) {
-            List<ByteString> files = staged().stream().map(StagedFile::bytes).toList();
-            state.install(CheckpointFiles.read(files));
-            checkpoints.put(staging.getId(), files);
-            staging = SnapshotManifest.getDefaultInstance();
-            staged().clear();
-            drive.hit(Probe.SNAPSHOT_INSTALLED);
-            onInstall.run();
-          } else {
+          if (!staged().stream().allMatch(SimSnapshots::isIntact)) {
             drive.hit(Probe.SNAPSHOT_REJECTED);
             staged().removeIf(held -> !isIntact(held));
+            finish(false, done);
+            return;
           }
-          receiver.submit(() -> done.accept(intact));
+          List<ByteString> files = staged().stream().map(StagedFile::bytes).toList();
+          boolean converts = converts(staging);
+          checkpoints.put(staging.getId(), files);
+          staging = SnapshotManifest.getDefaultInstance();
+          staged().clear();
+          if (converts) {
+            drive.disk().image().converting = CheckpointFiles.read(files);
+            convert(done);
+          } else {
+            switchTo(CheckpointFiles.read(files), done);
+          }
+        });
+  }
+
+  @Override
+  public boolean converts(SnapshotManifest manifest) {
+    return manifest.getEngine() != engine;
+  }
+
+  @Override
+  public @Nullable Position unfinishedConversion() {
+    return unfinished;
+  }
+
+  @Override
+  public void abandonConversion() {
+    abandoned = true;
+  }
+
+  /** Only takes time. The steps of a real conversion have crash tests of their own. */
+  private void convert(Consumer<Boolean> done) {
+    receiver.stall(convertNanos + drive.world().dice().scale(World.MILLIS, 500 * World.MILLIS));
+    receiver.submit(
+        () -> {
+          MemoryStore rows = Objects.requireNonNull(drive.disk().image().converting);
+          drive.disk().image().converting = null;
+          if (abandoned) {
+            drive.hit(Probe.CONVERSION_ABANDONED);
+            finish(false, done);
+          } else {
+            switchTo(rows, done);
+          }
+        });
+  }
+
+  private void switchTo(MemoryStore rows, Consumer<Boolean> done) {
+    state.install(rows);
+    drive.hit(Probe.SNAPSHOT_INSTALLED);
+    onInstall.run();
+    finish(true, done);
+  }
+
+  private void finish(boolean installed, Consumer<Boolean> done) {
+    receiver.submit(
+        () -> {
+          unfinished = null;
+          done.accept(installed);
         });
   }
 
