@@ -66,3 +66,25 @@ One empty listener on one core, with three million keys, no traffic and a busy m
 
 So one listener gains little, since it then reads every record into memory. The gain is expected in a crowd, which we have
 not run again here.
+
+## A copy that never began
+
+At `85b6248` a source read its checkpoint twice before it sent a byte: once against RocksDB's block checksums, and once for a
+checksum of each file. At 250 million keys that took 24 s. A receiver left after 600 s without a chunk, and the source dropped
+the unused checkpoint a minute later, so at two billion keys on a slow disk nothing ever arrived.
+
+| Option | Why not |
+|---|---|
+| Count "preparing" as progress | A source whose disk hangs would hold its receiver for ever |
+| Have RocksDB keep a checksum of each file | Tables written by 0.1.0 have none, so the slow path would stay |
+| Cache the checksums beside the tables | More state to keep in step, and the first copy is still slow |
+
+A table needs no second checksum: its blocks have their own. The file's checksum had two jobs, to detect damage and to name the
+file for a resumed copy. At level 2 the last 16 KiB name it, since they hold its unique id, and the receiver checks the blocks,
+file by file, while they are still in its page cache. That also removed the receiver's pass over everything before the install.
+
+The source no longer finds its own rot first. So a receiver's report of damage makes it read the checkpoint, and condemn its store
+if the report is true. Without that it would hand out the same bad table for ever.
+
+At level 1 a receiver may be old, so the source still reads first, but once. Each source then gets twice the time of the last.
+With the limit fixed at 600 s, two of the three stories in `aSourceMayTakeAnyTimeToPrepare` fail.

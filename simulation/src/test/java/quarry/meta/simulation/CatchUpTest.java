@@ -1,6 +1,5 @@
 package quarry.meta.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;

@@ -78,7 +78,9 @@ public final class Node {
     state =
         new SimState(
             drive, machine.isVoter(), options, entries -> entries.forEach(this::onCommitted));
-    snapshots = new SimSnapshots(drive, machine.isVoter(), state, cluster::corruptsChunk, this::onInstalled);
+    snapshots =
+        new SimSnapshots(
+            drive, machine.isVoter(), state, cluster::corruptsChunk, this::onInstalled);
     configuration = machine.configuration();
     PeerTransport transport = new PeerTransport(cluster, machine);
     replica =

@@ -1,9 +1,5 @@
 package quarry.meta.simulation.disk;
 
-import quarry.meta.simulation.world.World;
-import quarry.meta.consensus.wire.SnapshotManifest.Engine;
-import quarry.meta.consensus.wire.Position;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,15 +9,19 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.simulation.disk.DiskImage.StagedFile;
 import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.WorkQueue;
+import quarry.meta.simulation.world.World;
 
 /** Checkpoints of a {@link SimState}. Staged bytes outlive a crash, less an unsynced tail. */
 public final class SimSnapshots implements Snapshots {
@@ -41,7 +41,8 @@ public final class SimSnapshots implements Snapshots {
   private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
   /** A chunk is corrupted on its way to the disk whenever {@code corrupts} says so. */
-  public SimSnapshots(Drive drive, boolean voter, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
+  public SimSnapshots(
+      Drive drive, boolean voter, SimState state, BooleanSupplier corrupts, Runnable onInstall) {
     this.drive = drive;
     this.state = state;
     this.corrupts = corrupts;
