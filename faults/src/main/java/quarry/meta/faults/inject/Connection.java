@@ -70,10 +70,13 @@ final class Connection {
     byte[] chunk = new byte[CHUNK_BYTES];
     try {
       for (int count = 0; count >= 0; ) {
-        count = read(source, chunk);
+        count = read(source, chunk, 0);
         // Even the end of a connection is news that a cut holds back.
         network.pass(from, to, this);
-        sink.getOutputStream().write(chunk, 0, Math.max(count, 0));
+        // All that was held arrives together, before a reply can reset a connection that has ended.
+        int more =
+            count > 0 && source.getInputStream().available() > 0 ? read(source, chunk, count) : 0;
+        sink.getOutputStream().write(chunk, 0, Math.max(count, 0) + Math.max(more, 0));
       }
       close();
     } catch (IOException | InterruptedException ended) {
@@ -81,10 +84,10 @@ final class Connection {
     }
   }
 
-  private static int read(Socket source, byte[] chunk) {
+  private static int read(Socket source, byte[] chunk, int offset) {
     try {
       InputStream in = source.getInputStream();
-      return in.read(chunk);
+      return in.read(chunk, offset, chunk.length - offset);
     } catch (IOException reset) {
       return -1;
     }

@@ -1,5 +1,6 @@
 package quarry.meta.faults.inject;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.function.BiPredicate;
 final class LinkFaults {
   private static final int LONGEST_DELAY_MS = 300;
 
-  /** After which a node answers 504, as docs/json-api.md says. */
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
+  /** A node answers 504 after 5 s, as docs/json-api.md says. */
+  private static final Duration UNTIL_504 = Duration.ofSeconds(6);
 
   /** Time for callers to give up on their silent connections, and to write on new ones. */
   private static final Duration OVERTAKING = Duration.ofSeconds(4);
@@ -90,14 +91,23 @@ final class LinkFaults {
         });
   }
 
-  /** Writes to the leader are held until their callers have given up, and newer ones pass them. */
-  static Injury heldWrites(Episode episode) throws InterruptedException {
+  /**
+   * Writes to the leader are held until their callers have given up, and newer ones pass them. The
+   * listeners die meanwhile, or their own next writes would settle those that they forwarded.
+   */
+  static Injury heldWrites(Episode episode) throws IOException, InterruptedException {
     String leader = episode.leader();
     Network network = episode.rig.network;
     Network.Rule rule =
         network.cut((from, to) -> from.equals(Network.CLIENTS) && to.equals(leader));
-    Thread.sleep(FORWARD_TIMEOUT);
-    return Injury.outage(List.of(leader), () -> network.healOpenOnesLate(rule, OVERTAKING));
+    Thread.sleep(UNTIL_504);
+    Injury dead = ProcessFaults.kill(episode, episode.rig.listeners);
+    return Injury.outage(
+        List.of(leader),
+        () -> {
+          network.healOpenOnesLate(rule, OVERTAKING);
+          dead.cure().apply();
+        });
   }
 
   private static Injury cutOff(
