@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,12 +19,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** A cluster made and run by the commands in docs/deploying.md, with TLS on loopback. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -68,6 +74,40 @@ class SecureClusterTest {
     assertThat(cluster.post("stat", STAT, cluster.token("reader")).statusCode()).isEqualTo(200);
     assertThat(cluster.post("put", PUT, cluster.token("reader")).statusCode()).isEqualTo(403);
     assertThat(cluster.post("put", PUT, cluster.token("writer")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aWriteSessionIsOneCredentialsAndAChangeNamesWhoMadeIt() throws Exception {
+    cluster.credentials("add", "ann", "--role", "write");
+    cluster.credentials("add", "bob", "--role", "write");
+    try (QuarryClient ann = cluster.client("ann");
+        QuarryClient bob = cluster.client("bob")) {
+      Request.Builder request = Request.newBuilder();
+      request.getWriteBuilder().getOpenSessionBuilder();
+      long session = WriteResult.parseFrom(ann.send(request.build()).join().getBody()).getSession();
+      request
+          .setSender("ann")
+          .setCaller("ann")
+          .getWriteIdBuilder()
+          .setSession(session)
+          .setSequence(1);
+      request
+          .getWriteBuilder()
+          .setBucket("photos")
+          .getPutBuilder()
+          .getRecordBuilder()
+          .setKey(copyFromUtf8("anns"));
+
+      assertThat(bob.send(request.build()).join().getError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+      ChangeStream changes = ann.changesAfter(ann.cursor());
+      assertThat(ann.send(request.build()).join().getError()).isEqualTo(ErrorCode.OK);
+      assertThat(cluster.post("put", PUT, cluster.token("bob")).statusCode()).isEqualTo(200);
+
+      assertThat(changes.next(Duration.ZERO))
+          .flatExtracting(ChangeEntry::getChangesList)
+          .extracting(Change::getBy)
+          .containsExactly("ann", "bob");
+    }
   }
 
   @Test

@@ -24,7 +24,8 @@ public final class Settings {
   /** Every replica holds them in its heap, and one entry may carry them all. */
   public static final int MAX_BYTES = 4 << 20;
 
-  private static final String OF_DATA = "storage-class/";
+  /** The classes, and how far the survey of them has got. */
+  private static final String OF_DATA = "storage-class";
 
   private final SortedMap<String, ByteString> values;
 
