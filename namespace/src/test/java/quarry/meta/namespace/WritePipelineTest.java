@@ -228,6 +228,30 @@ class WritePipelineTest {
   }
 
   @Test
+  void shortBatchesOfLargeRecordsAreRefusedOnceTheyFillTheLeadersMemoryButTheFirstGoesOn() {
+    TestNode large =
+        new TestNode(new WriteLimits(9999, 400_000, 1 << 20, 4, 3, 4, 6, Duration.ofDays(1)), 0);
+    large.write(Requests.createBucket());
+    Batch.Builder[] batches = {Batch.newBuilder(), Batch.newBuilder()};
+    for (int i = 0; i < 200; i++) {
+      Put.Builder put = putOf("k" + i, "e");
+      put.getRecordBuilder().setBody(Requests.utf8("x".repeat(4096)));
+      large.write(Requests.write().setPut(put));
+      batches[i % 2].addOpsBuilder().getDeleteBuilder().setKey(Requests.utf8("k" + i));
+    }
+    var first = large.submit(request(Requests.write().setBatch(batches[0])));
+    var second = large.submit(request(Requests.write().setBatch(batches[1])));
+    large.reads.removeLast().run();
+    large.settle();
+
+    assertThat(first.join().getError()).isEqualTo(ErrorCode.OK);
+    assertThat(second.join().getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(large.namespace.totals().objects()).isEqualTo(100);
+    assertThat(large.write(Requests.write().setBatch(batches[1])).getError())
+        .isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void timesNeverFallUnlessTheCallerKeepsItsOwn() {
     node.wallMillis = 5;
     node.write(put("now", "e"));

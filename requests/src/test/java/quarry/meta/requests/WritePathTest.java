@@ -39,6 +39,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   private final WritePath path =
       new WritePath(() -> namespace, log, this, this, WriteLimits.DEFAULT);
   private int formatLevel = FormatLevel.NEWEST;
+  private boolean commits = true;
   private long nanos;
   private long pollAt;
   private long session;
@@ -66,6 +67,34 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     log.fetches.removeFirst().run();
     run();
     assertThat(fromDisk.join()).isEqualTo(first);
+  }
+
+  @Test
+  void aRetryFindsItsOwnRecordAmongTheWritesOfOneEntry() {
+    path.write(put(2, "second"), _ -> {});
+    Reply first = send(put(3, "third")).join();
+
+    assertThat(send(put(2, "second")).join().getIndex()).isEqualTo(first.getIndex());
+    assertThat(send(put(3, "third")).join()).isEqualTo(first);
+  }
+
+  @Test
+  void steppingDownAnswersWhatWasProposedAndWhatWasHeldBack() {
+    commits = false;
+    var proposed = send(put(2, "second"));
+    Write.Builder batch = Write.newBuilder();
+    for (int i = 0; i < 1000; i++) {
+      batch.getBatchBuilder().addOpsBuilder().getDeleteBuilder().setKey(copyFromUtf8("k" + i));
+    }
+    var batches = Stream.generate(() -> send(request(batch))).limit(40).toList();
+    path.stepDown();
+    run();
+
+    assertThat(proposed)
+        .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(batches.getLast())
+        .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.NOT_LEADER);
+    assertThat(path.isBusy()).isFalse();
   }
 
   @Test
@@ -146,6 +175,9 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
 
   @Override
   public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
+    if (!commits) {
+      return;
+    }
     log.add(Entry.Kind.DATA, payload);
     long index = log.last().getIndex();
     namespace.apply(List.of(new LoggedPayload(index, payload)), index, new byte[0]);

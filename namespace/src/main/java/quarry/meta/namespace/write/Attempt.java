@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
@@ -33,6 +34,9 @@ public final class Attempt {
   /** Reading this many old records would hold up the writes behind them. */
   public static final int MIN_BULK_KEYS = 32;
 
+  /** Every reading thread shares the count, and may overshoot its limit by this many records. */
+  private static final int KEYS_PER_COUNT = 32;
+
   final Request request;
 
   /** If present, the request is empty and this is what is decided. */
@@ -57,6 +61,9 @@ public final class Attempt {
   private final byte[] @Nullable [] values;
 
   private final boolean[] resolved;
+
+  /** How many of the values' bytes have been counted in {@link OldRecordBytes}. */
+  long oldBytes;
 
   /** For deleting a bucket: its first objects. */
   List<RowKey> firstObjects = List.of();
@@ -155,15 +162,26 @@ public final class Attempt {
   }
 
   /**
-   * Reads the rest.
+   * Reads the rest, and returns false if it had to stop for want of memory.
    *
    * @param earlierChanges the most rows that can change between this view and the decision
    */
-  void readStored(AppliedState state, View view, int earlierChanges) {
-    for (int i = 0; i < keys.length; i++) {
-      if (!resolved[i]) {
-        values[i] = state.rowCache().load(view.rows(), view.index(), keys[i]);
+  boolean readStored(
+      AppliedState state,
+      View view,
+      int earlierChanges,
+      BooleanSupplier mustStop,
+      OldRecordBytes old) {
+    for (int from = 0; from < keys.length; from += KEYS_PER_COUNT) {
+      if (mustStop.getAsBoolean()) {
+        return false;
       }
+      int to = Math.min(keys.length, from + KEYS_PER_COUNT);
+      for (int i = from; i < to; i++) {
+        values[i] =
+            resolved[i] ? values[i] : state.rowCache().load(view.rows(), view.index(), keys[i]);
+      }
+      count(from, to, old);
     }
     if (kind == Write.KindCase.DELETE_BUCKET) {
       firstObjects = new ArrayList<>();
@@ -175,6 +193,17 @@ public final class Attempt {
         }
       }
     }
+    return true;
+  }
+
+  /** Counts the values from one position up to another. */
+  void count(int from, int to, OldRecordBytes old) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += values[i] == null ? 0 : values[i].length;
+    }
+    oldBytes += sum;
+    old.add(sum);
   }
 
   byte[] objectPrefix() {

@@ -33,9 +33,10 @@ final class ClassRules {
     for (String name : attempt.otherClasses) {
       if (!KnownClasses.has(settings.decided(), name) && !needsSurvey()) {
         String message =
-            "the cluster knows no storage class %s; an admin can add it with 'storage-class add'";
-        return Replies.error(ErrorCode.INVALID_ARGUMENT, message.formatted(Texts.quote(name)))
-            .toBuilder()
+            "the cluster knows no storage class "
+                + Texts.quote(name)
+                + "; an admin can add it with 'storage-class add'";
+        return Replies.error(ErrorCode.INVALID_ARGUMENT, message).toBuilder()
             .setCause(Cause.UNKNOWN_STORAGE_CLASS)
             .build();
       }

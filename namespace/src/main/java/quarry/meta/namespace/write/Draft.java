@@ -39,6 +39,7 @@ final class Draft {
   private int bytes;
   private int heldKeys;
   private long heldBytes;
+  private long oldBytes;
   private long index;
 
   Draft(Totals previous, long timeMs) {
@@ -72,6 +73,10 @@ final class Draft {
 
   long heldBytes() {
     return heldBytes;
+  }
+
+  long oldBytes() {
+    return oldBytes;
   }
 
   /** Returns 0 until it is committed. */
@@ -127,6 +132,7 @@ final class Draft {
     bytes += OVERHEAD_BYTES;
     heldKeys += attempt.weight();
     heldBytes += attempt.bytes();
+    oldBytes += attempt.oldBytes;
   }
 
   Payload toPayload() {

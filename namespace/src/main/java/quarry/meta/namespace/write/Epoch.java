@@ -30,6 +30,7 @@ public final class Epoch {
   private final WriteLimits limits;
   private final Decider decider;
   private final ClassSurvey survey;
+  private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
 
   private final Rounds rounds = new Rounds();
@@ -52,6 +53,7 @@ public final class Epoch {
     this.state = state;
     this.host = host;
     this.limits = limits;
+    this.old = new OldRecordBytes(limits.oldRecordBytes());
     AppliedState.Handover handover = state.handover();
     this.totals = handover.totals();
     this.decider = new Decider(number, handover, pending, host, limits);
@@ -120,7 +122,7 @@ public final class Epoch {
   }
 
   private void start(List<Attempt> attempts) {
-    Round round = new Round(attempts, appliedIndex());
+    Round round = new Round(attempts, appliedIndex(), old, rounds.isEmpty());
     rounds.add(round);
     round.start(state, host, heldKeys);
   }
@@ -157,6 +159,7 @@ public final class Epoch {
   private void refuseUnread(Attempt attempt) {
     heldKeys -= attempt.weight();
     heldBytes -= attempt.bytes();
+    old.add(-attempt.oldBytes);
     attempt.done().accept(WriteReplies.UNREADABLE);
   }
 
@@ -200,11 +203,12 @@ public final class Epoch {
       pending.retire(draft.effects().size());
       heldKeys -= draft.heldKeys();
       heldBytes -= draft.heldBytes();
+      old.add(-draft.oldBytes());
     }
   }
 
   private boolean isFull() {
-    return heldKeys >= limits.heldKeys() || heldBytes >= limits.heldBytes();
+    return heldKeys >= limits.heldKeys() || heldBytes >= limits.heldBytes() || old.isFull();
   }
 
   private long appliedIndex() {

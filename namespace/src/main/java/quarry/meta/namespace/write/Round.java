@@ -2,6 +2,7 @@ package quarry.meta.namespace.write;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
@@ -20,10 +21,18 @@ final class Round {
   /** One bulk write, or any number of ordinary ones. */
   final List<Attempt> attempts;
 
+  private final OldRecordBytes old;
+  private final BooleanSupplier mustStop;
   private int unfinishedTasks;
   private boolean failed;
 
-  Round(List<Attempt> attempts, long floorIndex) {
+  /**
+   * @param isFirst whether no other round is undecided. It then reads on regardless of memory, so
+   *     that rounds cannot all keep each other from finishing
+   */
+  Round(List<Attempt> attempts, long floorIndex, OldRecordBytes old, boolean isFirst) {
+    this.old = old;
+    this.mustStop = () -> !isFirst && old.isFull();
     this.attempts = attempts;
     this.floorIndex = floorIndex;
   }
@@ -65,6 +74,8 @@ final class Round {
     for (Attempt attempt : attempts) {
       if (!attempt.readCached(state.rowCache(), index, previous)) {
         unread.add(attempt);
+      } else if (!isBulk()) {
+        attempt.count(0, attempt.keys.length, old);
       }
       previous = attempt;
     }
@@ -78,8 +89,9 @@ final class Round {
         readCached(state);
       }
       if (view != null) {
-        part.forEach(attempt -> attempt.readStored(state, view, heldKeys));
-        succeeded = true;
+        succeeded =
+            part.stream()
+                .allMatch(attempt -> attempt.readStored(state, view, heldKeys, mustStop, old));
       }
     } finally {
       host.runOnPipeline(succeeded ? this::onTaskDone : this::onTaskFailed);

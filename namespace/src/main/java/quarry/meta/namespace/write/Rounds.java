@@ -20,6 +20,10 @@ final class Rounds {
     (round.isBulk() ? bulk : ordinary).add(new Queued(round, started++));
   }
 
+  boolean isEmpty() {
+    return ordinary.isEmpty() && bulk.isEmpty();
+  }
+
   /** Removes and returns a round that may be decided now, if there is one. */
   @Nullable Round takeReady() {
     Queued next = ordinary.peek();

@@ -28,4 +28,22 @@ public record WriteLimits(
   public static final WriteLimits DEFAULT =
       new WriteLimits(
           131_072, 64 << 20, 256 << 10, 4, 65_536, 131_072, 524_288, Duration.ofMinutes(10));
+
+  /** The same, holding no more in requests than an eighth of a heap. */
+  public WriteLimits within(long heapBytes) {
+    return new WriteLimits(
+        heldKeys,
+        Math.min(heldBytes, heapBytes / 8),
+        entryBytes,
+        entriesInFlight,
+        sessions,
+        sessionAnswers,
+        totalAnswers,
+        sessionIdle);
+  }
+
+  /** Of the records that held writes have read. Each is copied twice more, into the entry. */
+  long oldRecordBytes() {
+    return heldBytes / 2;
+  }
 }

@@ -19,7 +19,9 @@ public final class WriteReplies {
   static final Reply NEEDS_SECOND_LEVEL =
       Replies.error(
           ErrorCode.UPGRADE_REQUIRED, "this needs format level 2; run 'quarry-meta upgrade'");
-  static final Reply UNREADABLE = Replies.unavailable("the leader could not read its data");
+  static final Reply UNREADABLE =
+      Replies.unavailable(
+          "the leader could not read the records, or has no room for them now; retry shortly");
 
   private WriteReplies() {}
 

@@ -40,7 +40,13 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
     this.onFailure = onFailure;
     this.decider =
         new PolledLoop(new DefaultEventLoop(new DefaultThreadFactory("decide", true)), onFailure);
-    this.path = new WritePath(state::namespace, log, this, clock, WriteLimits.DEFAULT);
+    this.path =
+        new WritePath(
+            state::namespace,
+            log,
+            this,
+            clock,
+            WriteLimits.DEFAULT.within(Runtime.getRuntime().maxMemory()));
     this.poll = path::poll;
   }
 

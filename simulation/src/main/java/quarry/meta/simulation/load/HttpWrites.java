@@ -1,6 +1,6 @@
 package quarry.meta.simulation.load;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -15,7 +15,7 @@ public final class HttpWrites {
   private final Cluster cluster;
   private final long timeoutNanos;
   private final double holdChance;
-  private final Map<Node, Forwarder> forwarders = new IdentityHashMap<>();
+  private final Map<Node, Forwarder> forwarders = new HashMap<>();
 
   /**
    * @param holdChance see {@link SimClient#setHoldChance}

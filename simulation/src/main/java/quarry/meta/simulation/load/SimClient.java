@@ -24,7 +24,6 @@ public final class SimClient {
 
   private final Cluster cluster;
   private final int host;
-  private final MachineClock clock;
   private final SimProcess process;
   private final Dispatcher dispatcher;
   private double breakChance;
@@ -43,7 +42,6 @@ public final class SimClient {
   private SimClient(Cluster cluster, int host, MachineClock clock) {
     this.cluster = cluster;
     this.host = host;
-    this.clock = clock;
     World world = cluster.world();
     process = new SimProcess(world, clock);
     List<String> seeds = cluster.machines().stream().map(Machine::id).toList();

@@ -1,0 +1,24 @@
+package quarry.meta.namespace.write;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Counts the stored records that unfinished writes have read. A request's size says nothing of
+ * them: a short batch can rename a thousand large records, or ask for them back. Any thread.
+ */
+final class OldRecordBytes {
+  private final long limit;
+  private final AtomicLong bytes = new AtomicLong();
+
+  OldRecordBytes(long limit) {
+    this.limit = limit;
+  }
+
+  void add(long count) {
+    bytes.addAndGet(count);
+  }
+
+  boolean isFull() {
+    return bytes.get() >= limit;
+  }
+}
