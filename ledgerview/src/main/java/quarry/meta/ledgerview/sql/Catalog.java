@@ -93,12 +93,8 @@ final class Catalog {
     return !sql.query(query, _ -> true, view, definition).isEmpty();
   }
 
-  /**
-   * Compares and sets. On false, the caller must roll back.
-   *
-   * @param checksumChange what the transaction adds to the {@link Checksum}
-   */
-  boolean advance(Generation expected, Generation next, long checksumChange) throws SQLException {
+  /** Compares and sets. On false, the caller must roll back. */
+  boolean advance(Generation expected, Generation next) throws SQLException {
     if (next.published() && !expected.published() && !retirePublished(next.index())) {
       return false;
     }
@@ -110,7 +106,7 @@ final class Catalog {
             SET state = ?, applied_index = ?, scan_position = ?, scanned_objects = ?,
               expected_objects = ?, source_index = ?, current_at_ms = ?, committed_at_ms = ?,
               sealed_at_ms = ?, history_id = ?, log_hash = ?, problem = NULL,
-              checksum = CASE WHEN sealed_at_ms = committed_at_ms THEN (checksum + ?) % ? END
+              checksum = CASE WHEN sealed_at_ms = committed_at_ms THEN checksum END
             WHERE view_name = ? AND generation = ? AND state = ? AND definition = ?
               AND applied_index = ? AND scan_position IS NOT DISTINCT FROM ?
               AND history_id IN (0, ?)
@@ -126,8 +122,6 @@ final class Catalog {
             next.freshness().committedAtMs(),
             next.history().id(),
             next.history().hash(),
-            checksumChange,
-            Checksum.MODULUS,
             view,
             expected.number(),
             state(expected),
@@ -136,6 +130,14 @@ final class Catalog {
             position(expected),
             next.history().id());
     return updated == 1;
+  }
+
+  /** A generation without a checksum stays so. */
+  void addToChecksum(long generation, long change) throws SQLException {
+    sql.update(
+        "UPDATE ledgerview_generations SET checksum = (checksum + ?) % ?"
+            + " WHERE view_name = ? AND generation = ?",
+        change, Checksum.MODULUS, view, generation);
   }
 
   /** Returns false if the published generation is past the index of its replacement. */

@@ -47,10 +47,18 @@ record Cells(Dialect dialect) {
           switch (column.type()) {
             case TEXT, ANY_TEXT ->
                 isBytes(column) ? new String(row.getBytes(at), UTF_8) : row.getString(at);
-            case NUMBER, SUM -> wholeNumberOrText(row.getString(at));
+            case NUMBER, SUM -> number(row, at);
           });
     }
     return cells;
+  }
+
+  private static Object number(ResultSet row, int at) throws SQLException {
+    return switch (row.getObject(at)) {
+      case Integer small -> small.longValue();
+      case Long whole -> whole;
+      default -> wholeNumberOrText(row.getString(at));
+    };
   }
 
   /** A cell that was edited into something else is kept as text, for verification to report. */

@@ -95,8 +95,11 @@ final class RowTable {
             .formatted(table.name(), names(table.columns()), name));
   }
 
-  /** Has the effect of {@link Row#appliedTo} on each row, unless it was damaged. */
-  void apply(Sql sql, long generation, List<Row> changes) throws SQLException {
+  /**
+   * Has the effect of {@link Row#appliedTo} on each row, unless it was damaged. Adds changes of
+   * totals to the checksum.
+   */
+  void apply(Sql sql, long generation, List<Row> changes, Checksum checksum) throws SQLException {
     if (changes.isEmpty()) {
       return;
     }
@@ -105,6 +108,9 @@ final class RowTable {
       RowBatch upserted = dialect.batch(upserts, generation, table.columns());
       RowBatch deleted = dialect.batch(deletes, generation, table.key());
       for (Row change : changes) {
+        if (isTotals()) {
+          checksum.add(change);
+        }
         if (!change.values().isEmpty()) {
           upserted.add(change.cells());
         }

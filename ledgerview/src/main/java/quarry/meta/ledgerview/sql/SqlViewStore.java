@@ -83,17 +83,18 @@ final class SqlViewStore implements ViewStore {
 
   @Override
   public boolean commit(Generation expected, Generation next, List<Row> changes) {
-    Checksum change = new Checksum(next.index() - expected.index());
-    if (rows.isTotals()) {
-      changes.forEach(change::add);
-    }
     return own.transact(
         sql -> {
-          if (!new Catalog(sql, view).advance(expected, next, change.value())) {
+          Catalog catalog = new Catalog(sql, view);
+          if (!catalog.advance(expected, next)) {
             sql.connection().rollback();
             return false;
           }
-          rows.apply(sql, next.number(), changes);
+          Checksum change = new Checksum(next.index() - expected.index());
+          rows.apply(sql, next.number(), changes, change);
+          if (rows.isTotals() && change.value() != 0) {
+            catalog.addToChecksum(next.number(), change.value());
+          }
           // A history has an id from the cluster's format level 2 on.
           if (next.history().id() != expected.history().id()) {
             new Schema(sql).raiseFormat();

@@ -1,0 +1,52 @@
+# Views that were wrong in silence
+
+**Problem.** The mirror's commit was sound, but what surrounds it was trusted. Each of these was run on `85b6248`:
+
+| Done | Result |
+|---|---|
+| One added to a total; an index set to 99,999,999,999; a view's entry deleted | `export` exited with 0 each time |
+| The mirror started after that deletion | It built generation 1 again on top of the old rows: 3 objects for 2 |
+| The example view edited, and the mirror restarted | Rows for both `gz` and `.gz` |
+| A second run without `--prefix-depth` | The view went from depth 2 to depth 1 |
+| The SQLite file deleted | The mirror went on, and logged nothing |
+| SIGTERM | It left the `-wal`, which SQLite applies to whatever file takes the name |
+
+## A checksum, not a guard for each cause
+
+Closing the database on a signal mends the documented restore, but not one after a kill. Two ways to catch that one:
+
+- *Tell that the `-wal` belongs to another file*, by a counter in the header. Rejected on paper. It means parsing the log before
+  SQLite opens it, and any reader that opens the file first destroys the evidence.
+- **Check the rows afterwards.** A sum of each amount times a hash of its key is linear, so a commit updates it from its changes,
+  without reading a row. It also catches edits, partial restores and a wrong index, in either database. `export` reads every
+  row anyway, so it checks for nothing.
+
+Tables with a row per object have none. The migration and each start would have to read billions of rows, and bills are not
+made from them. `verify` remains their only check.
+
+## Who may redefine a view
+
+A start with another definition is either an intended change or a stale process, and the options look the same.
+
+| Rule | Why not |
+|---|---|
+| Always need a flag | It breaks the documented restart, and a flag left in a unit file brings the fault back |
+| Wait until the other mirror stops, then take over | The stray run wins at the right mirror's next restart |
+| **Only a definition that the view never had, and only if nobody is committing at the start** | Going back needs `rebuild` with options: a request made once, and not a setting |
+
+A custom view's code is hashed even if it has `definition()`, since forgetting to change that is the same fault. The hash is of
+the raw class files. Stripping line numbers would spare a rebuild after an edited comment, but the rewritten bytes might differ
+between two JDKs, and then two mirrors with the same files would disagree.
+
+## Going back to 0.1.0
+
+Raising the database's format at the first start would have made the mirror the one process that cannot go back before
+`upgrade`. So the new columns are added under format 1. An old mirror leaves the checksum and hash stale, and that shows
+because it changes `committed_at_ms` and not `sealed_at_ms`. The rows are then taken as they are. A database from 0.1.0 has no
+history either, and adopts that of the first cluster it meets: nothing stored could tell.
+
+## History
+
+A batch used to end just before the next entry with changes, at an index whose hash it had never seen. It now ends at the last
+entry applied. Views in one process share pages of the log, which would have let a view skip the cluster's check, so each
+view's first request is its own.

@@ -1,0 +1,38 @@
+# Ledgerview behind poolers, pauses and dead connections
+
+**Problem.** At `85b6248`, behind PgBouncer 1.18 with transaction pooling, the mirror failed with `prepared statement "S_1" already
+exists`. With `prepareThreshold=0` it ran, but readers lost their isolation level, and exports were wrong. A mirror paused in
+mid-batch kept its locks. Through a proxy that swallowed bytes, neither the mirror nor `export` had recovered after 45 s.
+
+## Locks of a paused mirror
+
+`idle_in_transaction_session_timeout` runs only after the server has said that it is ready for a query. In the extended
+protocol it says so once a batch, so a pause inside one is not timed.
+
+- *`transaction_timeout`* needs PostgreSQL 17, and would cut off a long commit that is alive.
+- *The waiting mirror ends the other's backend.* It needs the same role or a further right, and a second mirror.
+- **Writers use the simple protocol.** Every statement is one message and ends with "ready", so every wait for the client is
+  timed. It also prepares nothing, as a pooler requires.
+
+Each statement is then planned anew, so a statement for each deleted row would be too slow. Rows go as one array for each
+column, 2,000 at a time. Deletes look up each key in a subquery and not by a join, because the statistics of a table that has
+just been rebuilt say that the new generation is empty. The first attempt failed with `unnest(unknown) is not unique`: in
+this protocol the driver sends an array without its type.
+
+## Silence
+
+- *A socket time-out* cuts off a long query, and does not cover a blocked write.
+- *TCP keep-alives* are answered by the proxy.
+- **Ask the server.** After 5 s without a byte, a new connection looks for our transaction in `pg_stat_activity`, by process id
+  and start time, since a pooler gives the process to others. The watch is in the socket, so no JDBC call can be left out.
+
+With the same proxy the mirror was following again after 17 s, in which two of its connections were found dead in turn, and
+`export` succeeded after 11 s. A query that sleeps 12 s is left alone. The cost is that a pool with no free connection looks like silence.
+
+## The schema
+
+Naming a fixed schema would need a right that released roles may lack. So the search path chooses only where the first tables
+go, and afterwards they are found in `pg_class`. Two sets on the path, which the old fault produced, are refused: either might be the live one.
+
+## Speed
+
