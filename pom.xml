@@ -15,25 +15,25 @@
   </licenses>
 
   <modules>
-    <module>files</module>
-    <module>protocol</module>
+    <module>storage/files</module>
+    <module>core/protocol</module>
     <module>client</module>
-    <module>consensus</module>
-    <module>namespace</module>
-    <module>listener-store</module>
-    <module>requests</module>
-    <module>storage</module>
-    <module>security</module>
-    <module>gateway</module>
-    <module>server</module>
+    <module>core/consensus</module>
+    <module>core/namespace</module>
+    <module>storage/listener-store</module>
+    <module>core/requests</module>
+    <module>storage/replica</module>
+    <module>server/security</module>
+    <module>server/gateway</module>
+    <module>server/node</module>
     <module>ledgerview</module>
-    <module>launcher</module>
-    <module>bench</module>
-    <module>faults</module>
-    <module>transfer</module>
+    <module>tools/launcher</module>
+    <module>testing/bench</module>
+    <module>testing/faults</module>
+    <module>tools/transfer</module>
     <module>cli</module>
-    <module>simulation</module>
-    <module>acceptance</module>
+    <module>testing/simulation</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>
@@ -306,11 +306,11 @@
         <excludedGroups/>
       </properties>
     </profile>
-    <!-- The comparison with other systems, which peers/run.sh builds. -->
+    <!-- The comparison with other systems, which testing/comparison/run.sh builds. -->
     <profile>
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>testing/comparison</module>
       </modules>
     </profile>
     <!-- -Dquick builds the jars alone, without tests. -->

@@ -27,7 +27,7 @@ searches for slow reads by how many are in flight.
 
 ## Hedging
 
-`bench/faults.sh` at 50,000 reads and 10,000 writes a second, on an idle 32-core machine, with five voters and three
+`testing/bench/faults.sh` at 50,000 reads and 10,000 writes a second, on an idle 32-core machine, with five voters and three
 listeners of two cores each, at `216ac0c`. The slowest read in ms, for each run:
 
 | | Hedging off | Hedging on |

@@ -80,7 +80,7 @@ Jazzer ran each of five targets for five minutes and found nothing: 21 million i
 55 million for the small files and the mark, and 13 million for manifests. To run one:
 
 ```sh
-JAZZER_FUZZ=1 mvn -pl storage -am test -Dtest='SegmentFuzzTest#spoiled*' -Dsurefire.failIfNoSpecifiedTests=false
+JAZZER_FUZZ=1 mvn -pl storage/replica -am test -Dtest='SegmentFuzzTest#spoiled*' -Dsurefire.failIfNoSpecifiedTests=false
 ```
 
 ## Real disk faults

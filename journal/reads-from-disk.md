@@ -8,7 +8,7 @@ builds shared its cores and disk. Busy figures compare only roughly.
 
 The floor is a p99 of 25 ms at 20,000 reads/s. We took the strict reading: one two-core listener takes all the reads
 and applies 20,000 writes/s, and a memory cgroup caps its process and page cache together at a quarter of its 3.1 GiB
-of state. The log is not counted as data. `bench/capped.sh` does that.
+of state. The log is not counted as data. `testing/bench/capped.sh` does that.
 
 At `93f6315` the heap grew towards its fixed 2 GiB, and the kernel killed the listener under three minutes after its start. The heap
 is now a quarter of the limit, and every cache and buffer follows from that (`ee67eed`). Of 776 MiB, the heap then takes

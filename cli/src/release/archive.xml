@@ -21,7 +21,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/../launcher/src/main/resources/quarry/meta/launcher</directory>
+      <directory>${project.basedir}/../tools/launcher/src/main/resources/quarry/meta/launcher</directory>
       <outputDirectory>flags</outputDirectory>
     </fileSet>
     <fileSet>

@@ -1,0 +1,132 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.Ports;
+import quarry.meta.protocol.wire.NodeStatus;
+
+/**
+ * A cluster made by a real build of release 0.1.0, whose processes can change release one by one.
+ */
+final class MixedCluster implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
+
+  /** Which code a process runs. */
+  enum Build {
+    OLD(ROOT.resolve("target/release-0.1.0")),
+    NEW(ROOT);
+
+    final Path root;
+
+    Build(Path root) {
+      this.root = root;
+    }
+  }
+
+  final ClusterFile file;
+  final QuarryClient client;
+  private final Path dir;
+  private final Process up;
+  private final Map<String, ProcessHandle> running = new HashMap<>();
+  private final List<Process> started = new ArrayList<>();
+
+  MixedCluster(Path dir, int voters, int listeners) throws IOException, InterruptedException {
+    this.dir = dir;
+    assertThat(spawn("build", List.of(ROOT.resolve(".ci/build-release").toString())).waitFor())
+        .as(() -> log("build"))
+        .isZero();
+    String options =
+        "--voters %d --listeners %d --small --log-retention 64k --base-port %d"
+            .formatted(voters, listeners, Ports.findFree(3 * (voters + listeners)));
+    up = old("up", ("up --dir " + dir.resolve("c") + " " + options).split(" "));
+    await().atMost(PATIENCE).until(() -> Files.exists(ClusterFile.in(dir.resolve("c"))));
+    file = ClusterFile.read(dir.resolve("c"));
+    file.pids().forEach((id, pid) -> running.put(id, ProcessHandle.of(pid).orElseThrow()));
+    client = QuarryClient.builder(file.addresses()).build();
+  }
+
+  String seeds() {
+    return String.join(",", file.addresses());
+  }
+
+  /** Starts a command of the old release. */
+  Process old(String logName, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(Build.OLD.root + "/quarry-meta"));
+    command.addAll(List.of(arguments));
+    return spawn(logName, command);
+  }
+
+  void stop(String id) {
+    ProcessHandle process = Objects.requireNonNull(running.remove(id));
+    process.destroy();
+    process.onExit().join();
+  }
+
+  /** Starts a node or Ledgerview with the arguments that the old release gave it. */
+  Process start(String id, Build build) throws IOException {
+    List<String> old =
+        id.equals(LocalCluster.LEDGERVIEW)
+            ? Objects.requireNonNull(file.ledgerview()).command()
+            : file.node(id).command();
+    List<String> arguments = old.subList(old.indexOf("quarry.meta.cli.Main") + 1, old.size());
+    Process process =
+        spawn(id, build == Build.OLD ? old : Commands.small(arguments.toArray(String[]::new)));
+    running.put(id, process.toHandle());
+    return process;
+  }
+
+  void awaitReady(String id) {
+    await(id + " is ready")
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(QuarryException.class)
+        .untilAsserted(() -> assertThat(status(id).getReady()).as(() -> log(id)).isTrue());
+  }
+
+  NodeStatus status(String id) {
+    return client.admin().status(file.node(id).address());
+  }
+
+  Process spawn(String logName, List<String> command) throws IOException {
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile(logName).toFile()))
+            .start();
+    started.add(process);
+    return process;
+  }
+
+  /** What the processes that were started under a name have printed. */
+  String log(String name) {
+    return org.assertj.core.util.Files.contentOf(logFile(name).toFile(), "UTF-8");
+  }
+
+  private Path logFile(String name) {
+    return dir.resolve(name + ".log");
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    running.values().forEach(ProcessHandle::destroyForcibly);
+    up.descendants().forEach(ProcessHandle::destroyForcibly);
+    started.forEach(process -> process.destroyForcibly().onExit().join());
+    running.values().forEach(process -> process.onExit().join());
+  }
+}
