@@ -16,6 +16,7 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>
       </includes>

@@ -29,6 +29,7 @@ import quarry.meta.server.NodeConfig;
       CredentialsCommand.Renew.class,
       CredentialsCommand.Revoke.class,
       CredentialsCommand.Rotate.class,
+      AdoptCommand.class,
       CredentialsCommand.ListAll.class
     })
 final class CredentialsCommand {

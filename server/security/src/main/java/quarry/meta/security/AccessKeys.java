@@ -70,6 +70,10 @@ public final class AccessKeys {
     return parts.matches() ? Objects.requireNonNullElse(parts.group(3), "") : "";
   }
 
+  static boolean hasOwnForm(String accessKey) {
+    return ACCESS_KEY.matcher(accessKey).matches();
+  }
+
   /** A limited holder's key has the long form in any case. */
   Key of(Holder holder, boolean longForm) {
     String accessKey = "QM" + (holder.role() == Role.READ ? "R" : "W") + holder.keyId();

@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -123,6 +125,9 @@ public final class Authority {
     if (role.isNode()) {
       copy(AccessKeys.FILE, folder);
       copy(Revocations.FILE, folder);
+      if (Files.exists(own.path().resolve(AdoptedKeys.FILE))) {
+        copy(AdoptedKeys.FILE, folder);
+      }
     } else {
       writeKeys(holder);
     }
@@ -188,6 +193,23 @@ public final class Authority {
       }
     }
     Files.delete(nextFile);
+  }
+
+  /** Replaces the adopted keys, here and in each valid node's folder. A bad line changes none. */
+  public AdoptedKeys adopt(String list) throws IOException {
+    Map<String, Holder> holders = new HashMap<>();
+    issued().stream()
+        .filter(credential -> !credential.revoked())
+        .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
+    AdoptedKeys keys = AdoptedKeys.parse(list, holders);
+    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.text());
+    for (Holder holder : holders.values()) {
+      if (holder.role().isNode()) {
+        PrivateFiles.createFolder(root.resolve(holder.name()));
+        copy(AdoptedKeys.FILE, root.resolve(holder.name()));
+      }
+    }
+    return keys;
   }
 
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */

@@ -22,6 +22,7 @@ public final class NodeSecurity {
   private final Supplier<SslContext> nativeTls;
   private final Supplier<SslContext> httpTls;
   private volatile AccessKeys accessKeys;
+  private volatile AdoptedKeys adoptedKeys;
   private volatile Revocations revocations;
   private volatile List<String> hosts = List.of();
 
@@ -33,6 +34,7 @@ public final class NodeSecurity {
     }
     this.authority = folder.authority().getPublicKey();
     this.accessKeys = new AccessKeys(folder.readSecret(AccessKeys.FILE));
+    this.adoptedKeys = AdoptedKeys.read(folder);
     this.revocations = Revocations.read(path, authority);
     this.outgoingTls = folder.clientTls();
     this.nativeTls = serverTls(ClientAuth.REQUIRE, "TLSv1.3");
@@ -94,6 +96,19 @@ public final class NodeSecurity {
     boolean changed = !found.fingerprints().equals(accessKeys.fingerprints());
     if (changed) {
       accessKeys = found;
+    }
+    return changed;
+  }
+
+  public AdoptedKeys adoptedKeys() {
+    return adoptedKeys;
+  }
+
+  /** Takes up adopted keys that have been replaced on disk, and returns whether they were. */
+  public boolean reloadAdoptedKeys() throws IOException {
+    boolean changed = adoptedKeys.isReplacedIn(folder);
+    if (changed) {
+      adoptedKeys = AdoptedKeys.read(folder);
     }
     return changed;
   }

@@ -15,7 +15,8 @@ import quarry.meta.security.NodeSecurity;
 record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements Credentials {
   @Override
   public @Nullable S3Key s3Key(String accessKey) {
-    AccessKeys.Key key = security.accessKeys().find(accessKey);
+    AccessKeys.Key adopted = security.adoptedKeys().find(accessKey);
+    AccessKeys.Key key = adopted != null ? adopted : security.accessKeys().find(accessKey);
     if (key == null) {
       requireHeld(accessKey);
     }

@@ -226,12 +226,15 @@ public final class TlsAccess implements Access {
       if (security.reloadAccessKeys()) {
         LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
       }
+      if (security.reloadAdoptedKeys()) {
+        LOG.info("Now holding {} adopted keys", security.adoptedKeys().count());
+      }
       String newest = security.accessKeys().fingerprints().getFirst();
       if (gatekeeper().isRetired(newest)) {
         problem = "The log does not accept the root secret " + newest + "; its keys are refused";
       }
     } catch (IOException | IllegalArgumentException e) {
-      problem = "Keeping the old root secret: " + e;
+      problem = "Keeping the old secrets: " + e;
     }
     if (!problem.isEmpty() && !problem.equals(lastSecretProblem)) {
       LOG.warn(problem);

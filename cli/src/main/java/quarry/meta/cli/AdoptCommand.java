@@ -1,0 +1,36 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import quarry.meta.security.AdoptedKeys;
+import quarry.meta.security.Authority;
+
+@Command(
+    name = "adopt",
+    description = "Accept S3 keys that Quarry issued, each with the rights of a credential.")
+final class AdoptCommand extends CredentialsCommand.Action {
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "Lines of NAME ACCESS_KEY SECRET. They replace all that were adopted before.")
+  private Path file;
+
+  @Override
+  void run(Authority authority) throws IOException {
+    int count;
+    try {
+      count = authority.adopt(Files.readString(file)).count();
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not UTF-8", e);
+    }
+    output.print(
+        () ->
+            "Adopted %d keys, and no others. From %s, copy each node its %s."
+                .formatted(count, folder, AdoptedKeys.FILE),
+        () -> Output.object().put("adopted", count));
+  }
+}

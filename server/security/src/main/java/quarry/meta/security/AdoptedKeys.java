@@ -1,0 +1,164 @@
+package quarry.meta.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.CredentialFolder;
+
+/**
+ * S3 key pairs that another service issued, so that one signature is good there and here. Each has
+ * the rights of a credential, and is revoked with it. Their secrets cannot be derived and are never
+ * logged, so every node holds this file. No message quotes a line, since any word of a faulty one
+ * may be a secret. Immutable.
+ *
+ * <pre>
+ * quarry-meta-adopted-keys 1
+ * ACCESS_KEY SECRET NAME ROLE KEY_ID [BUCKET_PATTERN...]
+ * end
+ * </pre>
+ */
+public final class AdoptedKeys {
+  public static final String FILE = "adopted-keys.secret";
+
+  /** A node holds them all in its heap, at about 500 bytes each. */
+  private static final int MAX_KEYS = 100_000;
+
+  private static final String FIRST_LINE = "quarry-meta-adopted-keys 1";
+
+  /** A line that a half-finished copy cut short would have lost its bucket limit. */
+  private static final String LAST_LINE = "end";
+
+  /** A slash or a comma would end it in a signature's scope. */
+  private static final Pattern ACCESS_KEY = Pattern.compile("[\\w.@+=:-]{3,128}");
+
+  /** Without quotes, which would be a spreadsheet's and not part of it. */
+  private static final Pattern SECRET = Pattern.compile("[!-~&&[^\"]]{8,256}");
+
+  private static final Pattern SEPARATOR = Pattern.compile("[\\s,]+");
+
+  private final Map<String, AccessKeys.Key> keys;
+
+  /** What tells the file that these came from, from its replacement. Empty if there was none. */
+  private final List<?> stamp;
+
+  private AdoptedKeys(Map<String, AccessKeys.Key> keys, List<?> stamp) {
+    this.keys = keys;
+    this.stamp = stamp;
+  }
+
+  /** Reads an operator's lines of {@code NAME ACCESS_KEY SECRET}, given the valid credentials. */
+  static AdoptedKeys parse(String list, Map<String, Holder> holders) {
+    Map<String, AccessKeys.Key> keys = new TreeMap<>();
+    List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(String::strip).toList();
+    for (int i = 0; i < lines.size(); i++) {
+      if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) {
+        continue;
+      }
+      try {
+        AccessKeys.Key key = parseLine(SEPARATOR.split(lines.get(i), -1), holders);
+        require(keys.put(key.accessKey(), key) == null, "an earlier line has this access key");
+        require(keys.size() <= MAX_KEYS, "the limit is " + MAX_KEYS + " keys");
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("line " + (i + 1) + ": " + e.getMessage(), e);
+      }
+    }
+    return new AdoptedKeys(keys, List.of());
+  }
+
+  private static AccessKeys.Key parseLine(String[] words, Map<String, Holder> holders) {
+    require(words.length == 3, "expected a credential's name, an access key and a secret");
+    Holder holder = holders.get(words[0]);
+    if (holder == null || holder.role().isNode()) {
+      throw new IllegalArgumentException("no valid client credential has this name");
+    }
+    require(
+        ACCESS_KEY.matcher(words[1]).matches(),
+        "an access key is 3 to 128 of A-Z a-z 0-9 _ . @ + = : -");
+    require(!AccessKeys.hasOwnForm(words[1]), "quarry-meta's own keys need no adopting");
+    require(
+        SECRET.matcher(words[2]).matches(),
+        "a secret is 8 to 256 printable ASCII characters, without quotes");
+    Role role = holder.role() == Role.READ ? Role.READ : Role.WRITE;
+    return new AccessKeys.Key(
+        words[1], words[2], new Grant(holder.name(), role, holder.keyId(), holder.buckets(), ""));
+  }
+
+  private static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+
+  /** Reads a node's or the authority's file. A folder need not have one. */
+  static AdoptedKeys read(CredentialFolder folder) throws IOException {
+    List<?> stamp = stampOf(folder);
+    if (stamp.isEmpty()) {
+      return new AdoptedKeys(Map.of(), stamp);
+    }
+    List<String> lines = folder.readSecret(FILE).lines().toList();
+    Path file = folder.path().resolve(FILE);
+    if (lines.isEmpty()
+        || !lines.getFirst().equals(FIRST_LINE)
+        || !lines.getLast().equals(LAST_LINE)) {
+      throw new IOException(file + " is not a whole copy of what 'credentials adopt' wrote");
+    }
+    Map<String, AccessKeys.Key> keys = new HashMap<>();
+    for (String line : lines.subList(1, lines.size() - 1)) {
+      List<String> words = List.of(line.split(" "));
+      if (words.size() < 5 || !Set.of("read", "write").contains(words.get(3))) {
+        throw new IOException(file + " is damaged; copy it again");
+      }
+      Role role = Role.valueOf(words.get(3).toUpperCase(Locale.ROOT));
+      List<String> buckets = List.copyOf(words.subList(5, words.size()));
+      Grant grant = new Grant(words.get(2), role, words.get(4), buckets, "");
+      keys.put(words.get(0), new AccessKeys.Key(words.get(0), words.get(1), grant));
+    }
+    return new AdoptedKeys(keys, stamp);
+  }
+
+  /** Whether the folder's file is no longer the one that these were read from. */
+  boolean isReplacedIn(CredentialFolder folder) throws IOException {
+    return !stamp.equals(stampOf(folder));
+  }
+
+  private static List<?> stampOf(CredentialFolder folder) throws IOException {
+    try {
+      var file = Files.readAttributes(folder.path().resolve(FILE), BasicFileAttributes.class);
+      return Arrays.asList(file.fileKey(), file.lastModifiedTime(), file.size());
+    } catch (NoSuchFileException none) {
+      return List.of();
+    }
+  }
+
+  String text() {
+    StringBuilder text = new StringBuilder(FIRST_LINE + "\n");
+    for (AccessKeys.Key key : keys.values()) {
+      Grant grant = key.grant();
+      String role = grant.role().toString();
+      text.append(String.join(" ", key.accessKey(), key.secret(), grant.name(), role, grant.keyId()));
+      grant.buckets().forEach(pattern -> text.append(' ').append(pattern));
+      text.append('\n');
+    }
+    return text.append(LAST_LINE).append('\n').toString();
+  }
+
+  /** Returns the key pair that an S3 request must have been signed with. It may be revoked. */
+  public AccessKeys.@Nullable Key find(String accessKey) {
+    return keys.get(accessKey);
+  }
+
+  public int count() {
+    return keys.size();
+  }
+}

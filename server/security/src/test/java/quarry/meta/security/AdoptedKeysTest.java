@@ -1,0 +1,98 @@
+package quarry.meta.security;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdoptedKeysTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir Path temp;
+  private Authority authority;
+  private NodeSecurity node;
+  private Path file;
+
+  @BeforeEach
+  void adoptOneKey() throws IOException {
+    authority = Authority.create(temp, "c1");
+    Path folder = authority.add("listener", Role.LISTENER, List.of(), DAY);
+    file = folder.resolve(AdoptedKeys.FILE);
+    authority.add("acme", Role.READ, List.of(), List.of("acme-*", "shared"), DAY);
+    authority.add("admin", Role.ADMIN, List.of(), DAY);
+    authority.adopt("acme AKIA1 hush/hush+1\n");
+    node = new NodeSecurity(folder);
+  }
+
+  private AccessKeys.Key key(String accessKey) {
+    return requireNonNull(node.adoptedKeys().find(accessKey));
+  }
+
+  @Test
+  void aKeyHasItsCredentialsRightsAndIsRevokedWithIt() throws IOException {
+    assertThat(key("AKIA1").secret()).isEqualTo("hush/hush+1");
+    Grant grant = key("AKIA1").grant();
+    assertThat(grant)
+        .isEqualTo(new Grant("acme", Role.READ, grant.keyId(), List.of("acme-*", "shared"), ""));
+    assertThat(authority.revoke("acme").keyIds()).containsExactly(grant.keyId());
+    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1"))
+        .hasMessageContaining("no valid client credential");
+  }
+
+  @Test
+  void aNewListReplacesTheOldOneAndMayComeFromASpreadsheet() throws IOException {
+    assertThat(node.reloadAdoptedKeys()).isFalse();
+    authority.adopt("\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two\r\nadmin\tAKIA3\thush-three");
+    assertThat(node.reloadAdoptedKeys()).isTrue();
+    assertThat(node.adoptedKeys().find("AKIA1")).isNull();
+    assertThat(key("AKIA2").secret()).isEqualTo("hush-two");
+    assertThat(key("AKIA3").grant().role()).isEqualTo(Role.WRITE);
+  }
+
+  @Test
+  void onlyNodesGetTheFileAndOnlyTheirOwnerCanReadIt() throws IOException {
+    Path later = authority.add("more", Role.LISTENER, List.of(), DAY).resolve(AdoptedKeys.FILE);
+    assertThat(later).hasSameTextualContentAs(file);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(later)))
+        .isEqualTo("rw-------");
+    assertThat(temp.resolve("acme").resolve(AdoptedKeys.FILE)).doesNotExist();
+  }
+
+  @Test
+  void aHalfCopiedFileWidensNoKey() throws IOException {
+    String whole = Files.readString(file);
+    Files.writeString(file, whole.substring(0, whole.indexOf(" acme-*")));
+    assertThatThrownBy(node::reloadAdoptedKeys).hasMessageContaining("not a whole copy");
+    assertThat(key("AKIA1").grant().isLimited()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "acme hush-hush, expected a credential's name",
+    "hush-hush AKIA2 acme, no valid client credential",
+    "listener AKIA2 hush-hush, no valid client credential",
+    "acme hush/hush AKIA2AKIA2, an access key is",
+    "acme AKIA2 hush, a secret is",
+    "acme AKIA2 \"hush-hush\", without quotes",
+    "acme AKIA9 hush-hush, an earlier line",
+    "acme QMW0123456789ABCDEF hush-hush, own keys"
+  })
+  void aBadLineIsNamedButNotShownAndChangesNothing(String line, String reason) throws IOException {
+    assertThatThrownBy(() -> authority.adopt("acme AKIA9 long-enough\n" + line))
+        .hasMessageStartingWith("line 2: ")
+        .hasMessageContaining(reason)
+        .hasMessageNotContaining("hush");
+    assertThat(node.reloadAdoptedKeys()).isFalse();
+  }
+}
