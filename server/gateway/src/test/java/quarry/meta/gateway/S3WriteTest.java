@@ -197,9 +197,6 @@ class S3WriteTest extends S3Fixture {
             () -> s3.abortMultipartUpload(r -> r.bucket(BUCKET).key("k").uploadId("u")),
             () -> s3.deleteObjectTagging(r -> r.bucket(BUCKET).key("k")),
             () -> s3.deleteBucketPolicy(r -> r.bucket(BUCKET)),
-            () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("*")),
-            () -> put(s3, r -> r.ifMatch("\"a\", \"b\"")),
-            () -> put(s3, r -> r.ifMatch("W/\"e\"")),
             () ->
                 s3.createBucket(
                     r ->

@@ -82,9 +82,14 @@ public final class Exchange {
 
   /** Asks the node. An error ends the exchange; a success goes on, on the event loop. */
   public void call(Request request, Continuation then) {
+    call(request, then, null);
+  }
+
+  /** The same, but a failed precondition goes on with {@code ifChanged}, unless that is null. */
+  public void call(Request request, Continuation then, @Nullable Runnable ifChanged) {
     Request admitted = rights.admit(request);
     mayHaveWritten |= request.hasWrite() || request.hasAdmin();
-    connection.handler.handle(admitted, new Call(request, then));
+    connection.handler.handle(admitted, new Call(request, then, ifChanged));
   }
 
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */
@@ -185,11 +190,13 @@ public final class Exchange {
   private final class Call extends BudgetedCall {
     private final Request request;
     private final Continuation then;
+    private final @Nullable Runnable ifChanged;
 
-    Call(Request request, Continuation then) {
+    Call(Request request, Continuation then, @Nullable Runnable ifChanged) {
       super(budget);
       this.request = request;
       this.then = then;
+      this.ifChanged = ifChanged;
     }
 
     @Override
@@ -204,13 +211,15 @@ public final class Exchange {
     @Override
     protected void send(Reply reply) {
       index = reply.getIndex();
-      if (reply.getError() != ErrorCode.OK) {
-        fail(ReplyErrors.toRefusal(request, reply));
-        return;
-      }
       try {
-        charge(Costs.ofParsing(request, reply.getBody()));
-        then.accept(reply.getBody());
+        if (reply.getError() == ErrorCode.OK) {
+          charge(Costs.ofParsing(request, reply.getBody()));
+          then.accept(reply.getBody());
+        } else if (reply.getError() == ErrorCode.PRECONDITION_FAILED && ifChanged != null) {
+          ifChanged.run();
+        } else {
+          fail(ReplyErrors.toRefusal(request, reply));
+        }
       } catch (IOException | RuntimeException e) {
         fail(e);
       }

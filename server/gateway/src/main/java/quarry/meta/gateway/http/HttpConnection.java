@@ -182,6 +182,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   }
 
   private static FullHttpResponse withoutBody(FullHttpResponse response) {
+    if (!response.content().isReadable()) {
+      return response;
+    }
     FullHttpResponse empty = response.replace(Unpooled.EMPTY_BUFFER);
     response.release();
     return empty;

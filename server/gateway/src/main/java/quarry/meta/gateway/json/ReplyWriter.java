@@ -1,5 +1,7 @@
 package quarry.meta.gateway.json;
 
+import com.fasterxml.jackson.core.io.SerializedString;
+import quarry.meta.gateway.http.ListedPage;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -32,6 +34,15 @@ final class ReplyWriter {
     void write(T element) throws IOException;
   }
 
+  // Encoded once, since a page has each of them a thousand times.
+  private static final SerializedString KEY = new SerializedString("key");
+  private static final SerializedString SIZE = new SerializedString("size");
+  private static final SerializedString ETAG = new SerializedString("etag");
+  private static final SerializedString STORAGE_CLASS = new SerializedString("storageClass");
+  private static final SerializedString MODIFIED_MS = new SerializedString("modifiedMs");
+  private static final SerializedString VERSION = new SerializedString("version");
+  private static final SerializedString STANDARD = new SerializedString(StorageClasses.STANDARD);
+
   private final JsonGenerator out;
 
   ReplyWriter(JsonGenerator out) {
@@ -46,7 +57,7 @@ final class ReplyWriter {
               "objects",
               request.getStatMany().getKeysList(),
               StatResults.parseFrom(body).getResultsList());
-      case LIST_OBJECTS -> page(ObjectPage.parseFrom(body));
+      case LIST_OBJECTS -> page(new ListedPage(body));
       case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
       case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
       case OPEN_PIN -> pin(Pin.parseFrom(body));
@@ -88,12 +99,47 @@ final class ReplyWriter {
     out.writeEndArray();
   }
 
-  private void page(ObjectPage page) throws IOException {
-    array("objects", page.getObjectsList(), object -> record(object.getKey(), object));
-    array("prefixes", page.getPrefixesList(), this::text);
-    if (!page.getContinuationToken().isEmpty()) {
-      out.writeStringField("continuationToken", page.getContinuationToken());
+  private void page(ListedPage page) throws IOException {
+    out.writeArrayFieldStart("objects");
+    while (page.next()) {
+      if (page.hasOtherFields()) {
+        ObjectRecord object = page.parse();
+        record(object.getKey(), object);
+      } else {
+        listed(page);
+      }
     }
+    out.writeEndArray();
+    array("prefixes", page.prefixes(), this::text);
+    if (!page.continuationToken().isEmpty()) {
+      out.writeStringField("continuationToken", page.continuationToken());
+    }
+  }
+
+  /** Writes what {@link #record} would, for an object that has only a listing's fields. */
+  private void listed(ListedPage page) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName(KEY);
+    text(page, page.key);
+    out.writeFieldName(SIZE);
+    out.writeNumber(page.size());
+    out.writeFieldName(ETAG);
+    text(page, page.etag);
+    out.writeFieldName(STORAGE_CLASS);
+    if (page.storageClass.length() == 0) {
+      out.writeString(STANDARD);
+    } else {
+      text(page, page.storageClass);
+    }
+    out.writeFieldName(MODIFIED_MS);
+    out.writeNumber(page.modifiedMs());
+    out.writeFieldName(VERSION);
+    out.writeNumber(page.version());
+    out.writeEndObject();
+  }
+
+  private void text(ListedPage page, ListedPage.Span span) throws IOException {
+    out.writeUTF8String(page.bytes(), span.offset(), span.length());
   }
 
   private void pin(Pin pin) throws IOException {

@@ -1,5 +1,9 @@
 package quarry.meta.gateway.s3;
 
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Stat;
 import io.netty.handler.codec.http.FullHttpResponse;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.protocol.wire.Request;
@@ -26,6 +30,20 @@ final class Call {
   /** Asks the node. An error ends the call. */
   void ask(Request.Builder question, Exchange.Continuation then) {
     exchange.call(question.build(), then);
+  }
+
+  /** The same, but a failed precondition goes on with {@code ifChanged}. */
+  void ask(Request.Builder question, Exchange.Continuation then, Runnable ifChanged) {
+    exchange.call(question.build(), then, ifChanged);
+  }
+
+  /** Looks up the request's object. A missing one ends the call. */
+  void stat(Consumer<ObjectRecord> then) {
+    Stat.Builder stat =
+        Stat.newBuilder()
+            .setBucket(request.bucket())
+            .setKey(ByteString.copyFromUtf8(request.key()));
+    ask(Request.newBuilder().setStat(stat), body -> then.accept(ObjectRecord.parseFrom(body)));
   }
 
   /** The log index of the node's last reply, or 0 if there was none. */

@@ -1,5 +1,7 @@
 package quarry.meta.gateway.s3;
 
+import java.util.stream.Stream;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -12,15 +14,21 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import quarry.meta.gateway.http.Refusal;
 
-/** The form of a request that Signature V4 signs. */
+/** The form of a request that Signature V4 signs, for one connection. Event loop only. */
 final class CanonicalRequest {
   private static final Pattern SPACES = Pattern.compile("[ \t]+");
 
-  private CanonicalRequest() {}
+  /** A caller signs the same headers in request after request, so their names are kept. */
+  private String signedHeaders = "";
+
+  private List<CharSequence> signed = List.of();
 
   /** Returns the bytes to hash. Refuses a request that has unsigned headers which matter. */
-  static byte[] of(HttpRequest request, Target target, Signature signature) {
-    List<CharSequence> signed = List.of(signature.signedHeaders().split(";", -1));
+  byte[] of(HttpRequest request, Target target, Signature signature) {
+    if (!signature.signedHeaders().equals(signedHeaders)) {
+      signedHeaders = signature.signedHeaders();
+      signed = Stream.of(signedHeaders.split(";", -1)).<CharSequence>map(AsciiString::cached).toList();
+    }
     requireSigned(request.headers(), signed);
     StringBuilder out = new StringBuilder(512);
     out.append(request.method().name()).append('\n');
@@ -37,13 +45,13 @@ final class CanonicalRequest {
   }
 
   private static void requireSigned(HttpHeaders headers, List<CharSequence> signed) {
-    if (!AsciiString.containsContentEqualsIgnoreCase(signed, "host")) {
+    if (!AsciiString.containsContentEqualsIgnoreCase(signed, HttpHeaderNames.HOST)) {
       throw Refusal.accessDenied("the host header must be signed");
     }
     for (Iterator<Map.Entry<CharSequence, CharSequence>> all = headers.iteratorCharSequence();
         all.hasNext(); ) {
       CharSequence name = all.next().getKey();
-      if (AsciiString.regionMatchesAscii(name, true, 0, "x-amz-", 0, "x-amz-".length())
+      if (Member.startsWith(name, Member.S3_HEADER_PREFIX)
           && !AsciiString.containsContentEqualsIgnoreCase(signed, name)
           && !AsciiString.contentEqualsIgnoreCase(name, Signature.PAYLOAD_HEADER)) {
         throw Refusal.accessDenied("the header " + name + " must be signed");
@@ -52,6 +60,9 @@ final class CanonicalRequest {
   }
 
   private static void appendQuery(StringBuilder out, Map<String, String> query) {
+    if (query.isEmpty()) {
+      return;
+    }
     Map<String, String> sorted = new TreeMap<>();
     query.forEach(
         (name, value) ->
@@ -65,7 +76,7 @@ final class CanonicalRequest {
   }
 
   private static void appendHeader(StringBuilder out, CharSequence name, HttpHeaders headers) {
-    out.append(name).append(':');
+    out.append(name.toString()).append(':');
     String separator = "";
     for (String value : headers.getAll(name)) {
       boolean spaced = value.contains("  ") || value.indexOf('\t') >= 0;

@@ -37,7 +37,7 @@ final class CommonHeaders {
     long nowMs = clock.millis();
     if (Dates.seconds(nowMs) != dateSecond) {
       dateSecond = Dates.seconds(nowMs);
-      date = AsciiString.of(Dates.http(nowMs));
+      date = Dates.http(nowMs);
     }
     response
         .headers()

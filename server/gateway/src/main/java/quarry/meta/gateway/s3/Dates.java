@@ -1,5 +1,8 @@
 package quarry.meta.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.time.LocalDate;
+import io.netty.util.AsciiString;
 import io.netty.handler.codec.DateFormatter;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -9,18 +12,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * S3's two ways to write a time. Both show whole seconds, as S3 does, so that a listing and a HEAD
- * agree about an object.
+ * agree about an object. One is written for each object that is read, so they fill in digits, and
+ * avoid the general machinery of a formatter.
  */
-@SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
+@SuppressWarnings("JavaUtilDate") // Netty's parser gives nothing else.
 final class Dates {
+  private static final int SECONDS_PER_DAY = 86_400;
+  private static final byte[] HTTP_FORM = "Thu, 01 Jan 1970 00:00:00 GMT".getBytes(US_ASCII);
+  private static final byte[] WEEKDAYS = "MonTueWedThuFriSatSun".getBytes(US_ASCII);
+  private static final byte[] MONTHS = "JanFebMarAprMayJunJulAugSepOctNovDec".getBytes(US_ASCII);
+
   private Dates() {}
 
   static long seconds(long epochMillis) {
     return Math.floorDiv(epochMillis, 1000);
   }
 
-  static String http(long epochMillis) {
-    return DateFormatter.format(new Date(epochMillis));
+  /** As {@code Tue, 05 Jan 2027 11:46:41 GMT}. */
+  static AsciiString http(long epochMillis) {
+    LocalDate date = LocalDate.ofEpochDay(day(epochMillis));
+    byte[] out = HTTP_FORM.clone();
+    System.arraycopy(WEEKDAYS, 3 * date.getDayOfWeek().ordinal(), out, 0, 3);
+    twoDigits(out, 5, date.getDayOfMonth());
+    System.arraycopy(MONTHS, 3 * date.getMonth().ordinal(), out, 8, 3);
+    year(out, 12, date);
+    timeOfDay(out, 17, epochMillis);
+    return new AsciiString(out, false);
   }
 
   /** Reads a date header as epoch seconds. HTTP says to ignore one that is malformed. */
@@ -29,19 +46,43 @@ final class Dates {
     return date == null ? OptionalLong.empty() : OptionalLong.of(seconds(date.getTime()));
   }
 
-  /** Runs once for each listed object, so it avoids DateTimeFormatter's general machinery. */
-  static void appendIso(StringBuilder out, long epochMillis) {
-    LocalDateTime time = LocalDateTime.ofEpochSecond(seconds(epochMillis), 0, ZoneOffset.UTC);
-    twoDigits(out, time.getYear() / 100);
-    twoDigits(out, time.getYear() % 100).append('-');
-    twoDigits(out, time.getMonthValue()).append('-');
-    twoDigits(out, time.getDayOfMonth()).append('T');
-    twoDigits(out, time.getHour()).append(':');
-    twoDigits(out, time.getMinute()).append(':');
-    twoDigits(out, time.getSecond()).append(".000Z");
+  /** Formats a listing's times. Neighbours are mostly of one day, so the last date is kept. */
+  static final class IsoWriter {
+    private final byte[] out = "1970-01-01T00:00:00.000Z".getBytes(US_ASCII);
+    private long day;
+
+    /** The result lasts until the next call. */
+    byte[] format(long epochMillis) {
+      if (day(epochMillis) != day) {
+        day = day(epochMillis);
+        LocalDate date = LocalDate.ofEpochDay(day);
+        year(out, 0, date);
+        twoDigits(out, 5, date.getMonthValue());
+        twoDigits(out, 8, date.getDayOfMonth());
+      }
+      timeOfDay(out, 11, epochMillis);
+      return out;
+    }
   }
 
-  private static StringBuilder twoDigits(StringBuilder out, int value) {
-    return out.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
+  private static long day(long epochMillis) {
+    return Math.floorDiv(seconds(epochMillis), SECONDS_PER_DAY);
+  }
+
+  private static void year(byte[] out, int at, LocalDate date) {
+    twoDigits(out, at, date.getYear() / 100);
+    twoDigits(out, at + 2, date.getYear() % 100);
+  }
+
+  private static void timeOfDay(byte[] out, int at, long epochMillis) {
+    int second = Math.floorMod(seconds(epochMillis), SECONDS_PER_DAY);
+    twoDigits(out, at, second / 3600);
+    twoDigits(out, at + 3, second / 60 % 60);
+    twoDigits(out, at + 6, second % 60);
+  }
+
+  private static void twoDigits(byte[] out, int at, int value) {
+    out[at] = (byte) ('0' + value / 10);
+    out[at + 1] = (byte) ('0' + value % 10);
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -33,13 +34,12 @@ final class Etags {
     return header.equals(ANY) || parse(header).stream().anyMatch(tag -> tag.etag.equals(etag));
   }
 
-  /** Returns the etag of a write's {@code If-Match}. The leader compares with exactly one. */
-  static String single(String header) {
+  /** Returns the one etag that passes an {@code If-Match}, or null unless exactly one does. */
+  static @Nullable String single(String header) {
     List<Tag> tags = parse(header);
-    if (header.equals(ANY) || tags.size() != 1 || tags.getFirst().weak) {
-      throw Refusal.notImplemented("an If-Match on a write that is *, a list or a weak etag");
-    }
-    return tags.getFirst().etag;
+    return header.equals(ANY) || tags.size() != 1 || tags.getFirst().weak
+        ? null
+        : tags.getFirst().etag;
   }
 
   private static List<Tag> parse(String header) {

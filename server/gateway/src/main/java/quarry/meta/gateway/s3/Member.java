@@ -1,5 +1,9 @@
 package quarry.meta.gateway.s3;
 
+import io.netty.handler.codec.DefaultHeadersImpl;
+import io.netty.handler.codec.UnsupportedValueConverter;
+import io.netty.util.AsciiString;
+import java.util.Locale;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECTS;
@@ -149,12 +153,24 @@ enum Member {
     }
   }
 
-  private static final Map<String, Member> HEADERS = new HashMap<>();
+  /** Finds a name in any case, by the hash that Netty has already taken of it. Never changed. */
+  private static final DefaultHeadersImpl<CharSequence, Member> HEADERS =
+      new DefaultHeadersImpl<>(
+          AsciiString.CASE_INSENSITIVE_HASHER,
+          UnsupportedValueConverter.instance(),
+          name -> {},
+          /* arraySizeHint= */ 128,
+          member -> {});
+
   private static final Map<String, Member> PARAMETERS = new HashMap<>();
 
   static {
     for (Member member : values()) {
-      (member.rule.isHeader ? HEADERS : PARAMETERS).put(member.rule.name, member);
+      if (member.rule.isHeader) {
+        HEADERS.add(AsciiString.cached(member.rule.name), member);
+      } else {
+        PARAMETERS.put(member.rule.name, member);
+      }
     }
   }
 
@@ -174,16 +190,20 @@ enum Member {
   }
 
   /** Returns a header's row, or null if it means nothing to S3. Refuses an unknown one of S3's. */
-  static @Nullable Member ofHeader(String lowerCaseName) {
-    Member member = HEADERS.get(lowerCaseName);
-    if (member != null || !lowerCaseName.startsWith(S3_HEADER_PREFIX)) {
+  static @Nullable Member ofHeader(CharSequence name) {
+    Member member = HEADERS.get(name);
+    if (member != null || !startsWith(name, S3_HEADER_PREFIX)) {
       return member;
-    } else if (lowerCaseName.startsWith(UserMetadata.PREFIX)) {
+    } else if (startsWith(name, UserMetadata.PREFIX)) {
       return METADATA;
-    } else if (lowerCaseName.startsWith(Checksum.HEADER_PREFIX)) {
+    } else if (startsWith(name, Checksum.HEADER_PREFIX)) {
       return CHECKSUMS;
     }
-    throw Refusal.notImplemented("the header " + lowerCaseName);
+    throw Refusal.notImplemented("the header " + name.toString().toLowerCase(Locale.ROOT));
+  }
+
+  static boolean startsWith(CharSequence headerName, String prefix) {
+    return AsciiString.regionMatchesAscii(headerName, true, 0, prefix, 0, prefix.length());
   }
 
   static Member ofParameter(String name) {
@@ -207,6 +227,11 @@ enum Member {
 
   private String shownValues() {
     return String.join(" or ", rule.values.stream().map(Texts::quote).toList());
+  }
+
+  /** Whether the row stands for every header that begins with its name. */
+  boolean isFamily() {
+    return this == METADATA || this == CHECKSUMS;
   }
 
   /** Whether HTTP lets a repeated header stand for a list of its values. */

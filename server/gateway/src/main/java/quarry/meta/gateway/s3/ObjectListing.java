@@ -1,5 +1,9 @@
 package quarry.meta.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import quarry.meta.gateway.http.ListedPage;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,6 +22,24 @@ import quarry.meta.protocol.wire.Request;
  * they differ only in their markup, and in how they say where to go on.
  */
 final class ObjectListing {
+  /** What a URL decoder would change, and what XML cannot carry. */
+  private static final Pattern NEEDS_CODING =
+      Pattern.compile("[%+\\ufffe\\uffff[\\x00-\\x1f&&[^\\t\\n\\r]]]");
+
+  private static final byte[] AFTER_TIME = ascii("</LastModified><ETag>&quot;");
+  private static final byte[] AFTER_ETAG = ascii("&quot;</ETag><Size>");
+  private static final byte[] AFTER_SIZE = ascii("</Size><StorageClass>");
+  private static final byte[] STANDARD = ascii(StorageClasses.STANDARD);
+
+  /** The parts of an object's markup that depend on the request. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record EntryMarkup(byte[] opening, byte[] afterKey, byte[] closing) {
+    /** About how much longer an object is in XML than on the wire. */
+    int bytes() {
+      return opening.length + afterKey.length + closing.length + 100;
+    }
+  }
+
   private final Call call;
   private final S3Request request;
   private final Operation operation;
@@ -66,25 +88,26 @@ final class ObjectListing {
             .setMaxKeys(maxKeys)
             .setContinuationToken(token);
     call.ask(
-        Request.newBuilder().setListObjects(list), body -> respond(ObjectPage.parseFrom(body)));
+        Request.newBuilder().setListObjects(list), body -> respond(new ListedPage(body)));
   }
 
   private ByteString utf8(Member parameter) {
     return ByteString.copyFromUtf8(request.getOrEmpty(parameter));
   }
 
-  private void respond(ObjectPage page) {
-    int entries = page.getObjectsCount() + page.getPrefixesCount();
-    boolean truncated = !page.getContinuationToken().isEmpty();
+  private void respond(ListedPage page) throws IOException {
+    int entries = page.objectCount() + page.prefixes().size();
+    boolean truncated = !page.continuationToken().isEmpty();
     if (truncated && entries == 0) {
       // Version 1 resumes from the last entry, and Hadoop takes an empty probe for a missing
       // folder.
-      fetch(page.getContinuationToken());
+      fetch(page.continuationToken());
       return;
     }
     String root = operation == Operation.LIST_VERSIONS ? "ListVersionsResult" : "ListBucketResult";
-    Xml xml = Xml.result(root, entries).element("Name", request.bucket());
-    xml.element("Prefix", shown(request.getOrEmpty(Member.PREFIX)));
+    EntryMarkup markup = entryMarkup();
+    Xml xml = Xml.result(root, page.bytes().length + entries * markup.bytes());
+    xml.element("Name", request.bucket()).element("Prefix", shownPrefix());
     switch (operation) {
       case LIST_OBJECTS_V2 -> writeV2Position(xml, page, entries);
       case LIST_VERSIONS -> writeVersionsPosition(xml, page);
@@ -94,72 +117,98 @@ final class ObjectListing {
     xml.element("Delimiter", shownUnlessEmpty(Member.DELIMITER));
     xml.element("EncodingType", request.get(Member.ENCODING_TYPE));
     xml.element("IsTruncated", String.valueOf(truncated));
-    writeEntries(xml, page);
+    writeEntries(xml, page, markup);
     FullHttpResponse response = xml.finish(HttpResponseStatus.OK);
     response.headers().add(BucketReads.REGION_HEADER, BucketReads.REGION);
     call.respond(response);
   }
 
-  private void writeV2Position(Xml xml, ObjectPage page, int entries) {
+  private void writeV2Position(Xml xml, ListedPage page, int entries) {
     xml.element("StartAfter", shownUnlessEmpty(Member.START_AFTER));
     xml.element("ContinuationToken", request.get(Member.CONTINUATION_TOKEN));
-    if (!page.getContinuationToken().isEmpty()) {
-      xml.element("NextContinuationToken", page.getContinuationToken());
+    if (!page.continuationToken().isEmpty()) {
+      xml.element("NextContinuationToken", page.continuationToken());
     }
     xml.markup("<KeyCount>").number(entries).markup("</KeyCount>");
   }
 
-  private void writeV1Position(Xml xml, ObjectPage page) {
+  private void writeV1Position(Xml xml, ListedPage page) throws IOException {
     xml.element("Marker", shown(request.getOrEmpty(Member.MARKER)));
-    if (!page.getContinuationToken().isEmpty() && !request.getOrEmpty(Member.DELIMITER).isEmpty()) {
+    if (!page.continuationToken().isEmpty() && !request.getOrEmpty(Member.DELIMITER).isEmpty()) {
       xml.element("NextMarker", shown(lastEntry(page).toStringUtf8()));
     }
   }
 
-  private void writeVersionsPosition(Xml xml, ObjectPage page) {
+  private void writeVersionsPosition(Xml xml, ListedPage page) throws IOException {
     xml.element("KeyMarker", shown(request.getOrEmpty(Member.KEY_MARKER)));
     xml.element("VersionIdMarker", request.getOrEmpty(Member.VERSION_ID_MARKER));
-    if (!page.getContinuationToken().isEmpty()) {
+    if (!page.continuationToken().isEmpty()) {
       xml.element("NextKeyMarker", shown(lastEntry(page).toStringUtf8()));
       xml.element("NextVersionIdMarker", S3Request.NULL_VERSION);
     }
   }
 
-  private static ByteString lastEntry(ObjectPage page) {
-    ByteString key =
-        page.getObjectsCount() == 0 ? ByteString.EMPTY : page.getObjectsList().getLast().getKey();
-    ByteString prefix =
-        page.getPrefixesCount() == 0 ? ByteString.EMPTY : page.getPrefixesList().getLast();
+  private static ByteString lastEntry(ListedPage page) throws IOException {
+    ByteString key = page.lastKey();
+    ByteString prefix = page.prefixes().isEmpty() ? ByteString.EMPTY : page.prefixes().getLast();
     Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
     return order.compare(key, prefix) > 0 ? key : prefix;
   }
 
-  private void writeEntries(Xml xml, ObjectPage page) {
+  private EntryMarkup entryMarkup() {
     boolean withOwner =
         operation != Operation.LIST_OBJECTS_V2
             || Boolean.parseBoolean(request.get(Member.FETCH_OWNER));
     boolean versions = operation == Operation.LIST_VERSIONS;
-    String opening = versions ? "<Version><Key>" : "<Contents><Key>";
-    String afterKey =
-        versions
-            ? "</Key><VersionId>null</VersionId><IsLatest>true</IsLatest><LastModified>"
-            : "</Key><LastModified>";
-    String closing =
-        "</StorageClass>"
-            + (withOwner ? Xml.OWNER : "")
-            + (versions ? "</Version>" : "</Contents>");
-    for (ObjectRecord object : page.getObjectsList()) {
-      xml.markup(opening).text(shown(object.getKey().toStringUtf8()));
-      xml.markup(afterKey).time(object.getModifiedMs());
-      xml.markup("</LastModified><ETag>&quot;").text(object.getEtag());
-      xml.markup("&quot;</ETag><Size>").number(object.getSize());
-      xml.markup("</Size><StorageClass>").text(StorageClasses.of(object));
-      xml.markup(closing);
+    String element = versions ? "Version" : "Contents";
+    String version = versions ? "<VersionId>null</VersionId><IsLatest>true</IsLatest>" : "";
+    return new EntryMarkup(
+        ascii('<' + element + "><Key>"),
+        ascii("</Key>" + version + "<LastModified>"),
+        ascii("</StorageClass>" + (withOwner ? Xml.OWNER : "") + "</" + element + '>'));
+  }
+
+  private static byte[] ascii(String markup) {
+    return markup.getBytes(US_ASCII);
+  }
+
+  private void writeEntries(Xml xml, ListedPage page, EntryMarkup markup) throws IOException {
+    byte[] bytes = page.bytes();
+    while (page.next()) {
+      writeKey(xml.markup(markup.opening), bytes, page.key.offset(), page.key.length());
+      xml.markup(markup.afterKey).time(page.modifiedMs());
+      xml.markup(AFTER_TIME).text(bytes, page.etag.offset(), page.etag.length());
+      xml.markup(AFTER_ETAG).number(page.size()).markup(AFTER_SIZE);
+      if (page.storageClass.length() == 0) {
+        xml.markup(STANDARD);
+      } else {
+        xml.text(bytes, page.storageClass.offset(), page.storageClass.length());
+      }
+      xml.markup(markup.closing);
     }
-    for (ByteString prefix : page.getPrefixesList()) {
-      xml.markup("<CommonPrefixes><Prefix>").text(shown(prefix.toStringUtf8()));
+    for (ByteString prefix : page.prefixes()) {
+      writeKey(xml.markup("<CommonPrefixes><Prefix>"), prefix.toByteArray(), 0, prefix.size());
       xml.markup("</Prefix></CommonPrefixes>");
     }
+  }
+
+  private void writeKey(Xml xml, byte[] utf8, int offset, int count) {
+    if (urlEncoded) {
+      xml.percentCoded(utf8, offset, count);
+    } else {
+      xml.text(utf8, offset, count);
+    }
+  }
+
+  /**
+   * In version 1 the Java SDK decodes this element, and boto3 does not. Both get it right if it is
+   * encoded only where it must be.
+   */
+  private String shownPrefix() {
+    String prefix = request.getOrEmpty(Member.PREFIX);
+    return operation == Operation.LIST_OBJECTS && !NEEDS_CODING.matcher(prefix).find()
+        ? prefix
+        : shown(prefix);
   }
 
   private String shown(String key) {

@@ -41,13 +41,7 @@ final class ObjectReads {
     if (request.has(Member.PART_NUMBER) && request.has(Member.RANGE)) {
       throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
     }
-    Stat.Builder stat =
-        Stat.newBuilder()
-            .setBucket(request.bucket())
-            .setKey(ByteString.copyFromUtf8(request.key()));
-    call.ask(
-        Request.newBuilder().setStat(stat),
-        body -> call.respond(answer(request, ObjectRecord.parseFrom(body))));
+    call.stat(record -> call.respond(answer(request, record)));
   }
 
   private static FullHttpResponse answer(S3Request request, ObjectRecord record) {

@@ -12,6 +12,9 @@ import quarry.meta.gateway.http.Utf8;
  * {@code *}, and replace malformed UTF-8 instead of refusing it.
  */
 final class PercentCoding {
+  /** A byte becomes at most this many. */
+  static final int MAX_GROWTH = 3;
+
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
   private static final String UNRESERVED =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
@@ -36,21 +39,30 @@ final class PercentCoding {
     return encode(text, KEPT_IN_PARAMETER);
   }
 
-  /** Runs once for each listed key, so it fills an array instead of appending to a builder. */
+  /** Encodes a path into an array that has room for it, and returns where it ends there. */
+  static int encodePath(byte[] utf8, int offset, int count, byte[] out, int at) {
+    return encode(utf8, offset, count, KEPT_IN_PATH, out, at);
+  }
+
   private static String encode(String text, boolean[] kept) {
     byte[] utf8 = text.getBytes(UTF_8);
-    byte[] out = new byte[utf8.length * 3];
-    int length = 0;
-    for (byte b : utf8) {
+    byte[] out = new byte[utf8.length * MAX_GROWTH];
+    return new String(out, 0, encode(utf8, 0, utf8.length, kept, out, 0), ISO_8859_1);
+  }
+
+  private static int encode(byte[] utf8, int offset, int count, boolean[] kept, byte[] out, int at) {
+    int end = at;
+    for (int i = offset; i < offset + count; i++) {
+      byte b = utf8[i];
       if (kept[b & 0xff]) {
-        out[length++] = b;
+        out[end++] = b;
       } else {
-        out[length++] = '%';
-        out[length++] = (byte) HEX.toHighHexDigit(b);
-        out[length++] = (byte) HEX.toLowHexDigit(b);
+        out[end++] = '%';
+        out[end++] = (byte) HEX.toHighHexDigit(b);
+        out[end++] = (byte) HEX.toLowHexDigit(b);
       }
     }
-    return new String(out, 0, length, ISO_8859_1);
+    return end;
   }
 
   /** Decodes part of a request line, in which each character stands for one byte. */

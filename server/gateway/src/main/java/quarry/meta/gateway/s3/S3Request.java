@@ -1,5 +1,7 @@
 package quarry.meta.gateway.s3;
 
+import java.util.EnumMap;
+import java.util.function.BinaryOperator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpRequest;
@@ -21,22 +23,24 @@ final class S3Request {
   private final Operation operation;
   private final Target target;
 
-  /** By the name under which each was sent; a header's in lower case. */
-  private final Map<String, String> values = new HashMap<>();
+  private final Map<Member, String> values = new EnumMap<>(Member.class);
 
-  private boolean hasChecksums;
+  /** The headers of the rows that stand for many, by their names in lower case. */
+  private final SortedMap<String, String> families = new TreeMap<>();
 
   S3Request(HttpRequest head, Target target) {
     this.operation = Operation.of(head.method(), target);
     this.target = target;
     target.query().forEach(this::addParameter);
-    for (Iterator<Map.Entry<String, String>> all = head.headers().iteratorAsString();
-        all.hasNext(); ) {
-      Map.Entry<String, String> header = all.next();
-      String name = header.getKey().toLowerCase(Locale.ROOT);
-      Member member = Member.ofHeader(name);
+    for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> header = all.next();
+      Member member = Member.ofHeader(header.getKey());
       if (member != null) {
-        add(member, name, text(name, header.getValue()));
+        String name =
+            member.isFamily()
+                ? header.getKey().toString().toLowerCase(Locale.ROOT)
+                : member.toString();
+        add(member, name, text(name, header.getValue().toString()));
       }
     }
     String owner = get(Member.EXPECTED_OWNER);
@@ -63,13 +67,21 @@ final class S3Request {
 
   private void add(Member member, String name, String value) {
     member.check(operation, value);
-    hasChecksums |= member == Member.CHECKSUMS;
-    String earlier = values.put(name, value);
-    if (earlier != null && member.isList()) {
-      values.put(name, earlier + ',' + value);
-    } else if (earlier != null && !earlier.equals(value)) {
+    BinaryOperator<String> join = (earlier, later) -> repeated(member, name, earlier, later);
+    if (member.isFamily()) {
+      families.merge(name, value, join);
+    } else {
+      values.merge(member, value, join);
+    }
+  }
+
+  private static String repeated(Member member, String name, String earlier, String value) {
+    if (member.isList()) {
+      return earlier + ',' + value;
+    } else if (!earlier.equals(value)) {
       throw Refusal.invalidArgument(name + " is given twice");
     }
+    return value;
   }
 
   /** Netty reads each byte of a header as one character. */
@@ -101,11 +113,11 @@ final class S3Request {
   }
 
   @Nullable String get(Member member) {
-    return values.get(member.toString());
+    return values.get(member);
   }
 
   String getOrEmpty(Member member) {
-    return values.getOrDefault(member.toString(), "");
+    return values.getOrDefault(member, "");
   }
 
   boolean has(Member member) {
@@ -120,14 +132,12 @@ final class S3Request {
   /** Returns the headers of a row that stands for many, by their whole names. */
   SortedMap<String, String> all(Member family) {
     SortedMap<String, String> found = new TreeMap<>();
-    if (family != Member.CHECKSUMS || hasChecksums) {
-      values.forEach(
-          (name, value) -> {
-            if (Member.ofHeader(name) == family) {
-              found.put(name, value);
-            }
-          });
-    }
+    families.forEach(
+        (name, value) -> {
+          if (Member.ofHeader(name) == family) {
+            found.put(name, value);
+          }
+        });
     return found;
   }
 

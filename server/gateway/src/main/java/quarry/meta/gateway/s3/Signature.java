@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import io.netty.util.AsciiString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.DateTimeException;
@@ -33,6 +34,10 @@ record Signature(
   static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
   static final String PAYLOAD_HEADER = "x-amz-content-sha256";
   static final String VALUE_PARAMETER = "X-Amz-Signature";
+
+  // These keep their hashes.
+  private static final AsciiString DATE_NAME = AsciiString.cached("x-amz-date");
+  private static final AsciiString PAYLOAD_NAME = AsciiString.cached(PAYLOAD_HEADER);
 
   /** The query parameters of a presigned URL. */
   static final Set<String> PARAMETERS =
@@ -73,10 +78,10 @@ record Signature(
     }
     return create(
         field(authorization, "Credential="),
-        required(headers.get("x-amz-date"), "x-amz-date"),
+        required(headers.get(DATE_NAME), "x-amz-date"),
         MAX_SKEW_SECONDS,
         field(authorization, "SignedHeaders="),
-        required(headers.get(PAYLOAD_HEADER), PAYLOAD_HEADER),
+        required(headers.get(PAYLOAD_NAME), PAYLOAD_HEADER),
         field(authorization, "Signature="));
   }
 

@@ -27,6 +27,7 @@ final class SignatureChecker {
   private final Credentials credentials;
   private final InstantSource clock;
   private final MessageDigest sha256 = Checksum.digest("SHA-256");
+  private final CanonicalRequest canonical = new CanonicalRequest();
   private final Mac mac;
 
   /** What {@link #mac} is keyed for. No real scope is empty. */
@@ -52,7 +53,7 @@ final class SignatureChecker {
     }
     checkTime(signature, target);
     useKey(key.secret(), signature.scope());
-    String hash = sha256Hex(CanonicalRequest.of(request, target, signature));
+    String hash = sha256Hex(canonical.of(request, target, signature));
     checkPart(signature, "", hash, signature.value());
     return key.rights();
   }

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
@@ -24,8 +25,17 @@ import quarry.meta.protocol.wire.Write;
 
 /** The S3 operations that change something. One instance serves one request. */
 final class Writes {
+  /** Each that fails means that another write to the key succeeded. */
+  private static final int MAX_ATTEMPTS = 5;
+
+  private interface ConditionalWrite {
+    /** Null stands for no condition. */
+    Write.Builder requiring(@Nullable String etag);
+  }
+
   private final Call call;
   private final S3Request request;
+  private int attempts;
 
   Writes(Call call) {
     this.call = call;
@@ -71,14 +81,13 @@ final class Writes {
     }
     ObjectRecord record = record(payload.body(), formatLevel);
     Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(ifNoneMatch != null);
-    ifMatch().ifPresent(put::setIfMatch);
     FullHttpResponse response = Responses.empty(OK);
     response.headers().add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     payload.checksums().forEach(response.headers()::add);
     if (!payload.checksums().isEmpty()) {
       response.headers().add(Member.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
     }
-    submit(Write.newBuilder().setPut(put), response);
+    submitIfMatch(etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
   }
 
   private ObjectRecord record(byte[] body, int formatLevel) {
@@ -98,8 +107,9 @@ final class Writes {
 
   void deleteObject() {
     Delete.Builder delete = Delete.newBuilder().setKey(ByteString.copyFromUtf8(request.key()));
-    ifMatch().ifPresent(delete::setIfMatch);
-    submit(Write.newBuilder().setDelete(delete), Responses.empty(NO_CONTENT));
+    submitIfMatch(
+        etag -> Write.newBuilder().setDelete(etag == null ? delete : delete.setIfMatch(etag)),
+        Responses.empty(NO_CONTENT));
   }
 
   /** One atomic batch, which is more than S3 promises. */
@@ -121,13 +131,43 @@ final class Writes {
     submit(Write.newBuilder().setBatch(batch), result.finish(OK));
   }
 
-  private Optional<String> ifMatch() {
-    return Optional.ofNullable(request.get(Member.IF_MATCH)).map(Etags::single);
+  private void submitIfMatch(ConditionalWrite write, FullHttpResponse onSuccess) {
+    String header = request.get(Member.IF_MATCH);
+    String etag = header == null ? null : Etags.single(header);
+    if (header != null && etag == null) {
+      compareAndWrite(header, write, onSuccess);
+    } else {
+      submit(write.requiring(etag), onSuccess);
+    }
+  }
+
+  /**
+   * The leader compares with one etag. So {@code *} or a list is judged by a stat, and the write
+   * requires the etag that was found. If that has changed, the new one may pass too.
+   */
+  private void compareAndWrite(String header, ConditionalWrite write, FullHttpResponse onSuccess) {
+    if (++attempts > MAX_ATTEMPTS) {
+      throw new Refusal(
+          409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
+    }
+    call.stat(
+        found -> {
+          if (!Etags.matchesStrongly(header, found.getEtag())) {
+            throw Refusal.preconditionFailed();
+          }
+          call.ask(
+              inBucket(write.requiring(found.getEtag())),
+              result -> call.respond(onSuccess),
+              () -> compareAndWrite(header, write, onSuccess));
+        });
+  }
+
+  private Request.Builder inBucket(Write.Builder write) {
+    return Request.newBuilder().setWrite(write.setBucket(request.bucket()));
   }
 
   private void submit(Write.Builder write, FullHttpResponse onSuccess) {
     call.ask(
-        Request.newBuilder().setWrite(write.setBucket(request.bucket())),
-        result -> call.respond(onSuccess));
+inBucket(write), result -> call.respond(onSuccess));
   }
 }

@@ -1,5 +1,7 @@
 package quarry.meta.gateway.s3;
 
+import java.util.Arrays;
+import io.netty.buffer.Unpooled;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -23,24 +25,37 @@ final class Xml {
 
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
 
-  /** A listed object with a key of ordinary length takes about this many characters. */
-  private static final int ENTRY_CHARS = 320;
+  /** Fits a listing's own elements, or an error. */
+  private static final int FRAME_BYTES = 1024;
+
+  /** The first byte of U+FFFE and U+FFFF, which XML lacks, and of many characters that it has. */
+  private static final byte NONCHARACTER_START = (byte) 0xef;
+
+  private static final boolean[] MAY_NEED_REFERENCE = new boolean[256];
+
+  static {
+    Arrays.fill(MAY_NEED_REFERENCE, 0, ' ', true);
+    for (int b : new int[] {'<', '>', '&', NONCHARACTER_START & 0xff}) {
+      MAY_NEED_REFERENCE[b] = true;
+    }
+  }
 
   private static final Pattern CONTROLS = Pattern.compile("[\\x00-\\x1f\\ufffe\\uffff]");
 
-  private final StringBuilder out;
   private final String root;
+  private final Dates.IsoWriter times = new Dates.IsoWriter();
+  private byte[] out;
+  private int length;
 
-  private Xml(String root, String attributes, int entries) {
+  private Xml(String root, String attributes, int entryBytes) {
     this.root = root;
-    out = new StringBuilder((entries + 2) * ENTRY_CHARS);
-    out.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<");
-    out.append(root).append(attributes).append('>');
+    out = new byte[FRAME_BYTES + entryBytes];
+    markup("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<" + root + attributes + '>');
   }
 
-  /** Starts a result that will hold about this many entries. */
-  static Xml result(String root, int entries) {
-    return new Xml(root, NAMESPACE, entries);
+  /** Starts a result whose entries will take about this many bytes. */
+  static Xml result(String root, int entryBytes) {
+    return new Xml(root, NAMESPACE, entryBytes);
   }
 
   /** Starts an error, which has no namespace: boto3 would not find its code. */
@@ -50,31 +65,48 @@ final class Xml {
 
   /** Appends markup that this program wrote. Never a user's text. */
   Xml markup(String trusted) {
-    out.append(trusted);
-    return this;
+    return markup(trusted.getBytes(UTF_8));
+  }
+
+  Xml markup(byte[] trusted) {
+    return append(trusted, 0, trusted.length);
   }
 
   Xml number(long value) {
-    out.append(value);
-    return this;
+    return markup(Long.toString(value));
   }
 
   /** Appends an element, unless its text is null. */
   Xml element(String name, @Nullable String text) {
-    return text == null ? this : markup('<' + name + '>').text(text).markup("</" + name + '>');
+    if (text == null) {
+      return this;
+    }
+    byte[] utf8 = text.getBytes(UTF_8);
+    return markup('<' + name + '>').text(utf8, 0, utf8.length).markup("</" + name + '>');
   }
 
-  Xml text(String text) {
-    int start = 0;
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (c < ' ' || c == '<' || c == '>' || c == '&' || c >= 0xfffe) {
-        out.append(text, start, i).append(reference(c));
-        start = i + 1;
+  /** Appends valid UTF-8. */
+  Xml text(byte[] utf8, int offset, int count) {
+    int end = offset + count;
+    int start = offset;
+    for (int i = offset; i < end; i++) {
+      if (!MAY_NEED_REFERENCE[utf8[i] & 0xff]) {
+        continue;
+      }
+      int width = utf8[i] == NONCHARACTER_START ? 3 : 1;
+      char c = new String(utf8, i, width, UTF_8).charAt(0);
+      if (width == 1 || c >= 0xfffe) {
+        append(utf8, start, i - start).markup(reference(c));
+        start = i + width;
       }
     }
-    // Appending a whole string is a bulk copy; appending a range is not.
-    out.append(text.substring(start));
+    return append(utf8, start, end - start);
+  }
+
+  /** Appends a key as {@code encoding-type=url} shows it, which leaves nothing to escape. */
+  Xml percentCoded(byte[] utf8, int offset, int count) {
+    reserve(PercentCoding.MAX_GROWTH * count);
+    length = PercentCoding.encodePath(utf8, offset, count, out, length);
     return this;
   }
 
@@ -94,12 +126,25 @@ final class Xml {
 
   /** Appends a time as {@code 2027-01-05T11:46:41.000Z}. */
   Xml time(long epochMillis) {
-    Dates.appendIso(out, epochMillis);
+    return markup(times.format(epochMillis));
+  }
+
+  private Xml append(byte[] bytes, int offset, int count) {
+    reserve(count);
+    System.arraycopy(bytes, offset, out, length, count);
+    length += count;
     return this;
   }
 
+  private void reserve(int count) {
+    if (out.length - length < count) {
+      out = Arrays.copyOf(out, length + count + length / 2);
+    }
+  }
+
   FullHttpResponse finish(HttpResponseStatus status) {
-    out.append("</").append(root).append('>');
-    return Responses.of(status, HttpHeaderValues.APPLICATION_XML, out.toString().getBytes(UTF_8));
+    markup("</" + root + '>');
+    return Responses.of(
+        status, HttpHeaderValues.APPLICATION_XML, Unpooled.wrappedBuffer(out, 0, length));
   }
 }

@@ -1,0 +1,88 @@
+package quarry.meta.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.gateway.ScriptedNode.INDEX;
+import static quarry.meta.gateway.ScriptedNode.request;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Request;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/** Writes whose If-Match is not one strong etag, while another writer changes the object. */
+class S3IfMatchTest extends S3Fixture {
+  private static final Request STAT = request("stat {bucket:'logs' key:'k'}");
+
+  /** The object takes the next of these etags just after each stat, until it has the last. */
+  private void changesThrough(String... etags) {
+    Queue<String> left = new ArrayDeque<>(List.of(etags));
+    node.script(
+        request -> {
+          if (request.hasStat()) {
+            String etag = left.size() > 1 ? left.remove() : left.element();
+            return Replies.ok(INDEX, ObjectRecord.newBuilder().setEtag(etag).build());
+          }
+          String required =
+              request.getWrite().hasPut()
+                  ? request.getWrite().getPut().getIfMatch()
+                  : request.getWrite().getDelete().getIfMatch();
+          return required.equals(left.element())
+              ? Replies.ok(INDEX)
+              : Replies.error(ErrorCode.PRECONDITION_FAILED, "");
+        });
+  }
+
+  private void delete(String ifMatch) {
+    s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(ifMatch));
+  }
+
+  private static Request deleteOf(String etag) {
+    return request("write {bucket:'logs' delete {key:'k' if_match:'" + etag + "'}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "\"a\", \"b\""})
+  void aConditionThatHoldsThroughoutSurvivesARace(String ifMatch) {
+    changesThrough("a", "b");
+    delete(ifMatch);
+    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
+  }
+
+  @Test
+  void aConditionThatStopsHoldingFails() {
+    changesThrough("a", "c");
+    assertError(() -> delete("\"a\", \"b\""), 412, "PreconditionFailed");
+    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT);
+  }
+
+  @Test
+  void aPutRequiresTheEtagThatWasFound() {
+    changesThrough("");
+    s3.putObject(r -> r.bucket(BUCKET).key("k").ifMatch("*"), RequestBody.empty());
+    assertThat(node.requests).hasSize(2);
+    assertThat(node.requests.getLast().getWrite().getPut().hasIfMatch()).isTrue();
+  }
+
+  @Test
+  void aWeakEtagOrAMissingObjectWritesNothing() {
+    changesThrough("a");
+    assertError(() -> delete("W/\"a\""), 412, "PreconditionFailed");
+    node.refuse(ErrorCode.NO_SUCH_KEY);
+    assertError(() -> delete("*"), 404, "NoSuchKey");
+    assertThat(node.requests).containsExactly(STAT, STAT);
+  }
+
+  @Test
+  void anEndlessRaceIsAConflict() {
+    changesThrough("a", "b", "c", "d", "e", "f");
+    assertError(() -> delete("*"), 409, "ConditionalRequestConflict");
+    assertThat(node.requests).hasSize(10);
+  }
+}
