@@ -146,7 +146,8 @@ public final class AdoptedKeys {
     for (AccessKeys.Key key : keys.values()) {
       Grant grant = key.grant();
       String role = grant.role().toString();
-      text.append(String.join(" ", key.accessKey(), key.secret(), grant.name(), role, grant.keyId()));
+      text.append(
+          String.join(" ", key.accessKey(), key.secret(), grant.name(), role, grant.keyId()));
       grant.buckets().forEach(pattern -> text.append(' ').append(pattern));
       text.append('\n');
     }

@@ -53,7 +53,8 @@ class AdoptedKeysTest {
   @Test
   void aNewListReplacesTheOldOneAndMayComeFromASpreadsheet() throws IOException {
     assertThat(node.reloadAdoptedKeys()).isFalse();
-    authority.adopt("\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two\r\nadmin\tAKIA3\thush-three");
+    authority.adopt(
+        "\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two\r\nadmin\tAKIA3\thush-three");
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(node.adoptedKeys().find("AKIA1")).isNull();
     assertThat(key("AKIA2").secret()).isEqualTo("hush-two");

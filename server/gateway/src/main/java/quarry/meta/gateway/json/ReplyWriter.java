@@ -1,12 +1,12 @@
 package quarry.meta.gateway.json;
 
-import com.fasterxml.jackson.core.io.SerializedString;
-import quarry.meta.gateway.http.ListedPage;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
@@ -18,7 +18,6 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.MetadataEntry;
-import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Request;

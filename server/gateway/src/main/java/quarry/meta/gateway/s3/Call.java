@@ -1,12 +1,12 @@
 package quarry.meta.gateway.s3;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Stat;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.function.Consumer;
 import quarry.meta.gateway.http.Exchange;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
 
 /**
  * All that an operation has to work with. It hides the raw request, so that nothing can be read

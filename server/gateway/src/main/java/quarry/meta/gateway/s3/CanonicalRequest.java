@@ -1,9 +1,8 @@
 package quarry.meta.gateway.s3;
 
-import java.util.stream.Stream;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quarry.meta.gateway.http.Refusal;
 
 /** The form of a request that Signature V4 signs, for one connection. Event loop only. */
@@ -27,7 +27,8 @@ final class CanonicalRequest {
   byte[] of(HttpRequest request, Target target, Signature signature) {
     if (!signature.signedHeaders().equals(signedHeaders)) {
       signedHeaders = signature.signedHeaders();
-      signed = Stream.of(signedHeaders.split(";", -1)).<CharSequence>map(AsciiString::cached).toList();
+      signed =
+          Stream.of(signedHeaders.split(";", -1)).<CharSequence>map(AsciiString::cached).toList();
     }
     requireSigned(request.headers(), signed);
     StringBuilder out = new StringBuilder(512);

@@ -1,11 +1,10 @@
 package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.time.LocalDate;
-import io.netty.util.AsciiString;
+
 import io.netty.handler.codec.DateFormatter;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import io.netty.util.AsciiString;
+import java.time.LocalDate;
 import java.util.Date;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,10 @@
 package quarry.meta.gateway.s3;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import quarry.meta.gateway.http.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** Records hold bare etags; S3 shows them in double quotes, and takes them with or without. */
 final class Etags {

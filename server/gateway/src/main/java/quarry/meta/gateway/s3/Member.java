@@ -1,9 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import io.netty.handler.codec.DefaultHeadersImpl;
-import io.netty.handler.codec.UnsupportedValueConverter;
-import io.netty.util.AsciiString;
-import java.util.Locale;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECTS;
@@ -18,8 +14,12 @@ import static quarry.meta.gateway.s3.Operation.LIST_OBJECTS_V2;
 import static quarry.meta.gateway.s3.Operation.LIST_VERSIONS;
 import static quarry.meta.gateway.s3.Operation.PUT_OBJECT;
 
+import io.netty.handler.codec.DefaultHeadersImpl;
+import io.netty.handler.codec.UnsupportedValueConverter;
+import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,20 +1,19 @@
 package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.io.IOException;
-import java.util.regex.Pattern;
-import quarry.meta.gateway.http.ListedPage;
+
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 import java.util.Comparator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ListObjects;
-import quarry.meta.protocol.wire.ObjectPage;
-import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -87,8 +86,7 @@ final class ObjectListing {
             .setStartAfter(utf8(startAfter))
             .setMaxKeys(maxKeys)
             .setContinuationToken(token);
-    call.ask(
-        Request.newBuilder().setListObjects(list), body -> respond(new ListedPage(body)));
+    call.ask(Request.newBuilder().setListObjects(list), body -> respond(new ListedPage(body)));
   }
 
   private ByteString utf8(Member parameter) {

@@ -18,8 +18,6 @@ import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Responses;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Stat;
 
 /** HeadObject and GetObject. Both are one stat. */
 final class ObjectReads {

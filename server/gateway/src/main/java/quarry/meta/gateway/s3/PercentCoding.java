@@ -50,7 +50,8 @@ final class PercentCoding {
     return new String(out, 0, encode(utf8, 0, utf8.length, kept, out, 0), ISO_8859_1);
   }
 
-  private static int encode(byte[] utf8, int offset, int count, boolean[] kept, byte[] out, int at) {
+  private static int encode(
+      byte[] utf8, int offset, int count, boolean[] kept, byte[] out, int at) {
     int end = at;
     for (int i = offset; i < offset + count; i++) {
       byte b = utf8[i];

@@ -1,16 +1,14 @@
 package quarry.meta.gateway.s3;
 
-import java.util.EnumMap;
-import java.util.function.BinaryOperator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Utf8;

@@ -6,10 +6,9 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
-import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Responses;
 import quarry.meta.protocol.FormatLevel;
@@ -87,7 +86,8 @@ final class Writes {
     if (!payload.checksums().isEmpty()) {
       response.headers().add(Member.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
     }
-    submitIfMatch(etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
+    submitIfMatch(
+        etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
   }
 
   private ObjectRecord record(byte[] body, int formatLevel) {
@@ -167,7 +167,6 @@ final class Writes {
   }
 
   private void submit(Write.Builder write, FullHttpResponse onSuccess) {
-    call.ask(
-inBucket(write), result -> call.respond(onSuccess));
+    call.ask(inBucket(write), result -> call.respond(onSuccess));
   }
 }

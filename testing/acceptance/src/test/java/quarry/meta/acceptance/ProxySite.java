@@ -1,0 +1,233 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.Ports;
+import quarry.meta.security.Authority;
+import quarry.meta.storage.StorageOptions;
+
+/**
+ * The HAProxy configuration in deploy/, in front of a TLS cluster with two listeners and of
+ * SeaweedFS, which stands in for Quarry. All are on loopback. Jobs have a key that only SeaweedFS
+ * knows until {@link #adoptKey}.
+ */
+final class ProxySite implements AutoCloseable {
+  static final String DOMAIN = "s3.test";
+  static final String BUCKET = "lake";
+  private static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
+  private static final String SECRET = "issued/by+Quarry";
+  private static final Path DEPLOY = Path.of("../deploy/haproxy").toAbsolutePath();
+
+  // Offsets from the first port. Each of the three nodes takes three, and SeaweedFS eight.
+  private static final int PROXY = 9;
+  private static final int STORE = 10;
+
+  private final Map<String, Process> processes = new LinkedHashMap<>();
+  private final Path dir;
+  private final int port;
+
+  ProxySite(Path dir) throws IOException {
+    this.dir = dir;
+    this.port = Ports.findFree(STORE + 8);
+    String hosts = "127.0.0.1," + DOMAIN + ",*." + DOMAIN;
+    Cli.PLAIN.ok("init", folder(""), "--voters", address(0), "--host", hosts);
+    Cli.PLAIN.ok("credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET);
+  }
+
+  void start() throws IOException {
+    spawn("voter", Commands.small("node", "--config=cluster/voter-1/node.json", "--create"));
+    startListener(1);
+    startListener(2);
+    startStore();
+    startProxy();
+  }
+
+  void adoptKey() throws IOException {
+    Path keys = Files.writeString(dir.resolve("keys"), "tenant " + ACCESS_KEY + " " + SECRET);
+    Cli.PLAIN.ok("credentials", "adopt", folder(""), keys);
+  }
+
+  void startListener(int number) throws IOException {
+    spawn(
+        "listener-" + number,
+        Commands.small(
+            "listener",
+            "--id=listener-" + number,
+            "--credentials=cluster/listener",
+            "--seeds=" + address(0),
+            "--listen=" + address(3 * number),
+            "--data-dir=listener-" + number));
+  }
+
+  private void startStore() throws IOException {
+    Files.writeString(
+        dir.resolve("identities.json"),
+        """
+        {"identities": [{"name": "tenant", "actions": ["Admin"],
+                         "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+        """
+            .formatted(ACCESS_KEY, SECRET));
+    String options =
+        """
+        server -dir=%s -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false
+        -master.volumeSizeLimitMB=16 -volume.max=32 -filer.localSocket=filer.sock
+        -s3 -s3.localSocket=s3.sock -s3.port.iceberg=0 -s3.config=identities.json -s3.domainName=%s
+        -s3.cert.file=cluster/listener/certificate.pem -s3.key.file=cluster/listener/key.pem
+        """
+            .formatted(Files.createDirectory(dir.resolve("store")).getFileName(), DOMAIN);
+    List<String> command = new ArrayList<>(List.of(program("weed")));
+    command.addAll(List.of(options.split("\\s+")));
+    int next = port + STORE;
+    for (String part : List.of("s3", "master", "volume", "filer")) {
+      command.add("-" + part + ".port=" + next++);
+      command.add("-" + part + ".port.grpc=" + next++);
+    }
+    spawn("store", command);
+  }
+
+  /** Edits only what a site would: the addresses and certificates in site.cfg. */
+  private void startProxy() throws IOException {
+    Files.writeString(
+        dir.resolve("s3.pem"),
+        Files.readString(folder("listener/certificate.pem"))
+            + Files.readString(folder("listener/key.pem")));
+    Files.writeString(
+        dir.resolve("site.cfg"),
+        Files.readString(DEPLOY.resolve("site.cfg"))
+            .replace(" :443", " " + address(PROXY))
+            .replace("10.0.1.1:7102", address(5) + " port " + (port + 4))
+            .replace("10.0.1.2:7102", address(8) + " port " + (port + 7))
+            .replace("10.0.2.1:443", address(STORE))
+            .replaceAll("/etc/haproxy/\\S*ca.pem", "cluster/tenant/ca.pem")
+            .replace("/etc/haproxy/", ""));
+    assertThat(dir.resolve("site.cfg")).content().doesNotContain("10.0.");
+    spawn("proxy", List.of("haproxy", "-db", "-f", DEPLOY + "/haproxy.cfg", "-f", "site.cfg"));
+  }
+
+  /** Runs a command of quarry-meta as the administrator. */
+  void admin(Object... arguments) {
+    Stream<Object> access = Stream.of("--seeds", address(0), "--credentials", folder("admin"));
+    Cli.PLAIN.ok(Stream.concat(Stream.of(arguments), access).toArray());
+  }
+
+  /** Runs a function of proxy_jobs.py, and returns what it printed. */
+  String python(Object... arguments) throws IOException {
+    Path script = Path.of("src/test/resources/programs/proxy_jobs.py").toAbsolutePath();
+    return run(Stream.concat(Stream.of(program("python"), script), Stream.of(arguments)));
+  }
+
+  /** Runs a class in a JVM that trusts the authority, and knows only this site's host names. */
+  String java(Class<?> main) throws IOException, GeneralSecurityException {
+    KeyStore trusted = KeyStore.getInstance("JKS");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("authority", new CredentialFolder(folder("tenant")).authority());
+    try (OutputStream out = Files.newOutputStream(dir.resolve("trusted.jks"))) {
+      trusted.store(out, "public".toCharArray());
+    }
+    Files.writeString(dir.resolve("hosts"), "127.0.0.1 " + DOMAIN + " " + BUCKET + "." + DOMAIN);
+    return run(
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java"),
+            "-Djavax.net.ssl.trustStore=trusted.jks",
+            "-Djdk.net.hosts.file=hosts",
+            "-cp",
+            System.getProperty("java.class.path"),
+            main.getName(),
+            "https://" + DOMAIN + ":" + (port + PROXY)));
+  }
+
+  private String run(Stream<?> command) throws IOException {
+    Path out = dir.resolve("job.out");
+    Path errors = dir.resolve("job.err");
+    Process job =
+        builder(command.map(String::valueOf).toList())
+            .redirectOutput(out.toFile())
+            .redirectError(errors.toFile())
+            .start();
+    try {
+      await().atMost(MixedCluster.PATIENCE).until(() -> !job.isAlive());
+    } finally {
+      job.destroyForcibly();
+    }
+    assertThat(job.exitValue()).as(Files.readString(errors) + log("proxy")).isZero();
+    return Files.readString(out);
+  }
+
+  long pid(String name) {
+    return Objects.requireNonNull(processes.get(name)).pid();
+  }
+
+  String log(String name) throws IOException {
+    return Files.readString(dir.resolve(name + ".log"));
+  }
+
+  private void spawn(String name, List<String> command) throws IOException {
+    var log = ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile());
+    processes.put(name, builder(command).redirectErrorStream(true).redirectOutput(log).start());
+  }
+
+  private ProcessBuilder builder(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.matches("(?i)AWS_.*|.*_proxy"));
+    environment.putAll(
+        Map.of(
+            "S3_DOMAIN",
+            DOMAIN,
+            "PROXY_PORT",
+            String.valueOf(port + PROXY),
+            "STORE_PORT",
+            String.valueOf(port + STORE),
+            "AWS_ACCESS_KEY_ID",
+            ACCESS_KEY,
+            "AWS_SECRET_ACCESS_KEY",
+            SECRET,
+            "AWS_REGION",
+            "us-east-1",
+            "AWS_EC2_METADATA_DISABLED",
+            "true",
+            "AWS_CA_BUNDLE",
+            folder("tenant/ca.pem").toString(),
+            "SSL_CERT_FILE",
+            folder("tenant/ca.pem").toString()));
+    return builder;
+  }
+
+  /** A program of the conda environment that .ci/install-s3-tools makes. */
+  private static String program(String name) {
+    String tools = Objects.requireNonNullElse(System.getenv("S3_TOOLS"), "../target/s3-tools");
+    Path program = Path.of(tools, "bin", name).toAbsolutePath();
+    assertThat(program).as("run .ci/install-s3-tools").exists();
+    return program.toString();
+  }
+
+  private Path folder(String name) {
+    return dir.resolve("cluster").resolve(name);
+  }
+
+  private String address(int offset) {
+    return "127.0.0.1:" + (port + offset);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    String mark = StorageOptions.markName(new Authority(folder("")).clusterId(), "voter-1");
+    Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));
+  }
+}

@@ -1,0 +1,118 @@
+package quarry.meta.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real clients at the one endpoint of {@link ProxySite}. The later tests kill its listeners. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ProxyTest {
+  private static final List<String> ROWS =
+      IntStream.range(0, 12_000).mapToObj(id -> "day=" + id % 6 + " " + id).sorted().toList();
+
+  /** These are only in quarry-meta, so no listing of them can have come from the store. */
+  private static final int MANY = 20_000;
+
+  private ProxySite site;
+
+  /** The table goes in through the proxy. The stand-in tells nobody, so its keys are imported. */
+  @BeforeAll
+  void writeTable(@TempDir Path dir) throws IOException {
+    site = new ProxySite(dir);
+    site.start();
+    site.admin("mb", ProxySite.BUCKET, "--timeout", 120);
+    site.adoptKey();
+    site.python("await_everything");
+    String inventory =
+        site.python("write_table", ROWS.size())
+            + IntStream.range(0, MANY).mapToObj("many/%05d,1,e\n"::formatted).collect(joining());
+    Path file = Files.writeString(dir.resolve("inventory.csv"), inventory);
+    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    site.close();
+  }
+
+  @Test
+  @Order(1)
+  void pyarrowFindsAndReadsTheTable() throws IOException {
+    assertThat(site.python("read_table").lines().sorted().toList()).isEqualTo(ROWS);
+  }
+
+  @Test
+  @Order(1)
+  void hadoopFindsAndReadsTheTable() throws IOException, GeneralSecurityException {
+    assertThat(site.java(HadoopJob.class).lines().sorted().toList()).isEqualTo(ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"path", "virtual"})
+  @Order(1)
+  void listenersGetHeadsAndListingsAndNothingElse(String style) throws IOException {
+    assertThat(site.python("routes", style))
+        .isEqualTo(
+            """
+            head_object: listener 200
+            head_object, missing: listener 404
+            head_object, presigned: listener 200
+            head_bucket: listener 200
+            head_bucket, another tenant's: listener 403
+            list_objects_v2: listener 200
+            list_objects: listener 200
+            list_object_versions: listener 200
+            list_buckets: listener 200
+            get_object: store 200
+            get_object, at the top: store 200
+            get_object, presigned: store 200
+            head_object, a part: store 200
+            head_object, unsigned: store 403
+            list_objects_v2, temporary key: store 403
+            list_multipart_uploads: store 200
+            get_bucket_acl: store 200
+            delete_object: store 204
+            delete_objects: store 200
+            """);
+  }
+
+  @Test
+  @Order(2)
+  void killingAListenerInMidListingFailsNoCall() throws IOException {
+    assertThat(site.python("list_while_killing", site.pid("listener-1")))
+        .isEqualTo(
+            """
+            before: listener-1 listener-2
+            after: listener-2
+            every listing had %d keys
+            """
+                .formatted(MANY));
+  }
+
+  @Test
+  @Order(3)
+  void withNoListenerReadyTheStoreAnswers() throws IOException {
+    ProcessHandle.of(site.pid("voter")).orElseThrow().destroyForcibly();
+    assertThat(site.python("await_store_listing")).isEqualTo("6 partitions\n");
+    assertThat(site.log("proxy")).contains("listener-2 is DOWN, reason: Layer7 wrong status");
+  }
+}

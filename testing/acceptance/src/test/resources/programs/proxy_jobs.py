@@ -1,0 +1,167 @@
+"""The Python side of ProxyTest. The first argument names a function, and the rest are its own."""
+
+import os
+import signal
+import socket
+import sys
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import boto3
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.fs as fs
+from botocore import UNSIGNED
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+BUCKET = "lake"
+REGION = os.environ["AWS_REGION"]
+DOMAIN = os.environ["S3_DOMAIN"]
+PORT = os.environ["PROXY_PORT"]
+PROXY = f"https://{DOMAIN}:{PORT}"
+
+# No name server knows the site's names.
+resolve = socket.getaddrinfo
+socket.getaddrinfo = lambda host, *rest, **named: resolve("127.0.0.1", *rest, **named)
+
+
+def client(endpoint=PROXY, **config):
+    return boto3.client("s3", endpoint_url=endpoint, region_name=REGION, config=Config(**config))
+
+
+def arrow_files():
+    # Arrow resolves names by itself, so it gets the address.
+    return fs.S3FileSystem(endpoint_override=f"https://127.0.0.1:{PORT}", region=REGION)
+
+
+def headers(response):
+    return response["ResponseMetadata"]["HTTPHeaders"]
+
+
+def answerer(sent):
+    return sent["x-amz-id-2"] if sent.get("server") == "quarry-meta" else "store"
+
+
+def await_answerers(wanted, call):
+    """Repeats a call until each of these has answered it, and returns the last answer."""
+    while True:
+        try:
+            response = call()
+            wanted.discard(answerer(headers(response)))
+            if not wanted:
+                return response
+        except (BotoCoreError, ClientError) as error:
+            print(error, file=sys.stderr)
+        time.sleep(0.1)
+
+
+def await_everything():
+    s3 = client(retries={"total_max_attempts": 1})
+    await_answerers({"store"}, lambda: s3.create_bucket(Bucket=BUCKET))
+    await_answerers({"store"}, lambda: s3.put_object(Bucket=BUCKET, Key="top", Body=b"x" * 5000))
+    await_answerers({"listener-1", "listener-2"}, lambda: s3.head_bucket(Bucket=BUCKET))
+
+
+def write_table(rows):
+    """Prints the store's inventory. Every file is too large for quarry-meta to hold."""
+    ids = range(int(rows))
+    table = pa.table({"id": ids, "day": [i % 6 for i in ids]})
+    ds.write_dataset(
+        table, BUCKET + "/table", filesystem=arrow_files(), format="parquet", partitioning=["day"],
+        partitioning_flavor="hive", max_rows_per_file=1000, max_rows_per_group=1000, create_dir=False)
+    print("key,size,etag")
+    store = client(f"https://{DOMAIN}:{os.environ['STORE_PORT']}")
+    for found in store.list_objects_v2(Bucket=BUCKET)["Contents"]:
+        assert found["Size"] > 4096
+        print(found["Key"], found["Size"], found["ETag"], sep=",")
+
+
+def read_table():
+    table = ds.dataset(BUCKET + "/table", filesystem=arrow_files(), partitioning="hive").to_table()
+    for row in table.to_pylist():
+        print(f"day={row['day']} {row['id']}")
+
+
+def routes(style):
+    """Prints who answers each kind of call."""
+    addressing = {"addressing_style": style}
+    s3 = client(s3=addressing, signature_version="s3v4")
+    anonymous = client(s3=addressing, signature_version=UNSIGNED)
+    temporary = boto3.client(
+        "s3", endpoint_url=PROXY, region_name=REGION, config=Config(s3=addressing),
+        aws_access_key_id="ASIAEXPIRED", aws_secret_access_key="expired", aws_session_token="expired")
+    key = "table/day=0/part-0.parquet"
+
+    def report(name, note, status, sent):
+        print(f"{name}{note and ', ' + note}: {answerer(sent).split('-')[0]} {status}")
+
+    def call(name, note="", via=s3, **parameters):
+        bucket = {} if name == "list_buckets" else {"Bucket": BUCKET}
+        try:
+            response = getattr(via, name)(**bucket | parameters)
+        except ClientError as error:
+            response = error.response
+        report(name, note, response["ResponseMetadata"]["HTTPStatusCode"], headers(response))
+
+    def presigned(name, method):
+        url = s3.generate_presigned_url(name, {"Bucket": BUCKET, "Key": key})
+        with urllib.request.urlopen(urllib.request.Request(url, method=method)) as response:
+            report(name, "presigned", response.status, response.headers)
+
+    call("head_object", Key=key)
+    call("head_object", "missing", Key="a b+c?uploads/../é")
+    presigned("head_object", "HEAD")
+    call("head_bucket")
+    call("head_bucket", "another tenant's", Bucket="other")
+    call("list_objects_v2", Prefix="a&acl", Delimiter="/", StartAfter="a", MaxKeys=5, FetchOwner=True)
+    call("list_objects", Marker="a")
+    call("list_object_versions", KeyMarker="a")
+    call("list_buckets")
+    call("get_object", Key=key)
+    call("get_object", "at the top", Key="top")
+    presigned("get_object", "GET")
+    call("head_object", "a part", Key=key, PartNumber=1)
+    call("head_object", "unsigned", anonymous, Key=key)
+    call("list_objects_v2", "temporary key", temporary)
+    call("list_multipart_uploads", Prefix="a")
+    call("get_bucket_acl")
+    call("delete_object", Key="missing")
+    call("delete_objects", Delete={"Objects": [{"Key": "missing"}]})
+
+
+def list_while_killing(pid):
+    """Four threads list a prefix twice, and a listener dies while each is partway through."""
+    s3 = client()
+    before, after = set(), set()
+    partway = threading.Barrier(4, timeout=60)
+
+    def list_all(answerers, kills=False):
+        keys = []
+        for page in s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix="many/"):
+            keys += [found["Key"] for found in page["Contents"]]
+            answerers.add(answerer(headers(page)))
+            if kills and len(keys) == 5000 and partway.wait() == 0:
+                threading.Timer(0.005, os.kill, (int(pid), signal.SIGKILL)).start()
+        assert keys == [f"many/{i:05}" for i in range(len(keys))]
+        return len(keys)
+
+    with ThreadPoolExecutor(partway.parties) as pool:
+        counts = set(pool.map(lambda _: list_all(before, kills=True), range(partway.parties)))
+        counts |= set(pool.map(lambda _: list_all(after), range(partway.parties)))
+    print("before:", *sorted(before))
+    print("after:", *sorted(after))
+    print("every listing had", *counts, "keys")
+
+
+def await_store_listing():
+    s3 = client()
+    page = await_answerers(
+        {"store"}, lambda: s3.list_objects_v2(Bucket=BUCKET, Prefix="table/", Delimiter="/"))
+    print(len(page["CommonPrefixes"]), "partitions")
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])
