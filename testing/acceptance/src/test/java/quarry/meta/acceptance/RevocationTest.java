@@ -27,6 +27,8 @@ class RevocationTest {
   private static final String REVOKED = "revoked.txt";
 
   @TempDir Path temp;
+
+  @SuppressWarnings("NullAway.Init") // Each test starts it, from the release that it needs.
   private SecureCluster cluster;
 
   private void start(Build build) throws IOException {

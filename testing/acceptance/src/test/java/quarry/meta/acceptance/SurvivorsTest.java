@@ -65,8 +65,8 @@ class SurvivorsTest {
       String newest =
           Stream.of(listenerData, voterData)
               .max(
-                  Comparator.comparing((String data) -> reach(data).get("term").asLong())
-                      .thenComparing(data -> reach(data).get("index").asLong()))
+                  Comparator.comparingLong((String data) -> reach(data).get("term").asLong())
+                      .thenComparingLong(data -> reach(data).get("index").asLong()))
               .orElseThrow();
       assertThat(newest).isEqualTo(voterData);
       assertThat(Cli.PLAIN.ok("backup", file, "--data-dir", newest).out())
