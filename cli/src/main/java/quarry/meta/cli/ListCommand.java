@@ -42,6 +42,9 @@ final class ListCommand extends ClientCommand {
   @Option(names = "--pinned", description = "Show one log index throughout, however long it takes.")
   private boolean pinned;
 
+  @Option(names = "--full-records", description = "With --json, show all that stat would.")
+  private boolean fullRecords;
+
   @Mixin private ReadOptions freshness;
 
   @Override
@@ -65,7 +68,8 @@ final class ListCommand extends ClientCommand {
   }
 
   private ListQuery query(ObjectPath path) {
-    return ListQuery.of(path.bucket())
+    ListQuery query = ListQuery.of(path.bucket());
+    return (fullRecords ? query.fullRecords() : query)
         .prefix(path.key())
         .delimiter(recursive ? "" : delimiter)
         .startAfter(startAfter)

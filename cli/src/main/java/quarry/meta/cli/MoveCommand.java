@@ -2,11 +2,11 @@ package quarry.meta.cli;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.Receipt;
 import quarry.meta.client.RenameOp;
 
 @Command(description = "Rename an object within its bucket, atomically.")
@@ -32,6 +32,8 @@ final class MoveCommand extends ClientCommand {
           "Move every key under a folder, in batches of 1,000. Only each batch is atomic.")
   private boolean recursive;
 
+  @Mixin private PreviousOption previous;
+
   @Override
   int run(QuarryClient client) {
     ObjectPath from = recursive ? ObjectPath.folder(source) : ObjectPath.object(source);
@@ -40,6 +42,7 @@ final class MoveCommand extends ClientCommand {
       throw new IllegalArgumentException(from + " and " + to + " must be in the same bucket");
     }
     if (recursive) {
+      previous.refuseFor("--recursive");
       moveFolder(client, from, to);
       return ExitCode.OK;
     }
@@ -49,8 +52,12 @@ final class MoveCommand extends ClientCommand {
     }
     RenameOp rename = rename(from.key(), to.key());
     rename = ifVersion == null ? rename : rename.ifVersion(ifVersion);
-    Receipt receipt = client.rename(from.bucket(), rename);
-    output.printReceipt("Moved " + from + " to " + to, receipt);
+    String done = "Moved " + from + " to " + to;
+    if (previous.wanted) {
+      PreviousOption.print(output, done, client.writeReturningPrevious(from.bucket(), rename));
+    } else {
+      output.printReceipt(done, client.rename(from.bucket(), rename));
+    }
     return ExitCode.OK;
   }
 

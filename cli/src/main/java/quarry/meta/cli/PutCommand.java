@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.PutOp;
@@ -59,6 +60,8 @@ final class PutCommand extends ClientCommand {
       description = "Only if the key has this version.")
   private @Nullable Long ifVersion;
 
+  @Mixin private PreviousOption previous;
+
   @Override
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
@@ -73,7 +76,12 @@ final class PutCommand extends ClientCommand {
     put = ifAbsent ? put.ifAbsent() : put;
     put = ifMatch == null ? put : put.ifMatch(ifMatch);
     put = ifVersion == null ? put : put.ifVersion(ifVersion);
-    output.printReceipt("Put " + path, client.put(path.bucket(), put));
+    if (previous.wanted) {
+      PreviousOption.print(
+          output, "Put " + path, client.writeReturningPrevious(path.bucket(), put));
+    } else {
+      output.printReceipt("Put " + path, client.put(path.bucket(), put));
+    }
     return ExitCode.OK;
   }
 

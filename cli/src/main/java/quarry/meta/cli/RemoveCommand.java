@@ -2,12 +2,12 @@ package quarry.meta.cli;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.Receipt;
 
 @Command(description = "Remove an object. Without a condition, a missing key is no error.")
 final class RemoveCommand extends ClientCommand {
@@ -29,10 +29,13 @@ final class RemoveCommand extends ClientCommand {
           "Remove every key under a folder, in batches of 1,000. Only each batch is atomic.")
   private boolean recursive;
 
+  @Mixin private PreviousOption previous;
+
   @Override
   int run(QuarryClient client) {
     boolean conditional = ifMatch != null || ifVersion != null;
     if (recursive) {
+      previous.refuseFor("--recursive");
       if (conditional) {
         throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
       }
@@ -49,8 +52,12 @@ final class RemoveCommand extends ClientCommand {
     DeleteOp delete = DeleteOp.of(path.key());
     delete = ifMatch == null ? delete : delete.ifMatch(ifMatch);
     delete = ifVersion == null ? delete : delete.ifVersion(ifVersion);
-    Receipt receipt = client.delete(path.bucket(), delete);
-    output.printReceipt("Removed " + path, receipt);
+    if (previous.wanted) {
+      PreviousOption.print(
+          output, "Removed " + path, client.writeReturningPrevious(path.bucket(), delete));
+    } else {
+      output.printReceipt("Removed " + path, client.delete(path.bucket(), delete));
+    }
     return ExitCode.OK;
   }
 

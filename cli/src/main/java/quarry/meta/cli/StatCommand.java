@@ -36,12 +36,12 @@ final class StatCommand extends ClientCommand {
                             .setIndex(found.index())
                             .build()));
     output.print(
-        () -> describe(object, found.index()),
+        () -> describe(object).row("read at index", found.index()).toString(),
         () -> Output.object().put("index", found.index()).set("object", ObjectJson.of(object)));
     return ExitCode.OK;
   }
 
-  private static String describe(ObjectInfo object, long index) {
+  static Table describe(ObjectInfo object) {
     Table table =
         new Table()
             .row("key", object.key())
@@ -63,6 +63,6 @@ final class StatCommand extends ClientCommand {
     }
     object.userMetadata().forEach((name, value) -> table.row("meta " + name, value));
     object.body().ifPresent(body -> table.row("body", "inline"));
-    return table.row("read at index", index).toString();
+    return table;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -135,8 +136,13 @@ final class Lane {
     closed = true;
     execute(
         () -> {
-          dispatcher.close();
-          inbox.forEach(call -> withdraw(call, CLOSED));
+          try {
+            dispatcher.close();
+            inbox.forEach(call -> withdraw(call, CLOSED));
+          } finally {
+            // No sooner: a loop that is stopping closes its sockets before it runs its tasks.
+            loop.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+          }
         });
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ public final class Lanes implements AutoCloseable {
   private static final ThreadLocal<int[]> READS_SENT = ThreadLocal.withInitial(() -> new int[1]);
 
   private final ClusterIdentity identity = new ClusterIdentity();
-  private final EventLoopGroup group;
   private final Lane[] lanes;
   private final Watchdog watchdog;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -42,7 +40,7 @@ public final class Lanes implements AutoCloseable {
    */
   public Lanes(
       RoutingOptions options, int threads, int maxInFlight, @Nullable Supplier<SslContext> tls) {
-    group =
+    EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("quarry-client", true), NioIoHandler.newFactory());
     ExecutorService helpers =
@@ -116,7 +114,6 @@ public final class Lanes implements AutoCloseable {
     for (Lane lane : lanes) {
       lane.close();
     }
-    group.shutdownGracefully(0, 5, TimeUnit.SECONDS);
     watchdog.close();
     if (!isEventLoop()) {
       watchdog.awaitLoops();

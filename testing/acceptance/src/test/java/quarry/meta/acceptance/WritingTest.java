@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -23,6 +24,8 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
 
 /** What an object store needs from writes, through Java, JSON and the commands. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -127,6 +130,51 @@ class WritingTest {
   @Test
   void resettingTheTimeOfAHealthyClusterChangesNothing() {
     assertThat(cli.ok("reset-time").out()).contains("nothing changed");
+  }
+
+  @Test
+  void commandsTakeVersionsAndShowWhatTheyDisplaced() {
+    long version = client.put(bucket, located("a", "first")).version();
+    Object[] put = {
+      "put",
+      bucket + "/a",
+      "--size=1",
+      "--etag=e",
+      "--content-type=text/csv",
+      "--return-previous",
+      "--if-version=" + version
+    };
+
+    assertThat(cli.ok(put).out()).containsPattern("location +first");
+    assertThat(cli.run(put).code()).isNotZero();
+    assertThat(cli.run("mv", bucket + "/a", bucket + "/b", "--if-version", version).code())
+        .isNotZero();
+    assertThat(cli.run("rm", bucket + "/a", "--if-version", version).code()).isNotZero();
+    assertThat(cli.ok("mv", bucket + "/a", bucket + "/b", "--return-previous").out())
+        .contains("no previous record");
+    assertThat(cli.ok("ls", bucket, "--json", "--full-records").json().path("contentType").asText())
+        .isEqualTo("text/csv");
+    assertThat(
+            cli.ok("rm", bucket + "/b", "--return-previous", "--json")
+                .json()
+                .at("/previous/key")
+                .asText())
+        .isEqualTo("b");
+  }
+
+  @Test
+  void closingAClientFreesItsWriteSession() throws Exception {
+    Request.Builder request = Request.newBuilder();
+    try (QuarryClient job = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      // Sessions and versions come from one counter, and no other test writes meanwhile.
+      long session = job.put(bucket, located("k", "blob")).version() - 1;
+      request.getWriteIdBuilder().setSession(session).setSequence(2);
+      request.getWriteBuilder().setBucket(bucket).getDeleteBuilder().setKey(copyFromUtf8("k"));
+      assertThat(client.send(request.build()).join().getError()).isEqualTo(ErrorCode.OK);
+    }
+
+    await()
+        .until(() -> client.send(request.build()).join().getError() == ErrorCode.SESSION_EXPIRED);
   }
 
   @Test

@@ -1,0 +1,39 @@
+package quarry.meta.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import picocli.CommandLine.Option;
+import quarry.meta.client.Displaced;
+import quarry.meta.client.ObjectInfo;
+
+/** The {@code --return-previous} option of the commands that write one object. */
+final class PreviousOption {
+  @Option(
+      names = "--return-previous",
+      description = "Show the record that was replaced or removed.")
+  boolean wanted;
+
+  void refuseFor(String otherOption) {
+    if (wanted) {
+      throw new IllegalArgumentException(
+          "--return-previous is about one object, so not for " + otherOption);
+    }
+  }
+
+  /** Prints what a write did, such as "Put logs/a", and what it displaced. */
+  static void print(Output output, String done, Displaced result) {
+    long index = result.receipt().index();
+    ObjectNode json = Output.object().put("index", index);
+    String previous;
+    if (result.isGone()) {
+      json.put("previousGone", true);
+      previous = "The previous record is no longer known.";
+    } else if (result.previous().isPresent()) {
+      ObjectInfo object = result.previous().get();
+      json.set("previous", ObjectJson.of(object));
+      previous = "Previous record:\n" + StatCommand.describe(object);
+    } else {
+      previous = "There was no previous record.";
+    }
+    output.print(() -> done + " at index " + index + "\n" + previous, () -> json);
+  }
+}

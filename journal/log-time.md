@@ -1,0 +1,40 @@
+# The log's time
+
+**Problem.** An entry's time was the leader's wall clock, held from falling. After one write under a clock a year ahead,
+every later record had that time, through handovers and restarts. Bills will rest on this time.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Limit how far one entry may advance it | A cluster that was idle or down for a day could not catch up, and a clock that is behind still stalls it |
+| Followers refuse an entry that is far from their clocks | A wrong clock then costs availability, and changes Raft's rules |
+| A leader with an odd clock hands over | It has stamped entries by then, and it needs the others' clocks anyway |
+| The leader polls the others' clocks | A new leader would wait for a round before its first write |
+| **Acks carry clocks, and the leader takes the median** | A leader decides nothing before its first commit, so it has always heard a majority |
+
+There is no round-trip correction. A late ack makes a clock seem behind, which can only hold the log's time.
+
+## Two clocks
+
+With one of three voters down there is no median. Taking the lower lets a clock that is behind stall the log. Taking the
+median of the two and the last time carried forward lets the leader's monotonic clock set the pace. So the leader picks the
+clock nearer to the last undisputed time. That time is not updated during the dispute, or a clock that creeps would lead it
+away. It is never in the future, so the clock that is ahead never wins.
+
+A new leader knows only the last entry's time. After a long idle spell it may choose a clock that is behind by less than
+that spell. Entries that only advance the time would close this gap, and the format already allows them: a payload may be empty.
+
+## On real processes
+
+Three voters under libfaketime, changing only wall clocks. "Off by" is a put's `modifiedMs` against the true time.
+
+| Step | Off by |
+|---|---|
+| 0.1.0, with the leader a year ahead | A year |
+| Clocks set right, every node restarted on this release | Still a year; `status` says so |
+| `upgrade` and `reset-time` | Under 0.1 s |
+| The leader a year ahead, and then a year behind | Under 0.1 s; `status` names it |
+| The same with a third voter down | Under 0.1 s |
