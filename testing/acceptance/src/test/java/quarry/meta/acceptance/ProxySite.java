@@ -31,7 +31,7 @@ final class ProxySite implements AutoCloseable {
   static final String BUCKET = "lake";
   private static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
   private static final String SECRET = "issued/by+Quarry";
-  private static final Path DEPLOY = Path.of("../deploy/haproxy").toAbsolutePath();
+  private static final Path DEPLOY = Path.of("../../deploy/haproxy").toAbsolutePath();
 
   // Offsets from the first port. Each of the three nodes takes three, and SeaweedFS eight.
   private static final int PROXY = 9;
@@ -210,7 +210,7 @@ final class ProxySite implements AutoCloseable {
 
   /** A program of the conda environment that .ci/install-s3-tools makes. */
   private static String program(String name) {
-    String tools = Objects.requireNonNullElse(System.getenv("S3_TOOLS"), "../target/s3-tools");
+    String tools = Objects.requireNonNullElse(System.getenv("S3_TOOLS"), "../../target/s3-tools");
     Path program = Path.of(tools, "bin", name).toAbsolutePath();
     assertThat(program).as("run .ci/install-s3-tools").exists();
     return program.toString();
