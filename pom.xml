@@ -124,11 +124,6 @@
         <version>0.31.0</version>
       </dependency>
       <dependency>
-        <groupId>org.jctools</groupId>
-        <artifactId>jctools-core</artifactId>
-        <version>4.0.7</version>
-      </dependency>
-      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
@@ -205,13 +200,6 @@
         </plugin>
       </plugins>
     </pluginManagement>
-    <extensions>
-      <extension>
-        <groupId>kr.motd.maven</groupId>
-        <artifactId>os-maven-plugin</artifactId>
-        <version>1.7.1</version>
-      </extension>
-    </extensions>
     <plugins>
       <!-- Finds an installed JDK 25, so that Maven itself may run on an older one. It is not marked as
            thread-safe, and .mvn/jvm.config hides the banner that says so for every module. This project runs it
@@ -281,17 +269,23 @@
       <build>
         <plugins>
           <plugin>
-            <groupId>org.xolstice.maven.plugins</groupId>
+            <groupId>io.github.ascopes</groupId>
             <artifactId>protobuf-maven-plugin</artifactId>
-            <version>0.6.1</version>
+            <!-- Later versions need Maven 3.9. -->
+            <version>3.10.3</version>
             <executions>
               <execution>
                 <goals>
-                  <goal>compile</goal>
+                  <goal>generate</goal>
                 </goals>
                 <configuration>
-                  <protocArtifact>com.google.protobuf:protoc:${protobuf.version}:exe:${os.detected.classifier}</protocArtifact>
-                  <checkStaleness>true</checkStaleness>
+                  <protocVersion>${protobuf.version}</protocVersion>
+                  <sourceDirectories>
+                    <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
+                  </sourceDirectories>
+                  <!-- No schema imports another module's. -->
+                  <ignoreProjectDependencies>true</ignoreProjectDependencies>
+                  <outputDirectory>${project.build.directory}/generated-sources/proto</outputDirectory>
                 </configuration>
               </execution>
             </executions>
