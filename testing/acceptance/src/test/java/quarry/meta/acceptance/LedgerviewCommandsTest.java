@@ -84,7 +84,7 @@ class LedgerviewCommandsTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "UPDATE ledgerview_rows_bucket_usage SET bytes = bytes + 1 | checksum",
+        "UPDATE ledgerview_rows_bucket_usage SET objects = objects + 1 | checksum",
         "DELETE FROM ledgerview_generations WHERE view_name = 'bucket_usage' | not been built",
         "UPDATE ledgerview_generations SET applied_index = 99999999999 | the cluster only at"
       })
