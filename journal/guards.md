@@ -112,6 +112,44 @@ seldom crosses the lag limit.
 | The client forgets that an attempt may have happened | 6, P7 | |
 | A view being built applies changes to keys not yet scanned † | 128, P4 | Not run |
 
+## The write path
+
+These 27 were removed just before 8672ef1, except the five marked ‡, which were just after 2ef9f63. "Seed" is the first of 1,000 that failed; it is blank
+where the seeds were not run, mostly because they have no credentials, classes or checker for it.
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| The forwarder sets no bound | - | `LateWritesTest`, and the fault `held-writes` |
+| The leader ignores a bound that has passed | 354, P7 | `DecideByTest.theBoundIsJudgedAtTheDecisionAndNotOnArrival` |
+| A time on another leader's clock is trusted | - | `DecideByTest.anotherLeadersTimeIsNeverTrusted` |
+| Bounds ignore jumps of the wall clock | - | `LateWritesTest.aWriteThatWaitedAtASuspendedLeaderIsRefused` |
+| Bounds leave no margin for drift | - | `WriteRoutingTest.aBoundLiesBeforeTheDeadlineOnTheLeadersClock` |
+| 504 comes before the deadline | - | `WriteRoutingTest.aBoundedWriteIsNotCalledUnknownBeforeItsDeadline` |
+| A stopping node does not wait for its forwarded writes | | `ForwarderTest` |
+| A new session is tried while a former leader may still answer | - | `WriteRoutingTest.aFormerLeadersLateAnswerIsHeededBeforeANewSessionIsTried` |
+| A former leader's "unknown" is forgotten | - | The same |
+| A write that went to a former leader is in doubt at once | | `WriteRoutingTest.pipelinedWritesThatAFormerLeaderRefusedAreNotInDoubt` |
+| Any credential may use a session | | `WriteSessionsTest.anotherCredentialCannotVoidAWriteEvenUnderANewLeader` |
+| A new leader evicts the oldest session | | `WriteSessionsTest.aNewLeaderEvictsTheLongestIdleAndNotTheOldest` |
+| Level 2 is logged at level 1 | 126, P6 | Several |
+| Stepping down answers nobody ‡ | - | `WritePathTest.steppingDownAnswersWhatWasProposedAndWhatWasHeldBack` |
+| Stepping down leaves batches to their pace ‡ | - | The same |
+| The queue before the decider is unbounded | | `WritePathTest.writesThatPileUpBeforeTheDeciderAreRefusedAtOnce` |
+| Old records that writes have read are unbounded ‡ | | `WritePipelineTest.shortBatchesOfLargeRecordsAreRefusedOnceTheyFillTheLeadersMemoryButTheFirstGoesOn` |
+| That bound stops the first round too ‡ | | The same |
+| Retries' reads of the log are unbounded | | `WritePathTest.onlySoManyRetriesWaitForTheDiskAndTheRestAreNeverToldThatNothingHappened` |
+| A retry gets another write's displaced records ‡ | 61, displaced records | `WritePathTest.aRetryFindsItsOwnRecordAmongTheWritesOfOneEntry` |
+| A rename onto itself displaces its own record | | `WriteRulesTest.previousIsWhatEachOperationDisplacedLessItsBody` |
+| The survey of classes misses an object that moves | | `StorageClassesTest.anUpgradedClusterKnowsEveryStoredClassEvenOfAnObjectThatMovesBehindTheSurvey` |
+| Classes are refused before the survey ends | | The same |
+| The leader goes by its own clock | | `LogTimeTest.theLeadersClockIsOutvotedAndNamed` |
+| Of two clocks, the lower wins | | `LogTimeTest.ofTwoClocksThatAreLeftTheWrongOneIsIgnoredFromANewLeadersFirstWrite` |
+| Readings of clocks never grow old | | `VoterClocksTest.aJumpOfBothOfTheLeadersClocksHoldsTheTimeUntilOthersAreHeard` |
+| `reset-time` needs no majority | | `VoterClocksTest.aClockThatCreepsAheadIsDroppedThoughOnlyOneOtherIsLeft` |
+
+Three of these failed none of the scripted tests at first: both about stepping down, and the retry's. Their tests were
+written afterwards. The seeds caught only 3 of the 12 that they were run on.
+
 ## Outside the simulator
 
 | Guard removed | Caught by |

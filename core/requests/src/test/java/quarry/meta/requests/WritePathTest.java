@@ -88,7 +88,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     }
     var batches = Stream.generate(() -> send(request(batch))).limit(40).toList();
     path.stepDown();
-    run();
+    tasks.remove().run();
 
     assertThat(proposed)
         .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.OUTCOME_UNKNOWN);
