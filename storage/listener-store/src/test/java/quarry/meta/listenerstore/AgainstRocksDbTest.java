@@ -36,7 +36,7 @@ class AgainstRocksDbTest {
   @TempDir Path directory;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 16));
+    return IntStream.range(0, Integer.getInteger("store.seeds", 16));
   }
 
   @ParameterizedTest

@@ -54,8 +54,8 @@ public final class Page {
   /** The page's bytes. */
   public final byte[] bytes = new byte[SIZE + SLACK];
 
-  /** The key that was last read. */
-  public final byte[] key = new byte[MAX_KEY_BYTES + SLACK];
+  /** The key that was last read. The end of a run is one byte longer than its last key. */
+  public final byte[] key = new byte[MAX_KEY_BYTES + 1 + SLACK];
 
   public int keyLength;
 
