@@ -1,36 +1,56 @@
 package quarry.meta.requests;
 
-import quarry.meta.consensus.check.ReadGate;
+
+import java.util.function.Consumer;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.consensus.check.ReadGate;
 
 /**
  * A listener's way through a read: stats and lists on the loop, and scans and pins on workers. A
- * read whose reply may be large, or that meets a busy disk, first waits for its connection's turn,
- * and for room.
+ * read first waits for its connection's turn if the disk is busy, and also for room if its reply may
+ * be large.
  */
 public final class ListenerRoute implements ReadRoute {
+  private final ReadGate gate;
   private final LoopReader reader;
-  private final FairQueue inTurn;
+  private final FairQueue withRoom;
   private final ReadRoute workers;
 
   public ListenerRoute(ReadGate gate, LoopReader reader, ReadRoute workers) {
+    this.gate = gate;
     this.reader = reader;
-    this.inTurn = new FairQueue(gate, read -> reader.add(read.request(), read.done(), null));
+    this.withRoom = new FairQueue(gate, read -> reader.add(read.request(), read.done(), null));
     this.workers = workers;
   }
 
   @Override
   public void answer(Read read) {
     Request request = read.request();
-    if (request.hasStat() && !reader.isBehind()) {
-      reader.add(request, read.done(), null);
-    } else if (!LoopReader.takes(request)) {
+    if (!LoopReader.takes(request)) {
       workers.answer(read);
-    } else if (LoopReader.isLarge(request) || read.isCallerBackedUp() || reader.isBehind()) {
-      inTurn.accept(read);
+    } else if (LoopReader.isLarge(request) || (!request.hasStat() && read.isCallerBackedUp())) {
+      withRoom.accept(read);
+    } else if (reader.isBehind()) {
+      takeTurn(read);
     } else {
-      reader.add(request, read.done(), () -> inTurn.accept(read));
+      start(read);
     }
+  }
+
+  /**
+   * Room is reserved for the largest reply, so only a few lists have it at once. Small ones must not
+   * queue for it just when the disk needs many reads to work on.
+   */
+  private void takeTurn(Read read) {
+    Consumer<Read> start =
+        turn -> start(new Read(read.request(), turn.done(), read.ticket(), null, read.call()));
+    new FairQueue(gate, start)
+        .accept(new Read(read.request(), read.done(), read.ticket(), read.share(), null));
+  }
+
+  private void start(Read read) {
+    reader.add(
+        read.request(), read.done(), read.request().hasStat() ? null : () -> withRoom.accept(read));
   }
 }

@@ -34,10 +34,9 @@ abstract class LoopRead {
   /** Returns the reply, or null after it has arranged to go on later. */
   abstract @Nullable Reply attempt();
 
-  final void start(View current, Tokens tokens) {
+  final void bind(View current, Tokens tokens) {
     this.view = current;
     this.tokens = tokens;
-    run(this::attempt);
   }
 
   final long index() {
@@ -102,7 +101,8 @@ abstract class LoopRead {
     return refusal;
   }
 
-  private void run(Supplier<@Nullable Reply> step) {
+  /** Takes a step such as {@link #attempt}, and sends its reply if it has one. */
+  final void run(Supplier<@Nullable Reply> step) {
     if (ended) {
       return;
     }

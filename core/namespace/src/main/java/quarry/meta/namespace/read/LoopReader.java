@@ -36,7 +36,7 @@ public final class LoopReader {
   }
 
   /** Enough to share a view and a system call, and few enough that the disk starts early. */
-  private static final int BATCH = 32;
+  private static final int BATCH = Fetcher.MAX_KEYS;
 
   /** About a tenth of a second of a fast disk. Beyond that, another node would answer sooner. */
   private static final int MAX_WAITING = 8192;
@@ -50,6 +50,7 @@ public final class LoopReader {
   final Host host;
   private final Runnable answerTask = this::answerDue;
   private final Deque<LoopRead> due = new ArrayDeque<>();
+  private final StatBatch stats;
   private boolean scheduled;
 
   /** Those that hold a view between two turns of the loop. Each knows its place. */
@@ -58,6 +59,7 @@ public final class LoopReader {
   public LoopReader(Fetcher fetcher, Host host) {
     this.fetcher = fetcher;
     this.host = host;
+    this.stats = new StatBatch(fetcher);
   }
 
   /** Whether it answers this kind of read. The others are long, and belong on a worker. */
@@ -131,12 +133,19 @@ public final class LoopReader {
       Reads reads = host.reads();
       try (View view = reads == null ? null : reads.acquire()) {
         for (int i = Math.min(BATCH, due.size()); i > 0; i--) {
+          LoopRead read = due.remove();
           if (reads == null || view == null) {
-            due.remove().end(Reads.CLOSED);
+            read.end(Reads.CLOSED);
+            continue;
+          }
+          read.bind(view, reads.tokens());
+          if (read instanceof StatRead stat) {
+            stats.add(stat);
           } else {
-            due.remove().start(view, reads.tokens());
+            read.run(read::attempt);
           }
         }
+        stats.answer();
       }
       fetcher.submit();
     }

@@ -27,9 +27,16 @@ final class ReadReplies {
     return Reply.newBuilder().setIndex(index).setBody(body).build();
   }
 
-  /** A record proves that its bucket exists, so that is asked only on a miss. */
   static Reply stat(long index, Stat request, Rows rows) {
-    byte[] record = rows.get(Keys.object(request.getBucketBytes(), request.getKey()));
+    return stat(index, request, rows.get(keyOf(request)), rows);
+  }
+
+  static byte[] keyOf(Stat request) {
+    return Keys.object(request.getBucketBytes(), request.getKey());
+  }
+
+  /** A record proves that its bucket exists, so that is asked only on a miss. */
+  static Reply stat(long index, Stat request, byte @Nullable [] record, Rows rows) {
     if (record != null) {
       return ok(index, Records.toWire(record));
     }

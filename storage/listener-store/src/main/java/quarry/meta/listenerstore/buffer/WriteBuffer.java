@@ -30,6 +30,9 @@ public final class WriteBuffer {
   private KeyTable table;
   private int keys;
 
+  @SuppressWarnings("unused")
+  private int touched;
+
   /** Makes room for some keys at once, since growing holds up a write for milliseconds. */
   public WriteBuffer(Chunks chunks, int expectedKeys) {
     arena = new RowArena(chunks);
@@ -44,7 +47,7 @@ public final class WriteBuffer {
         byte[] key = rows.get(from + i).key();
         hashes[i] = RowKey.hash(key, key.length);
       }
-      table.prefetch(hashes, count);
+      touched = table.prefetch(hashes, count, arena.end());
       for (int i = 0; i < count; i++) {
         add(rows.get(from + i), hashes[i]);
       }
@@ -113,6 +116,11 @@ public final class WriteBuffer {
       return address == RowArena.NONE
           ? null
           : Objects.requireNonNullElse(arena.copy(arena.versionBelow(address, end)), DELETED);
+    }
+
+    @Override
+    public int prefetch(long[] hashes, int count) {
+      return known.prefetch(hashes, count, end);
     }
 
     @Override

@@ -11,6 +11,7 @@ public final class LazyMemory {
   private static final Logger LOG = LoggerFactory.getLogger(LazyMemory.class);
 
   private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long CACHE_LINE_BYTES = 64;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
 
@@ -18,12 +19,12 @@ public final class LazyMemory {
 
   /** Returns zeros. They are freed only once unreachable, so no late reader can crash the JVM. */
   public static MemorySegment reserve(long bytes) {
-    long address = Libc.calloc(bytes);
+    long address = Libc.calloc(bytes + CACHE_LINE_BYTES);
     if (address == 0) {
       throw new OutOfMemoryError("cannot reserve " + bytes + " bytes of native memory");
     }
     MemorySegment memory =
-        MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), Libc::free);
+        MemorySegment.ofAddress(address).reinterpret(bytes + CACHE_LINE_BYTES, Arena.ofAuto(), Libc::free).asSlice(-address & (CACHE_LINE_BYTES - 1), bytes);
     advise(memory, MADV_HUGEPAGE);
     return memory;
   }

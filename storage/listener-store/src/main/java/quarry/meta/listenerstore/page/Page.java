@@ -48,8 +48,11 @@ public final class Page {
   /** Words are read and written whole, up to this far past their useful bytes. */
   private static final int SLACK = 16;
 
-  /** The header and the slots of a typical page: five cache lines with the frame's own header. */
+  /** The header and the slots of a typical page: six cache lines with the frame's own header. */
   static final int USUAL_HEAD_BYTES = 368;
+
+  /** As many slots as fit a page. */
+  static final int MAX_ROWS = (SIZE - SLOTS) / SLOT_BYTES - 1;
 
   /** The page's bytes. */
   public final byte[] bytes = new byte[SIZE + SLACK];
@@ -100,7 +103,7 @@ public final class Page {
     need(0, USUAL_HEAD_BYTES);
     rows = (short) SHORT.get(bytes, ROWS) & 0xFFFF;
     bodies = SLOTS + (rows + 1) * SLOT_BYTES;
-    if (rows == 0 || bodies > SIZE) {
+    if (rows == 0 || rows > MAX_ROWS) {
       throw new IndexOutOfBoundsException("a page claims " + rows + " rows");
     }
     if (bodies > USUAL_HEAD_BYTES) {

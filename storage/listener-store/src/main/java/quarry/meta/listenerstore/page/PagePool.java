@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.page;
 
+import java.nio.ByteOrder;
+import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -30,6 +32,7 @@ public final class PagePool implements AutoCloseable {
   /** Each use buys a page one more turn of the clock, up to this many. */
   private static final int MAX_USES = 3;
 
+  private static final ValueLayout.OfInt LITTLE_INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int NONE = -1;
   private static final VarHandle WORD = JAVA_LONG.varHandle();
 
@@ -167,6 +170,20 @@ public final class PagePool implements AutoCloseable {
   @Override
   public void close() {
     LazyMemory.discard(memory);
+  }
+
+  /** Returns where a page probably starts in the pool's memory, or a negative number. */
+  long startOf(Table table, int number) {
+    return (table.frames[number] - 1) * FRAME_BYTES + CONTENT;
+  }
+
+  /** Reads the pool's memory, which may be changing. */
+  byte peek(long at) {
+    return memory.get(JAVA_BYTE, at);
+  }
+
+  int peekInt(long at) {
+    return memory.get(LITTLE_INT, at);
   }
 
   /** Copies part of a frame's page, and returns whether the frame still had this stamp. */

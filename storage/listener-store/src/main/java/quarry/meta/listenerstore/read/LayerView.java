@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.read;
 
+import quarry.meta.listenerstore.run.Lookups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,6 +90,17 @@ public final class LayerView implements StoreView {
 
   Cursor cursor(byte[] from, byte[] to, Pages pages) {
     return new LayerCursor(layers, from, to, pages, context.deadRows, NOTHING);
+  }
+
+  void getAll(Lookups lookups, byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
+    try {
+      lookups.run(layers, keys, pages, values, count);
+    } catch (IndexOutOfBoundsException e) {
+      throw Failures.malformed(e);
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = values[i] == Layer.DELETED ? null : values[i];
+    }
   }
 
   byte @Nullable [] get(byte[] key, Pages pages) {

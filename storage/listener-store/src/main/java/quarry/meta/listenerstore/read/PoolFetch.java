@@ -42,7 +42,7 @@ final class PoolFetch implements Fetch, Pages {
 
   private final PoolFetcher fetcher;
   private final PagePool pool;
-  private final LayerView view;
+  final LayerView view;
 
   /** What it has asked for lately, of which the last {@link #lacking} are yet to be loaded. */
   private List<Extent> extents = List.of();

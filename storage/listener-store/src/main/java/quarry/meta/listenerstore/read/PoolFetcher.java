@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.read;
 
+import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.run.Lookups;
 import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.SparePages;
@@ -15,15 +17,25 @@ public final class PoolFetcher implements Fetcher {
   final ReadQueue queue;
   final SparePages spare = new SparePages();
 
+  private final Lookups lookups;
+  private final PoolFetch[] batch = new PoolFetch[MAX_KEYS];
+
   public PoolFetcher(PagePool pool, ReadQueue queue) {
     this.pool = pool;
     this.queue = queue;
+    this.lookups = new Lookups(pool, MAX_KEYS);
   }
 
   /** For an ordinary view of a store that uses this pool. */
   @Override
   public Fetch start(StoreView view) {
     return new PoolFetch(this, (LayerView) view);
+  }
+
+  @Override
+  public void getAll(Fetch[] fetches, byte[][] keys, byte[] @Nullable [] values, int count) {
+    System.arraycopy(fetches, 0, batch, 0, count);
+    batch[0].view.getAll(lookups, keys, batch, values, count);
   }
 
   @Override

@@ -48,7 +48,7 @@ final class Filter {
     return all != 0;
   }
 
-  private static int lineOf(long hash) {
+  static int lineOf(long hash) {
     return FIRST_LINE + LINE_BYTES * (int) ((hash & 0xFFFF_FFFFL) * LINES >>> Integer.SIZE);
   }
 

@@ -59,8 +59,14 @@ public final class Level implements Layer {
 
   @Override
   public byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+    Run run = runOf(key);
+    return run == null ? null : run.get(key, hash, pages);
+  }
+
+  /** Returns the only run that could hold a key. */
+  @Nullable Run runOf(byte[] key) {
     int position = positionOf(key);
-    return position == ends.length ? null : runs.get(position).get(key, hash, pages);
+    return position == ends.length ? null : runs.get(position);
   }
 
   @Override

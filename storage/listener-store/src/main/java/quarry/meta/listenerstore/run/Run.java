@@ -106,13 +106,8 @@ public final class Run {
 
   /** See {@link Layer#get}. */
   byte @Nullable [] get(byte[] key, long hash, Pages pages) {
-    while (true) {
-      try {
-        return mayHold(hash, pages) ? find(key, pages) : null;
-      } catch (Page.EvictedException _) {
-        Thread.onSpinWait();
-      }
-    }
+    long entry = mayHold(hash, pages) ? locate(key, pages) : NOWHERE;
+    return entry == NOWHERE ? null : find((int) entry, key, pages);
   }
 
   /**
@@ -120,7 +115,10 @@ public final class Run {
    * above its number. Or {@link #NOWHERE}.
    */
   long locate(byte[] key, Pages pages) {
-    int indexPage = indexPageOf(key);
+    return locate(indexPageOf(key), key, pages);
+  }
+
+  long locate(int indexPage, byte[] key, Pages pages) {
     Page index = pages.spare().scratch;
     while (indexPage >= 0 && pages.open(this, indexPage, index)) {
       try {
@@ -191,25 +189,46 @@ public final class Run {
     return page.overflowLength();
   }
 
-  private int indexPageOf(byte[] key) {
+  /** Returns -1 for a key outside the run. */
+  int indexPageOf(byte[] key) {
     int count = SortedKeys.countUpTo(root, key);
     return count == 0 || count == root.length ? -1 : summary.indexAt() + count - 1;
   }
 
-  private boolean mayHold(long hash, Pages pages) {
-    int filterPages = summary.rootAt() - summary.filterAt();
-    Page page = pages.spare().scratch;
-    return filterPages == 0
-        || (pages.open(this, summary.filterAt() + Filter.pageOf(hash, filterPages), page)
-            && Filter.mayHold(page, hash));
+  boolean hasFilter() {
+    return summary.rootAt() > summary.filterAt();
   }
 
-  private byte @Nullable [] find(byte[] key, Pages pages) {
-    long entry = locate(key, pages);
+  int filterPageOf(long hash) {
+    return summary.filterAt() + Filter.pageOf(hash, summary.rootAt() - summary.filterAt());
+  }
+
+  boolean mayHold(long hash, Pages pages) {
     Page page = pages.spare().scratch;
-    if (entry == NOWHERE || !pages.open(this, (int) entry, page)) {
-      return null;
+    while (hasFilter()) {
+      try {
+        return pages.open(this, filterPageOf(hash), page) && Filter.mayHold(page, hash);
+      } catch (Page.EvictedException _) {
+        Thread.onSpinWait();
+      }
     }
+    return true;
+  }
+
+  /** As {@link #get}, in the page that {@link #locate} has named. */
+  byte @Nullable [] find(int number, byte[] key, Pages pages) {
+    Page page = pages.spare().scratch;
+    while (pages.open(this, number, page)) {
+      try {
+        return find(number, page, key, pages);
+      } catch (Page.EvictedException _) {
+        Thread.onSpinWait();
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] find(int number, Page page, byte[] key, Pages pages) {
     page.openRows();
     int row = page.search(key);
     if (!page.exact) {
@@ -219,8 +238,8 @@ public final class Run {
       return Layer.DELETED;
     }
     if (page.overflows(row)) {
-      byte[] value = new byte[overflowLength((int) entry, page)];
-      return readOverflow((int) entry, page.overflowOffset(), value, value.length, pages)
+      byte[] value = new byte[overflowLength(number, page)];
+      return readOverflow(number, page.overflowOffset(), value, value.length, pages)
           ? value
           : null;
     }

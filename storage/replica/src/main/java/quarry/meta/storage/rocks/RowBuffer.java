@@ -46,6 +46,9 @@ final class RowBuffer {
   // For the group that is being added.
   private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
 
+  @SuppressWarnings("unused")
+  private int touched;
+
   RowBuffer(Chunks chunks) {
     this(chunks, 0);
   }
@@ -91,7 +94,7 @@ final class RowBuffer {
     for (int i = 0; i < size; i++) {
       hashes[i] = RowKey.hash(rows.get(i).key(), rows.get(i).key().length);
     }
-    table.prefetch(hashes, size);
+    touched = table.prefetch(hashes, size, arena.end());
     for (int i = 0; i < size; i++) {
       arena.addVersion(findOrAdd(rows.get(i).key(), hashes[i]), rows.get(i).value());
     }

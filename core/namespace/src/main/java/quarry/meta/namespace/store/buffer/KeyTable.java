@@ -14,8 +14,6 @@ public final class KeyTable {
   /** At most half full. A slot is 0, or half of a key's hash above its address plus 1. */
   private final AtomicLongArray slots;
 
-  private final long[] homeSlots = new long[RowArena.FETCHED_TOGETHER];
-
   /** The capacity is in keys, and a power of two. */
   public KeyTable(RowArena arena, int capacity) {
     this.arena = arena;
@@ -43,17 +41,23 @@ public final class KeyTable {
     insert((hash & HASH_MASK) | (address + 1));
   }
 
-  /** Asks for a group's slots, and then its known keys, before it waits for any. For the writer. */
-  public void prefetch(long[] hashes, int count) {
+  /**
+   * Asks for a group's slots, and then its keys below {@code end}, before it waits for any. The
+   * caller stores the result, or the compiler would drop the loads.
+   */
+  public int prefetch(long[] hashes, int count, int end) {
     int mask = slots.length() - 1;
+    int sum = 0;
     for (int i = 0; i < count; i++) {
-      homeSlots[i] = slots.getPlain(home(hashes[i]) & mask);
+      sum += (int) slots.getOpaque(home(hashes[i]) & mask);
     }
     for (int i = 0; i < count; i++) {
-      if (homeSlots[i] != 0 && home(homeSlots[i]) == home(hashes[i])) {
-        arena.prefetch((int) homeSlots[i] - 1);
+      long slot = slots.getOpaque(home(hashes[i]) & mask);
+      if (slot != 0 && home(slot) == home(hashes[i]) && (int) slot - 1 < end) {
+        sum += arena.touch((int) slot - 1);
       }
     }
+    return sum;
   }
 
   /** Returns a copy with twice the capacity. */

@@ -88,13 +88,15 @@ public final class RowArena {
 
   /** Starts to load a typical key or version into the processor's cache. */
   public void prefetch(int address) {
+    touched += touch(address);
+  }
+
+  /** As {@link #prefetch}, for threads that should not share a field. */
+  int touch(int address) {
     byte[] chunk = chunk(address);
     int at = offset(address);
     int last = chunk.length - 1;
-    touched +=
-        chunk[at]
-            + chunk[Math.min(at + CACHE_LINE_BYTES, last)]
-            + chunk[Math.min(at + 2 * CACHE_LINE_BYTES, last)];
+    return chunk[at] + chunk[Math.min(at + CACHE_LINE_BYTES, last)] + chunk[Math.min(at + 2 * CACHE_LINE_BYTES, last)];
   }
 
   /** Returns a copy of a key or a version; null for a delete. */
