@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import java.util.Arrays;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.read.Pins;
@@ -19,9 +20,12 @@ public final class Audit implements AutoCloseable {
     MATCHES,
     /** The replica must stop serving and fetch a fresh copy. */
     DIFFERS,
-    /** The view was refused, or lost to a close or a pause longer than {@link Pins#MAX_LEASE}. */
+    /** The view was refused, or lost to a close or to one of the limits of {@link Pins}. */
     UNCHECKED
   }
+
+  /** A stat also relies on indexes and filters that a cursor passes by, so some rows get one. */
+  private static final int ROWS_PER_LOOKUP = 256;
 
   private final Pins pins;
   private final long pinId;
@@ -47,6 +51,11 @@ public final class Audit implements AutoCloseable {
     return rows;
   }
 
+  /** Returns about how much of its work is done, from 0 to 1. */
+  public double progress() {
+    return Math.min(1, (rows + 1.0) / (position.totals().objects() + 1));
+  }
+
   /** Reads up to {@code maxRows} more rows. May wait for the disk. */
   public Verdict step(int maxRows) {
     if (verdict == Verdict.RUNNING) {
@@ -65,6 +74,12 @@ public final class Audit implements AutoCloseable {
     pins.release(pinId);
   }
 
+  private static boolean isFoundByKey(View view, Cursor row) {
+    byte[] value = view.rows().get(row.copyKey());
+    return value != null
+        && Arrays.equals(value, 0, value.length, row.valueBuffer(), 0, row.valueLength());
+  }
+
   private Verdict read(View view, int maxRows) {
     try (Cursor cursor = view.rows().cursor(from, Keys.end(Keys.OBJECT))) {
       for (int count = 0; cursor.next(); count++) {
@@ -74,7 +89,9 @@ public final class Audit implements AutoCloseable {
         }
         long keyHash = RowKey.hash(cursor.keyBuffer(), cursor.keyLength());
         digest += RowKey.digest(keyHash, cursor.valueBuffer(), cursor.valueLength());
-        rows++;
+        if (rows++ % ROWS_PER_LOOKUP == 0 && !isFoundByKey(view, cursor)) {
+          return Verdict.DIFFERS;
+        }
       }
     }
     return digest == position.totals().digest() ? Verdict.MATCHES : Verdict.DIFFERS;

@@ -1,15 +1,14 @@
 package quarry.meta.requests;
 
-
 import java.util.function.Consumer;
+import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.consensus.check.ReadGate;
 
 /**
  * A listener's way through a read: stats and lists on the loop, and scans and pins on workers. A
- * read first waits for its connection's turn if the disk is busy, and also for room if its reply may
- * be large.
+ * read first waits for its connection's turn if the disk is busy, and also for room if its reply
+ * may be large.
  */
 public final class ListenerRoute implements ReadRoute {
   private final ReadGate gate;
@@ -39,8 +38,8 @@ public final class ListenerRoute implements ReadRoute {
   }
 
   /**
-   * Room is reserved for the largest reply, so only a few lists have it at once. Small ones must not
-   * queue for it just when the disk needs many reads to work on.
+   * Room is reserved for the largest reply, so only a few lists have it at once. Small ones must
+   * not queue for it just when the disk needs many reads to work on.
    */
   private void takeTurn(Read read) {
     Consumer<Read> start =

@@ -56,7 +56,7 @@ final class FrontEnds {
     ReadWorkers workers = lifetime.keep(new ReadWorkers());
     discovery = new Discovery(replica, config.self());
     metrics = new NodeMetrics(replica);
-    metrics.register(counters, auditor::auditedIndex, host.peers::sentBytes);
+    metrics.register(counters, auditor, host.peers::sentBytes);
     budget = new Budget(new Sizing(config).budget());
     metrics.register(budget);
     metrics.register(host.storage);

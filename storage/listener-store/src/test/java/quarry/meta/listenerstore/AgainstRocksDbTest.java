@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,14 @@ class AgainstRocksDbTest {
         byte[] key = changes.key();
         byte[] ours = this.<byte @Nullable []>read(view, rows -> rows.get(key));
         assertThat(ours).isEqualTo(rocks.get(view.theirs, key));
+      }
+      if (!view.lasting) {
+        byte[][] keys =
+            Stream.generate(changes::key).limit(random.nextInt(1, 12)).toArray(byte[][]::new);
+        byte[] @Nullable [] values = loop.getAll(view.ours, keys);
+        for (int i = 0; i < keys.length; i++) {
+          assertThat(values[i]).isEqualTo(rocks.get(view.theirs, keys[i]));
+        }
       }
       byte[] from = random.nextInt(10) == 0 ? new byte[0] : changes.key();
       byte[] to = random.nextBoolean() ? Changes.end() : changes.key();

@@ -88,6 +88,17 @@ class CrashTest {
   }
 
   @Test
+  void aRunMayEndWithTheLongestKey() {
+    NavigableMap<byte[], byte[]> rows = new Changes(new SplittableRandom(0)).rows;
+    rows.put(new byte[PageFormat.MAX_KEY_BYTES], new byte[PageFormat.MAX_INLINE_BYTES]);
+    MemoryFolder folder = new MemoryFolder();
+
+    convert(rows, folder, new SplittableRandom(0));
+
+    assertThat(rowsOf(folder)).isEqualTo(Changes.text(rows));
+  }
+
+  @Test
   void aCheckpointOutlivesItsStoreAndKnowsItsChecksums() throws IOException {
     RandomGenerator random = new SplittableRandom(5);
     Changes changes = new Changes(random);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.ExecutorQueue;
 import quarry.meta.listenerstore.page.PagePool;
@@ -12,16 +13,30 @@ import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.StoreView;
 
-/** Reads as an event loop does, and counts the waits. Disk reads end in any order. */
+/** Reads as an event loop does. Disk reads end in any order. */
 final class TestLoop {
   private final List<Runnable> tasks = new ArrayList<>();
   private final RandomGenerator random;
   private final Fetcher fetcher;
-  int waits;
 
   TestLoop(PagePool pool, RandomGenerator random) {
     this.random = random;
     this.fetcher = new PoolFetcher(pool, new ExecutorQueue(tasks::add, tasks::add));
+  }
+
+  /** Looks keys up together, and then again each that lacked a page. */
+  byte[] @Nullable [] getAll(StoreView view, byte[][] keys) {
+    Fetch[] fetches =
+        Stream.generate(() -> fetcher.start(view)).limit(keys.length).toArray(Fetch[]::new);
+    byte[] @Nullable [] values = new byte[keys.length][];
+    fetcher.getAll(fetches, keys, values, keys.length);
+    for (int i = 0; i < keys.length; i++) {
+      byte[] key = keys[i];
+      if (fetches[i].isIncomplete()) {
+        values[i] = this.<byte @Nullable []>read(view, rows -> rows.get(key));
+      }
+    }
+    return values;
   }
 
   /** Repeats a read until it has had all of its pages. */
@@ -32,7 +47,6 @@ final class TestLoop {
       if (!fetch.isIncomplete()) {
         return answer;
       }
-      waits++;
       fetch.load(
           failure -> {
             if (failure != null) {

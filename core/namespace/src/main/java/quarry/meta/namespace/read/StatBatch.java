@@ -1,6 +1,5 @@
 package quarry.meta.namespace.read;
 
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.read;
 
-
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.Audit;
+import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.store.StoreException;
 
 /** Compares the stored records with the log's digest, again and again, using little of one core. */
@@ -21,11 +22,17 @@ public final class Auditor implements AutoCloseable {
   /** The audit rests this many times as long as it works. */
   private static final int REST_FACTOR = 19;
 
+  /** An audit that would not end within this rests less. Its pin would last three times as long. */
+  private static final Duration DEADLINE = Pins.MAX_AGE.dividedBy(3);
+
+  private static final int REST_FACTOR_WHEN_LATE = 3;
+
   private final LiveState state;
   private final Duration interval;
   private final Consumer<Throwable> onFailure;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicLong auditedIndex = new AtomicLong();
+  private final AtomicLong unfinished = new AtomicLong();
 
   public Auditor(LiveState state, Duration interval, Consumer<Throwable> onFailure) {
     this.state = state;
@@ -37,6 +44,11 @@ public final class Auditor implements AutoCloseable {
   /** The index of the last audit that matched; 0 if none has finished since the node started. */
   public long auditedIndex() {
     return auditedIndex.get();
+  }
+
+  /** How many audits have been refused a pin, or lost theirs. */
+  public long unfinished() {
+    return unfinished.get();
   }
 
   private void run() {
@@ -54,15 +66,25 @@ public final class Auditor implements AutoCloseable {
   private void audit() throws InterruptedException {
     try (Audit audit = state.namespace().startAudit()) {
       Audit.Verdict verdict;
-      long workedNanos;
+      long begun = System.nanoTime();
+      long restNanos;
       do {
         long start = System.nanoTime();
         verdict = audit.step(ROWS_PER_STEP);
-        workedNanos = Math.min(System.nanoTime() - start, TimeUnit.MILLISECONDS.toNanos(10));
-      } while (verdict == Audit.Verdict.RUNNING && rest(REST_FACTOR * workedNanos));
+        long worked = Math.min(System.nanoTime() - start, TimeUnit.MILLISECONDS.toNanos(10));
+        boolean isLate = start - begun > audit.progress() * DEADLINE.toNanos();
+        restNanos = worked * (isLate ? REST_FACTOR_WHEN_LATE : REST_FACTOR);
+      } while (verdict == Audit.Verdict.RUNNING && rest(restNanos));
       if (verdict == Audit.Verdict.DIFFERS) {
         throw new StoreException(
             "the records at index " + audit.index() + " differ from the log's digest", true, null);
+      }
+      if (verdict == Audit.Verdict.UNCHECKED) {
+        unfinished.incrementAndGet();
+        LOG.warn(
+            "The audit at index {} was refused a pin, or lost it, after {} rows",
+            audit.index(),
+            audit.rowsRead());
       }
       if (verdict == Audit.Verdict.MATCHES) {
         auditedIndex.set(audit.index());

@@ -15,6 +15,7 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.requests.RequestCounters;
+import quarry.meta.server.state.Auditor;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.runs.ListenerStore;
 
@@ -49,15 +50,18 @@ public final class NodeMetrics {
     }
   }
 
-  public void register(
-      RequestCounters requests, LongSupplier auditedIndex, LongSupplier peerBytes) {
+  public void register(RequestCounters requests, Auditor auditor, LongSupplier peerBytes) {
     counter("reads", "Reads let through the gate", requests.reads::sum);
-    counter("uncached_reads", "Reads that went to storage", requests.uncachedReads::sum);
+    counter(
+        "uncached_reads",
+        "Reads that waited for the disk or a worker",
+        requests.uncachedReads::sum);
     counter("refused_reads", "Reads refused for lag or overload", requests.refusedReads::sum);
     counter("writes", "Writes answered as leader", requests.writes::sum);
     counter("refused_writes", "Writes refused for overload", requests.refusedWrites::sum);
     counter("peer_sent_bytes", "Bytes sent to other nodes", peerBytes::getAsLong);
-    gauge("audited_index", "Index of the last clean audit, or 0", auditedIndex::getAsLong);
+    gauge("audited_index", "Index of the last clean audit, or 0", auditor::auditedIndex);
+    counter("unfinished_audits", "Audits that lost their pin or got none", auditor::unfinished);
   }
 
   public void register(ReplicaStorage storage) {

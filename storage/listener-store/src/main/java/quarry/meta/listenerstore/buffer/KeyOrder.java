@@ -17,7 +17,7 @@ final class KeyOrder {
   static final int LEAF_KEYS = 128;
 
   private static final int PRIOR_MASK = 3;
-  private static final Prior[] PRIORS = Prior.values();
+  private static final List<Prior> PRIORS = List.of(Prior.values());
 
   private final RowArena arena;
 
@@ -51,7 +51,7 @@ final class KeyOrder {
   }
 
   static Prior priorOf(int entry) {
-    return PRIORS[entry & PRIOR_MASK];
+    return PRIORS.get(entry & PRIOR_MASK);
   }
 
   int changeCount() {
@@ -68,7 +68,7 @@ final class KeyOrder {
     int at = countBelow(leaf, key);
     synchronized (this) {
       System.arraycopy(leaves[leaf], at, leaves[leaf], at + 1, sizes[leaf]++ - at);
-      leaves[leaf][at] = address | prior.ordinal();
+      leaves[leaf][at] = address | PRIORS.indexOf(prior);
       note(leaf, address, weight);
     }
   }

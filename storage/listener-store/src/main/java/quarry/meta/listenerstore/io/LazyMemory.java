@@ -24,7 +24,9 @@ public final class LazyMemory {
       throw new OutOfMemoryError("cannot reserve " + bytes + " bytes of native memory");
     }
     MemorySegment memory =
-        MemorySegment.ofAddress(address).reinterpret(bytes + CACHE_LINE_BYTES, Arena.ofAuto(), Libc::free).asSlice(-address & (CACHE_LINE_BYTES - 1), bytes);
+        MemorySegment.ofAddress(address)
+            .reinterpret(bytes + CACHE_LINE_BYTES, Arena.ofAuto(), Libc::free)
+            .asSlice(-address & (CACHE_LINE_BYTES - 1), bytes);
     advise(memory, MADV_HUGEPAGE);
     return memory;
   }

@@ -1,12 +1,12 @@
 package quarry.meta.listenerstore.page;
 
-import java.nio.ByteOrder;
-import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +32,8 @@ public final class PagePool implements AutoCloseable {
   /** Each use buys a page one more turn of the clock, up to this many. */
   private static final int MAX_USES = 3;
 
-  private static final ValueLayout.OfInt LITTLE_INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt LITTLE_INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int NONE = -1;
   private static final VarHandle WORD = JAVA_LONG.varHandle();
 
@@ -205,9 +206,9 @@ public final class PagePool implements AutoCloseable {
   }
 
   private void countUse(int frame) {
-    int count = uses[frame];
-    if (count < MAX_USES) {
-      uses[frame] = (byte) (count + 1);
+    // Looking is a wait for memory, and while the pool has room nobody needs the count.
+    if (!hasRoom() && uses[frame] < MAX_USES) {
+      uses[frame]++;
     }
   }
 

@@ -1,7 +1,5 @@
 package quarry.meta.listenerstore.page;
 
-
-
 /**
  * Brings parts of several pages from the pool into the processor's cache at once, on one thread.
  * Java has no instruction for that, so it loads a byte of each line in loops so tight that many
@@ -9,7 +7,6 @@ package quarry.meta.listenerstore.page;
  */
 public final class Prefetch {
   private static final int LINE_BYTES = 64;
-  private static final int MODE = Integer.getInteger("pf", 1);
 
   /** A search that reads more bodies than this is rare. */
   private static final int MAX_BODIES = 8;
@@ -50,7 +47,7 @@ public final class Prefetch {
     for (int i = 0; i < count; i++) {
       starts[i] = pool.startOf(tables[i], numbers[i]);
     }
-    for (int i = 0; i < count && MODE > 0; i++) {
+    for (int i = 0; i < count; i++) {
       if (starts[i] >= 0) {
         sum += pool.peek(starts[i]);
         for (int line = 0; line < each; line++) {
@@ -69,9 +66,9 @@ public final class Prefetch {
    */
   public void rows(byte[][] keys, int[] positions) {
     int pages = count;
-    lines(MODE == 2 ? 64 : Math.ceilDiv(Page.USUAL_HEAD_BYTES, LINE_BYTES));
+    lines(Math.ceilDiv(Page.USUAL_HEAD_BYTES, LINE_BYTES));
     int found = 0;
-    for (int i = 0; i < pages && MODE == 1; i++) {
+    for (int i = 0; i < pages; i++) {
       found = starts[i] < 0 ? found : guessBodies(starts[i], keys[positions[i]], found);
     }
     int sum = 0;

@@ -1,6 +1,5 @@
 package quarry.meta.listenerstore.read;
 
-import quarry.meta.listenerstore.run.Lookups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,6 +9,7 @@ import quarry.meta.listenerstore.buffer.WriteBuffer;
 import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
+import quarry.meta.listenerstore.run.Lookups;
 import quarry.meta.listenerstore.run.Pages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.namespace.codec.RowKey;
@@ -24,8 +24,6 @@ public final class LayerView implements StoreView {
    * @param waiting the calling thread's pages
    */
   public record Context(Supplier<Pages> waiting, int deadRows) {}
-
-  private static final Runnable NOTHING = () -> {};
 
   private final List<WriteBuffer.Snapshot> buffers;
   private final RunSet runs;
@@ -89,18 +87,24 @@ public final class LayerView implements StoreView {
   }
 
   Cursor cursor(byte[] from, byte[] to, Pages pages) {
-    return new LayerCursor(layers, from, to, pages, context.deadRows, NOTHING);
+    return new LayerCursor(layers, from, to, pages, context.deadRows, () -> {});
   }
 
-  void getAll(Lookups lookups, byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
+  void getAll(
+      Lookups lookups, byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
     try {
       lookups.run(layers, keys, pages, values, count);
     } catch (IndexOutOfBoundsException e) {
       throw Failures.malformed(e);
     }
     for (int i = 0; i < count; i++) {
-      values[i] = values[i] == Layer.DELETED ? null : values[i];
+      values[i] = unlessDeleted(values[i]);
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static byte @Nullable [] unlessDeleted(byte @Nullable [] value) {
+    return value == Layer.DELETED ? null : value;
   }
 
   byte @Nullable [] get(byte[] key, Pages pages) {
@@ -109,7 +113,7 @@ public final class LayerView implements StoreView {
       for (int i = 0; i < layers.size() && !pages.isIncomplete(); i++) {
         byte[] value = layers.get(i).get(key, hash, pages);
         if (value != null) {
-          return value == Layer.DELETED ? null : value;
+          return unlessDeleted(value);
         }
       }
       return null;

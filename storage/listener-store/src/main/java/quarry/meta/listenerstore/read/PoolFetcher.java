@@ -1,9 +1,9 @@
 package quarry.meta.listenerstore.read;
 
 import org.jspecify.annotations.Nullable;
-import quarry.meta.listenerstore.run.Lookups;
 import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Lookups;
 import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;

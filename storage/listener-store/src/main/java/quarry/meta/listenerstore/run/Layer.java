@@ -15,7 +15,10 @@ public interface Layer {
   /** Returns a value or {@link #DELETED}; null if it has neither, or the read is incomplete. */
   byte @Nullable [] get(byte[] key, long hash, Pages pages);
 
-  /** Starts to bring what {@link #get} will read into the processor's cache. The caller stores the result, or the compiler would drop the loads. */
+  /**
+   * Starts to bring what {@link #get} will read into the processor's cache. The caller stores the
+   * result, or the compiler would drop the loads.
+   */
   default int prefetch(long[] hashes, int count) {
     return 0;
   }

@@ -239,9 +239,7 @@ public final class Run {
     }
     if (page.overflows(row)) {
       byte[] value = new byte[overflowLength(number, page)];
-      return readOverflow(number, page.overflowOffset(), value, value.length, pages)
-          ? value
-          : null;
+      return readOverflow(number, page.overflowOffset(), value, value.length, pages) ? value : null;
     }
     return Arrays.copyOf(page.value, page.readValue(row));
   }

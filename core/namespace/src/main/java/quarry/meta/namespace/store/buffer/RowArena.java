@@ -96,7 +96,9 @@ public final class RowArena {
     byte[] chunk = chunk(address);
     int at = offset(address);
     int last = chunk.length - 1;
-    return chunk[at] + chunk[Math.min(at + CACHE_LINE_BYTES, last)] + chunk[Math.min(at + 2 * CACHE_LINE_BYTES, last)];
+    return chunk[at]
+        + chunk[Math.min(at + CACHE_LINE_BYTES, last)]
+        + chunk[Math.min(at + 2 * CACHE_LINE_BYTES, last)];
   }
 
   /** Returns a copy of a key or a version; null for a delete. */
