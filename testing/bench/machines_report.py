@@ -1,0 +1,94 @@
+"""Sums up the stretches of one run, from the results that machines.py left on each machine."""
+import csv
+import json
+import statistics
+import sys
+from pathlib import Path
+
+
+def describe(parser):
+    parser.add_argument("folder", type=Path, help="holds every machine's results, at any depth")
+    parser.add_argument("name")
+    parser.add_argument("--stretch", nargs="+", default=[], metavar="LABEL:FROM:TO",
+                        help="in timed seconds of the run; default: all of it")
+    parser.add_argument("--shards", nargs="+", type=int, help="only these generators")
+    parser.add_argument("--each-second", action="store_true")
+
+
+def shard_of(path):
+    return int(path.parent.name.removeprefix("generator-"))
+
+
+def read_samples(folder, timed_from):
+    """Returns each machine's samples by the run's second. A line cut by a crash is left out."""
+    machines = {}
+    for path in sorted(folder.rglob("seconds.jsonl")):
+        samples = (json.loads(line) for line in path.read_text().splitlines() if line.endswith("}"))
+        machines[path.parent.name] = {sample["time"] - timed_from: sample for sample in samples}
+    return machines
+
+
+def rate(samples, name, begin, end):
+    """Returns a counter's mean rise per second. A restart, which resets it, adds nothing."""
+    seen = [(second, samples[second][name]) for second in range(begin, end + 1)
+            if name in samples.get(second, {})]
+    risen = sum(max(0, after[1] - before[1]) for before, after in zip(seen, seen[1:]))
+    return risen / (seen[-1][0] - seen[0][0]) if len(seen) > 1 else 0
+
+
+def latencies(timelines, kind, begin, end):
+    seconds = list(zip(*timelines))[begin:end]
+
+    def column(name, over_shards):
+        return [over_shards(float(row[name]) for row in second) for second in seconds]
+
+    p99s = column(f"{kind}_p99_ms", statistics.mean)
+    return (f"{statistics.mean(column(kind + 's', sum)):8.0f}"
+            f" {statistics.median(column(f'{kind}_p50_ms', statistics.mean)):6.1f}"
+            f" {statistics.median(p99s):7.1f} {max(column(f'{kind}_max_ms', max)):7.0f}"
+            f" {sum(column(f'{kind}_failed', sum)):6.0f}")
+
+
+def load_of(machines, begin, end):
+    voters = {name: samples for name, samples in machines.items() if name.startswith("voter")}
+    leaders = sorted({(sample["term"], name) for name, samples in voters.items()
+                      for second, sample in samples.items()
+                      if begin <= second <= end and sample.get("is_leader")})
+    megabits = " ".join(f"{rate(samples, 'peer_sent_bytes_total', begin, end) * 8e-6:.0f}"
+                        for samples in voters.values())
+
+    def busiest(role):
+        return max((1 - rate(samples, "idle_ticks", begin, end) / ticks
+                    for name, samples in machines.items()
+                    if name.startswith(role) and (ticks := rate(samples, "ticks", begin, end))), default=0)
+
+    strays = sum(rate(samples, "reads_total", begin, end) for samples in voters.values())
+    return (f"{'>'.join(name.removeprefix('voter-') for _, name in leaders):8} {megabits:20} {strays:7.0f} "
+            + "/".join(f"{100 * busiest(role):.0f}" for role in ("voter", "listener", "generator")))
+
+
+def report(args, _):
+    notes = list(args.folder.rglob(f"{args.name}.run.json"))
+    if not notes:
+        sys.exit(f"no run named {args.name} under {args.folder}")
+    run = json.loads(notes[0].read_text())
+    paths = {shard_of(path): path for path in args.folder.rglob(f"{args.name}.csv")}
+    shards = args.shards or range(1, run["shards"] + 1)
+    if missing := [shard for shard in shards if shard not in paths]:
+        print(f"NO RESULT from generators {missing}: the figures leave them out")
+    timelines = [list(csv.DictReader(paths[shard].read_text().splitlines()))
+                 for shard in shards if shard in paths]
+    length = min(map(len, timelines), default=0)
+    machines = read_samples(args.folder, run["timed_from"])
+    for path in sorted(args.folder.rglob("bare.jsonl")):
+        print(f"Bare trips from {path.parent.name}: {path.read_text().splitlines()[-1]}")
+    print("Percentiles are the median second's, in ms, averaged over the generators.")
+    print(f"{'':16} {'reads/s    p50     p99 slowest failed':>38} {'writes/s    p50     p99 slowest failed'}"
+          " leaders  voters' Mbit/s  reads at voters, busiest voter/listener/generator %")
+    for stretch in args.stretch or [f"all:0:{length}"]:
+        label, begin, end = stretch.rsplit(":", 2)
+        begin, end = int(begin), min(int(end), length)
+        parts = [(f"  {second}", second, second + 1) for second in range(begin, end) if args.each_second]
+        for label, first, last in [(label, begin, end), *parts] if begin < end else []:
+            print(f"{label:16} {latencies(timelines, 'read', first, last)}"
+                  f" {latencies(timelines, 'write', first, last)} {load_of(machines, first, last)}")
