@@ -176,7 +176,8 @@ public final class RunStore implements OrderedStore {
 
   @Override
   public List<byte[]> splits(int ranges) {
-    Level largest = Collections.max(contents.runs().levels(), Comparator.comparing(Level::bytes));
+    Level largest =
+        Collections.max(contents.runs().levels(), Comparator.comparingLong(Level::bytes));
     List<byte[]> keys =
         largest.runs().stream()
             .flatMap(run -> run.rootKeys().subList(0, run.rootKeys().size() - 1).stream())

@@ -37,7 +37,7 @@ final class Changes {
   static StoreLimits tinyLimits(RandomGenerator random) {
     return new StoreLimits(
         1 << random.nextInt(9, 15),
-        random.nextInt(1, 12) * PageFormat.SIZE,
+        random.nextLong(1, 12) * PageFormat.SIZE,
         random.nextBoolean() ? random.nextInt(2, 12) : Integer.MAX_VALUE,
         random.nextInt(1, 6),
         0);

@@ -55,7 +55,7 @@ class DeletesTest {
     store.flush();
     int survivor = KEYS * 2 / 3;
     List<Integer> doomed = new ArrayList<>(IntStream.range(0, KEYS - 1).boxed().toList());
-    doomed.remove(survivor);
+    doomed.remove(Integer.valueOf(survivor));
     Collections.shuffle(doomed, random);
     for (int i = 0; i < doomed.size(); i += 1000) {
       List<Integer> some = doomed.subList(i, Math.min(doomed.size(), i + 1000));

@@ -250,7 +250,7 @@ public final class PageBuilder {
     long differing = bytes ^ (long) LONG.get(header, MODEL_VALUE + word * Long.BYTES);
     long low = 0x7F7F7F7F7F7F7F7FL;
     long nonZero = (((differing & low) + low) | differing) & ~low;
-    int mask = (int) ((nonZero >>> 7) * 0x0102040810204080L >>> 56);
+    int mask = (int) (((nonZero >>> 7) * 0x0102040810204080L) >>> 56);
     bodies[at] = (byte) mask;
     LONG.set(bodies, at + 1, Long.compress(bytes, SPREAD[mask]));
     return at + 1 + Integer.bitCount(mask);

@@ -51,7 +51,7 @@ public final class Prefetch {
       if (starts[i] >= 0) {
         sum += pool.peek(starts[i]);
         for (int line = 0; line < each; line++) {
-          sum += pool.peek(starts[i] + offsets[i] + line * LINE_BYTES);
+          sum += pool.peek(starts[i] + offsets[i] + (long) line * LINE_BYTES);
         }
       }
     }

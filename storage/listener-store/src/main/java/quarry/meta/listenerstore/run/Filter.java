@@ -34,7 +34,7 @@ final class Filter {
   }
 
   static int pageOf(long hash, int pages) {
-    return (int) ((hash >>> Integer.SIZE) * pages >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * pages) >>> Integer.SIZE);
   }
 
   static boolean mayHold(Page page, long hash) {
@@ -49,11 +49,11 @@ final class Filter {
   }
 
   static int lineOf(long hash) {
-    return FIRST_LINE + LINE_BYTES * (int) ((hash & 0xFFFF_FFFFL) * LINES >>> Integer.SIZE);
+    return FIRST_LINE + LINE_BYTES * (int) (((hash & 0xFFFF_FFFFL) * LINES) >>> Integer.SIZE);
   }
 
   private static long bitsOf(long hash) {
-    return hash * 0x9E3779B97F4A7C15L >>> (Long.SIZE - PROBES * BIT_NUMBER_BITS);
+    return (hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PROBES * BIT_NUMBER_BITS);
   }
 
   private static int byteOf(long bits) {
