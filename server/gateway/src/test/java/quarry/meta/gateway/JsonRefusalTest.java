@@ -75,8 +75,13 @@ delete?ifMatch=e | {'bucket':'b','key':'k'} | not in the URL
   @Test
   void anOversizedBodyIsRefusedBeforeItIsSentIfTheClientAsks() throws IOException {
     String head =
-        "POST /v1/put HTTP/1.1\r\nContent-Type: application/json\r\n"
-            + "Expect: 100-continue\r\nContent-Length: 99999999\r\n\r\n";
+        """
+        POST /v1/put HTTP/1.1\r
+        Content-Type: application/json\r
+        Expect: 100-continue\r
+        Content-Length: 99999999\r
+        \r
+        """;
     assertThat(raw(endpoint, head)).startsWith("HTTP/1.1 413").contains("RequestTooLarge");
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ final class StoreFolder {
     try (Opened store = inspect(folder)) {
       return IndexMemory.neededBytes(store.db);
     } catch (RocksDBException e) {
-      throw unreadable("measure " + folder, e);
+      throw unreadable("measure", folder, e);
     }
   }
 
@@ -66,13 +67,20 @@ final class StoreFolder {
       return new Opened(db, options, readOnly);
     } catch (RocksDBException e) {
       options.close();
-      throw unreadable("open " + folder, e);
+      throw readOnly ? unreadable("open", folder, e) : DiskStore.asIoException(RocksStore.failure("open " + folder, e));
     }
   }
 
-  private static IOException unreadable(String action, RocksDBException cause) {
-    StoreException failure = RocksStore.failure(action, cause);
-    return String.valueOf(cause.getMessage()).contains("No such file")
+  /**
+   * For a failure to read, where a file that RocksDB names and that is not there means damage. Its
+   * Java status has no code for that, and the system words the reason in the user's language.
+   */
+  static IOException unreadable(String action, Path folder, RocksDBException cause) {
+    StoreException failure = RocksStore.failure(action + " " + folder, cause);
+    return Pattern.compile(Pattern.quote(folder + "/") + "(MANIFEST-[0-9]+|[0-9]+\\.sst)")
+            .matcher(String.valueOf(cause.getMessage()))
+            .results()
+            .anyMatch(named -> Files.notExists(folder.resolve(named.group(1))))
         ? new DamagedDataException(String.valueOf(failure.getMessage()), cause)
         : DiskStore.asIoException(failure);
   }
