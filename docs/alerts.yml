@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has nearly as many keys as its memory can index. Give it more."
 
+      - alert: QuarryMetaRefusingCallers
+        expr: rate(quarry_meta_budget_refusals_total[5m]) + rate(quarry_meta_budget_evictions_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is short of memory or connections for its callers. Find the greedy one, or add listeners."
+
       - alert: QuarryMetaFrequentElections
         expr: max(quarry_meta_term) - max(quarry_meta_term offset 15m) > 5
         labels: {severity: ticket}
