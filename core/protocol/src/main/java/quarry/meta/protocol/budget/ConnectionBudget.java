@@ -90,6 +90,15 @@ public final class ConnectionBudget {
   /** The socket has taken or dropped it. Gives back what was paid. */
   public void finishSending(Account account, long bytes) {
     outgoing.finish();
+    onSentAtOnce(account, bytes);
+  }
+
+  public boolean hasUnsent() {
+    return host.unsentBytes() > 0;
+  }
+
+  /** In place of beginning and finishing, for a reply that the socket has taken already. */
+  public void onSentAtOnce(Account account, long bytes) {
     account.give(bytes);
     reservations.grant();
   }

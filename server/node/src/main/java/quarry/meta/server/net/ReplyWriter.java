@@ -1,5 +1,6 @@
 package quarry.meta.server.net;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ final class ReplyWriter {
   private @Nullable ByteBuf buffer;
   private boolean flushPending;
 
+  // What has been handed to the channel since the last flush, and what was paid for that.
+  private long handedBytes;
+  private long paidBytes;
+
   ReplyWriter(Channel channel, ConnectionBudget budget) {
     this.channel = channel;
     this.budget = budget;
@@ -39,10 +44,23 @@ final class ReplyWriter {
     }
   }
 
+  /** The socket nearly always takes everything at once, and then no listener is needed. */
   void flush() {
     flushPending = false;
     handOver();
+    long handed = handedBytes;
+    long paid = paidBytes;
+    handedBytes = 0;
+    paidBytes = 0;
     channel.flush();
+    if (budget.hasUnsent()) {
+      budget.beginSending(handed);
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(sent -> budget.finishSending(budget.replies, paid));
+    } else {
+      budget.onSentAtOnce(budget.replies, paid);
+    }
   }
 
   private boolean write(long id, Reply reply, boolean essential) {
@@ -89,9 +107,9 @@ final class ReplyWriter {
   private void handOver() {
     for (ByteBuf full = buffer; full != null; full = buffer) {
       buffer = null;
-      int bytes = full.maxCapacity();
-      budget.beginSending(full.readableBytes());
-      channel.write(full).addListener(sent -> budget.finishSending(budget.replies, bytes));
+      handedBytes += full.readableBytes();
+      paidBytes += full.maxCapacity();
+      channel.write(full, channel.voidPromise());
     }
   }
 }
