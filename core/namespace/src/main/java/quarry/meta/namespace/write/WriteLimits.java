@@ -29,11 +29,11 @@ public record WriteLimits(
       new WriteLimits(
           131_072, 64 << 20, 256 << 10, 4, 65_536, 131_072, 524_288, Duration.ofMinutes(10));
 
-  /** The same, holding no more in requests than an eighth of a heap. */
+  /** The same within a heap. Deciding and logging a write takes about five times its bytes. */
   public WriteLimits within(long heapBytes) {
     return new WriteLimits(
         heldKeys,
-        Math.min(heldBytes, heapBytes / 8),
+        Math.min(heldBytes, heapBytes / 32),
         entryBytes,
         entriesInFlight,
         sessions,
