@@ -1,7 +1,7 @@
 package quarry.meta.server.net;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Frames;

@@ -1,9 +1,9 @@
 package quarry.meta.storage.rocks;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -67,7 +67,9 @@ final class StoreFolder {
       return new Opened(db, options, readOnly);
     } catch (RocksDBException e) {
       options.close();
-      throw readOnly ? unreadable("open", folder, e) : DiskStore.asIoException(RocksStore.failure("open " + folder, e));
+      throw readOnly
+          ? unreadable("open", folder, e)
+          : DiskStore.asIoException(RocksStore.failure("open " + folder, e));
     }
   }
 

@@ -1,0 +1,46 @@
+# A client under overload, and one that is stuck
+
+## Overload
+
+A client could not tell a listener that was overloaded from one that had failed. Both refuse or fall silent, and the answer to both was
+to read from the voters. One earlier run sent 378,000 reads there and took the write p99 from 10 ms to 420.
+
+- **Mark the refusal** (`Cause.OVERLOADED`). That is not enough by itself: an overloaded listener also answers pings late and falls
+  behind the log. So a listener that was near its window in the last 2 s is waited for, whatever it says now. The price is up to 2 s
+  more for a failover to the voters when every listener is cut off while saturated.
+- **Shrink the window** when answers take over 500 ms. Otherwise a thousand clients may each put 4,096 reads at one node, which then
+  works on reads whose callers have given up. A lower threshold would throttle a cluster that is slow but not loaded.
+- **Refuse early.** With the generator's 524,288 calls in flight, the queue held over 3 s of work. Refusing whatever had waited some fixed time
+  would also fail a job that submits 50,000 stats at once, or keeps a deep pipeline, and those finish in time. Serving the newest
+  first leaves the backlog in place after the surge. So refusal begins only once the queue has kept growing for a second.
+
+`OverloadTest` checks this in virtual time. On real processes, with three voters and a listener pinned to one core:
+
+    quarry-meta bench --dir D --keys 200000 --workload overload --reads R --writes 0 --seconds 42 --threads 9 --timeline t.csv
+
+A second generator wrote 2,000 a second. The machine had other work (load average 30 to 75 on 32 cores), on the listener's core too.
+
+| Offered for 30 s | Served | Reads at voters | Write p99 | Last refusal after the surge |
+|---|---|---|---|---|
+| 450,000/s, three generator threads | 108,000/s | 216 | 25 ms | In the third second; the generator itself was behind |
+| 360,000/s | 160,000/s | 962 | 37 ms | In the first second |
+| 480,000/s | 226,000/s | 839 | 13 ms | In the first second |
+
+The reads at voters include the generators' own set-up. Our run of the old client, at 500,000/s, did not reproduce the move to the voters:
+its deep queue made the client patient. So that part rests on the tests in virtual time.
+
+## Calls that never ended
+
+Four clients with 100 large `statMany` calls each, in a heap of 1 GiB, had not ended after 30 s, with every node alive. Reading the code gave
+two causes. A call that a hedge had finished stayed reachable from its other attempt, with its 8 MB result. And only exceptions were caught
+around decoding, so an `OutOfMemoryError` left the future unfinished, and out of every queue that a deadline searches. We took no heap dump.
+
+Deadlines also ran on the I/O thread, so a blocked callback or name lookup stopped them all. Completing futures on a pool would cost every
+read a hand-off, and a timer for each call a heap operation. Instead each loop links its unfinished calls in a list, which a
+watchdog walks ten times a second. Calls wait for the loop in a queue that other threads can take from, so a write that is taken out
+is known not to have happened.
+
+## `up` did not stop
+
+`Process.onExit()` watches a process id. `up` called it again at shutdown, for children that had been killed long before, and so waited
+for whichever process or thread had that id by then. We reproduced it by killing a child and starting threads until one had its id.
