@@ -16,7 +16,7 @@ import quarry.meta.simulation.world.Probe;
 
 /** Wipes, damages, rolls back, moves and mistakes disks, as far as {@link Assumptions} allows. */
 final class DiskFaults {
-  private static final int KEPT_COPIES = 4;
+  private static final int KEPT_COPIES = 5;
 
   private record Copy(DiskImage image, Configuration configuration) {}
 
@@ -46,7 +46,8 @@ final class DiskFaults {
     for (Machine machine : mistakenTogether ? List.<Machine>of() : cluster.machines()) {
       List<Copy> kept = copies.computeIfAbsent(machine.id(), _ -> new ArrayList<>());
       if (kept.size() == KEPT_COPIES) {
-        kept.remove(dice.between(0, KEPT_COPIES - 1));
+        // The first is kept, since it knows the least of the voters that were added.
+        kept.remove(dice.between(1, KEPT_COPIES - 1));
       }
       kept.add(new Copy(machine.disk().copy(), machine.configuration()));
     }
@@ -66,6 +67,7 @@ final class DiskFaults {
       case OLD_LOG_DELETED -> disk.deleteOldLog();
       case STATE_DAMAGED -> disk.damageState();
       case WRONG_FOLDER -> forgot = mistakeOrReturn(machine);
+      case FIRST_DISK_RESTORED -> forgot = disk.restore(copiesOf(machine).getFirst().image());
       case TORN_COPY ->
           forgot =
               disk.restore(
@@ -171,6 +173,10 @@ final class DiskFaults {
   }
 
   private Copy anyCopy(Machine machine) {
-    return dice.pick(Objects.requireNonNull(copies.get(machine.id())));
+    return dice.pick(copiesOf(machine));
+  }
+
+  private List<Copy> copiesOf(Machine machine) {
+    return Objects.requireNonNull(copies.get(machine.id()));
   }
 }

@@ -52,15 +52,13 @@ public final class Nemesis {
   private final World world;
   private final Dice dice;
   private final NetworkFaults network;
+  private final MachineFaults machines;
   private final DiskFaults disks;
   private final Operator operator;
   private final List<Consumer<Machine>> faults = new ArrayList<>();
   private final long meanGapNanos;
   private final long longestNanos;
   private final long runNanos;
-
-  /** A clock that both misses a suspension and steps back can hide any amount of time. */
-  private final boolean suspends;
 
   /** Whether changes of voters are asked for at random, and forgotten. */
   private final boolean reckless;
@@ -79,7 +77,7 @@ public final class Nemesis {
     longestNanos = dice.scale(300 * World.MILLIS, 3 * World.SECONDS);
     // A few runs outlast every timer, the longest being the 30 s for which a spool is held.
     runNanos = dice.scale(World.SECONDS, (dice.chance(0.05) ? 60 : 8) * World.SECONDS);
-    suspends = dice.chance(0.5);
+    machines = new MachineFaults(cluster);
     reckless = dice.chance(0.15);
   }
 
@@ -118,9 +116,13 @@ public final class Nemesis {
     }
     if (dice.chance(0.15)) {
       // The cluster grows as far as it can, and then old disks bring back how it began.
+      if (dice.chance(0.5)) {
+        // A founder that misses it all remembers nothing against them.
+        machines.pause(cluster.machines().get(cluster.setup().voters() - 1), MAX_ABSENCE_NANOS / 4);
+      }
       operator.grow();
       holdGrudge(Probe.VOTER_ADDED, _ -> operator.grow());
-      holdGrudge(Probe.VOTER_ADDED, _ -> takeDown(victim(), true, Probe.DISK_ROLLED_BACK));
+      holdGrudge(Probe.VOTER_ADDED, _ -> reviveFounders());
     }
     if (dice.chance(0.8)) {
       world.after(dice.around(runNanos / 2), operator::upgrade);
@@ -148,13 +150,13 @@ public final class Nemesis {
         _ -> forAWhile(network::cutSomeLinks),
         machine -> forAWhile(() -> network.slowDown(machine)),
         _ -> network.changeWeather(),
-        this::disconnectFalsely,
-        this::pause,
+        machines::disconnectFalsely,
+        machine -> machines.pause(machine, absence(dice.scale(longestNanos / 8, longestNanos))),
         this::stutter,
         this::move,
         _ -> mistakeFolders(),
-        this::stepClock,
-        this::stall,
+        machines::stepClock,
+        machine -> machines.stall(machine, duration()),
         this::crash,
         machine -> takeDown(machine, true, null),
         _ -> cutSitePower(),
@@ -220,25 +222,11 @@ public final class Nemesis {
     world.after(dice.scale(longestNanos / 4, longestNanos), cluster.network()::heal);
   }
 
-  private void disconnectFalsely(Machine machine) {
-    world.hit(Probe.FALSE_DISCONNECT, machine.id());
-    cluster.machines().stream().filter(_ -> dice.chance(0.7)).forEach(machine::closeConnectionTo);
-  }
-
-  private void pause(Machine machine) {
-    Node node = machine.node();
-    if (node != null) {
-      world.hit(suspends ? Probe.SUSPEND : Probe.PAUSE, machine.id());
-      node.process().pause(absence(dice.scale(longestNanos / 8, longestNanos)), suspends);
-    }
-  }
-
   /** A leader that wakes only for moments never learns that its quorum has gone. */
   private void stutter(Machine machine) {
-    Node node = machine.node();
-    if (node != null && !healed && dice.chance(0.85)) {
+    if (!healed && dice.chance(0.85)) {
       long nanos = dice.scale(longestNanos / 8, longestNanos);
-      node.process().pause(nanos, suspends);
+      machines.pause(machine, nanos);
       world.after(nanos + dice.around(20 * World.MILLIS), () -> stutter(machine));
     }
   }
@@ -249,6 +237,15 @@ public final class Nemesis {
       forAWhile(() -> network.partition(machine, false));
       operator.removeOnce();
       world.after(dice.scale(World.MILLIS, 100 * World.MILLIS), () -> strike(this::crash, machine));
+    }
+  }
+
+  /** As many as may get their first disks back, and together they are cut off from the rest. */
+  private void reviveFounders() {
+    List<Machine> founders = cluster.machines().subList(0, cluster.setup().voters());
+    if (cluster.voters().size() > founders.size() + 1) {
+      forAWhile(() -> network.isolate(founders));
+      founders.forEach(founder -> takeDown(founder, true, Probe.FIRST_DISK_RESTORED));
     }
   }
 
@@ -267,23 +264,6 @@ public final class Nemesis {
     }
     if (dice.chance(0.3) && disks.mistakeTogether(victims)) {
       world.after(duration(), () -> disks.returnTogether(victims));
-    }
-  }
-
-  private void stepClock(Machine machine) {
-    world.hit(Probe.CLOCK_STEP, machine.id());
-    long step = dice.scale(10 * World.MILLIS, 100 * World.SECONDS);
-    machine.clock().stepWall(suspends || dice.chance(0.3) ? step : -step);
-  }
-
-  private void stall(Machine machine) {
-    Node node = machine.node();
-    if (node != null && dice.chance(0.6)) {
-      world.hit(Probe.DISK_STALL, machine.id());
-      node.stallDisk(2 * duration());
-    } else if (node != null) {
-      world.hit(Probe.APPLY_STALL, machine.id());
-      node.stallApply(duration());
     }
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.fault;
 
+import java.util.List;
 import java.util.function.BiPredicate;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
@@ -30,6 +31,12 @@ final class NetworkFaults {
     }
     boolean deaf = dice.chance(0.5);
     cutWhere((from, to) -> inside[from] != inside[to] && (!oneWay || inside[to] == deaf));
+  }
+
+  /** Cuts these machines off from all others. */
+  void isolate(List<Machine> side) {
+    List<Integer> hosts = side.stream().map(Machine::host).toList();
+    cutWhere((from, to) -> hosts.contains(from) != hosts.contains(to));
   }
 
   /** Cuts links at random, each direction by itself. */
