@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.cluster.Cluster;
-import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.fault.Assumptions;
 import quarry.meta.simulation.fault.Nemesis;
@@ -53,7 +52,7 @@ public final class Simulation {
     try {
       run(world, cluster);
     } finally {
-      cluster.machines().forEach(Machine::freeMemory);
+      cluster.close();
     }
   }
 

@@ -113,6 +113,17 @@ public final class Cluster {
     return leaders;
   }
 
+  /** Gives back what the running nodes hold, when the simulation is over. */
+  public void close() {
+    for (Machine machine : machines) {
+      Node node = machine.node();
+      if (node != null) {
+        node.state().abandonReads();
+      }
+      machine.freeMemory();
+    }
+  }
+
   /** A line on each live node, for a failure's message. */
   public String describe() {
     StringBuilder text = new StringBuilder();

@@ -58,8 +58,18 @@ public final class SimState implements StateMachine {
 
   /** Tears or loses what was not synced. */
   public void crash() {
+    abandonReads();
     DiskImage image = drive.disk().image();
     image.runs = image.runs == null ? null : image.runs.crash(drive.world().dice().fork());
+  }
+
+  /**
+   * Call before the namespace closes. On one thread, nothing else could end what that waits for.
+   */
+  public void abandonReads() {
+    if (reader != null) {
+      reader.abandon();
+    }
   }
 
   public void stall(long nanos) {
@@ -107,10 +117,7 @@ public final class SimState implements StateMachine {
   }
 
   void install(MemoryStore checkpoint) {
-    // On one thread, nothing could end the reads that closing waits for.
-    if (reader != null) {
-      reader.abandon();
-    }
+    abandonReads();
     engine.stop();
     namespace.close();
     drive.disk().image().runs = null;
