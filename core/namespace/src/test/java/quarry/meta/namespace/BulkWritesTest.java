@@ -28,12 +28,11 @@ class BulkWritesTest {
     BatchOp.Builder ifAbsent =
         BatchOp.newBuilder().setPut(Requests.putOf("k", "bulk").setIfAbsent(true));
     var batch = node.submit(request(bulk(Batch.newBuilder().addOps(ifAbsent), false)));
-    node.reads.removeLast().run();
-    Runnable batchHasRead = node.completions.removeLast();
+    List<Runnable> batchHasRead = node.readAndHold();
 
     assertThat(node.write(Requests.put("k", "single")).getError()).isEqualTo(ErrorCode.OK);
     assertThat(batch).isNotDone();
-    batchHasRead.run();
+    batchHasRead.forEach(Runnable::run);
     node.settle();
 
     assertThat(batch.join().getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
@@ -43,12 +42,11 @@ class BulkWritesTest {
   void aBatchDoesNotPassTheDeletionOfABucket() {
     TestNode node = TestNode.with("pad-0", "pad-1", "pad-2", "survivor");
     var deletion = node.submit(request(Requests.deleteBucket()));
-    node.reads.removeLast().run();
-    Runnable deletionHasRead = node.completions.removeLast();
+    List<Runnable> deletionHasRead = node.readAndHold();
     node.submit(request(bulk(Batch.newBuilder(), false)));
     node.settle();
 
-    deletionHasRead.run();
+    deletionHasRead.forEach(Runnable::run);
     node.settle();
 
     assertThat(deletion.join().getError()).isEqualTo(ErrorCode.BUCKET_NOT_EMPTY);

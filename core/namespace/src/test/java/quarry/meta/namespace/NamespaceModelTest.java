@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.SessionEvent;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -43,7 +46,12 @@ class NamespaceModelTest {
     private final RandomRequests requests;
     private final TestNode node;
     private final long session;
-    private final Deque<Sent> unanswered = new ArrayDeque<>();
+    private final TreeMap<Long, Sent> unanswered = new TreeMap<>();
+
+    /** By sequence number: what the model made of each write, in the order of the log. */
+    private final Map<Long, ErrorCode> outcomes = new HashMap<>();
+
+    private final Map<Long, Long> indexes = new HashMap<>();
     private final Model model = new Model();
     private final TreeMap<Long, Model> modelByIndex = new TreeMap<>(Map.of(0L, new Model()));
     private long sequence;
@@ -93,9 +101,9 @@ class NamespaceModelTest {
 
     private void send() {
       sequence++;
-      Request request =
-          Requests.request(requests.write(), session, sequence, sequence - unanswered.size());
-      unanswered.add(new Sent(request, node.submit(request)));
+      long settledBelow = unanswered.isEmpty() ? sequence : unanswered.firstKey();
+      Request request = Requests.request(requests.write(), session, sequence, settledBelow);
+      unanswered.put(sequence, new Sent(request, node.submit(request)));
     }
 
     private void runAny(List<Runnable> tasks) {
@@ -111,19 +119,34 @@ class NamespaceModelTest {
         return;
       }
       node.crashAndLead(random.nextInt(3));
-      List<Sent> lost = List.copyOf(unanswered);
-      unanswered.clear();
-      lost.forEach(sent -> unanswered.add(new Sent(sent.request, node.submit(sent.request))));
+      unanswered.replaceAll((_, sent) -> new Sent(sent.request, node.submit(sent.request)));
       node.settle();
     }
 
+    /** Writes may pass each other, so the model takes them in the order of the log. */
     private void checkAnswers() {
-      while (!unanswered.isEmpty() && unanswered.getFirst().reply.isDone()) {
-        Sent sent = unanswered.removeFirst();
-        Reply reply = sent.reply.join();
-        assertThat(reply.getError()).isEqualTo(model.write(sent.request.getWrite()));
-        assertThat(reply.getIndex()).isGreaterThanOrEqualTo(modelByIndex.lastKey());
-        modelByIndex.put(reply.getIndex(), model.copy());
+      for (LoggedPayload logged : node.log) {
+        if (logged.index() > modelByIndex.lastKey()) {
+          Payload.decode(logged.bytes()).events().forEach(this::follow);
+          modelByIndex.put(logged.index(), model.copy());
+        }
+      }
+      for (Sent sent : List.copyOf(unanswered.values())) {
+        if (sent.reply.isDone()) {
+          long number = sent.request.getWriteId().getSequence();
+          assertThat(sent.reply.join().getError()).isEqualTo(outcomes.get(number));
+          assertThat(sent.reply.join().getIndex()).isGreaterThanOrEqualTo(indexes.get(number));
+          unanswered.remove(number);
+        }
+      }
+    }
+
+    private void follow(SessionEvent event) {
+      if (event instanceof SessionEvent.Answered answered) {
+        long number = answered.sequence();
+        ErrorCode outcome = model.write(requireNonNull(unanswered.get(number)).request.getWrite());
+        assertThat(outcomes.put(number, outcome)).as("decided once").isNull();
+        indexes.put(number, modelByIndex.lastKey() + 1);
       }
     }
 

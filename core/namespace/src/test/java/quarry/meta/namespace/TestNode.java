@@ -127,6 +127,15 @@ final class TestNode implements PipelineHost {
     apply(log.size());
   }
 
+  /** Runs the reads that have started, and returns the tasks that would tell the pipeline. */
+  List<Runnable> readAndHold() {
+    reads.forEach(Runnable::run);
+    reads.clear();
+    List<Runnable> held = List.copyOf(completions);
+    completions.clear();
+    return held;
+  }
+
   void finishReads() {
     for (List<Runnable> tasks : List.of(reads, completions)) {
       while (!tasks.isEmpty()) {
@@ -186,6 +195,11 @@ final class TestNode implements PipelineHost {
 
   @Override
   public void runRead(Runnable task) {
+    reads.add(task);
+  }
+
+  @Override
+  public void runBulkRead(Runnable task) {
     reads.add(task);
   }
 

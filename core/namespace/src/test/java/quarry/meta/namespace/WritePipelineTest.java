@@ -10,7 +10,6 @@ import static quarry.meta.namespace.Requests.putOf;
 import static quarry.meta.namespace.Requests.request;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,28 +47,6 @@ class WritePipelineTest {
     assertThat(first.join().getError()).isEqualTo(ErrorCode.OK);
     assertThat(second.join().getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
     assertThat(node.stat("k").getEtag()).isEqualTo("first");
-  }
-
-  @Test
-  void aRoundIsDecidedOnlyOnceAllItsTasksHaveRead() {
-    TestNode cold = new TestNode(WriteLimits.DEFAULT, 0);
-    cold.write(Requests.createBucket());
-    IntStream.range(0, 40).forEach(i -> cold.write(put("k" + i, "old")));
-    List<ErrorCode> answers = new ArrayList<>();
-    for (int i = 0; i < 40; i++) {
-      cold.pipeline.submit(
-          request(putIfAbsent("k" + i, "new")), reply -> answers.add(reply.getError()));
-    }
-    cold.pipeline.poll();
-    assertThat(cold.reads).hasSize(3);
-
-    Runnable slowest = cold.reads.removeFirst();
-    cold.settle();
-    assertThat(answers).isEmpty();
-    slowest.run();
-    cold.settle();
-
-    assertThat(answers).hasSize(40).containsOnly(ErrorCode.PRECONDITION_FAILED);
   }
 
   @Test
@@ -241,7 +218,6 @@ class WritePipelineTest {
     }
     var first = large.submit(request(Requests.write().setBatch(batches[0])));
     var second = large.submit(request(Requests.write().setBatch(batches[1])));
-    large.reads.removeLast().run();
     large.settle();
 
     assertThat(first.join().getError()).isEqualTo(ErrorCode.OK);

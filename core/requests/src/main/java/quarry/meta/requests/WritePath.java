@@ -4,7 +4,10 @@ import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -57,6 +60,11 @@ public final class WritePath {
     /** Runs tasks that may wait for the disk, many at a time. */
     void read(Runnable task);
 
+    /** As {@link #read}, for tasks that come in floods and must not delay the others. */
+    default void readBulk(Runnable task) {
+      read(task);
+    }
+
     /** Runs tasks in order. */
     void encode(Runnable task);
 
@@ -71,6 +79,13 @@ public final class WritePath {
   private final WriteInbox inbox;
   private final DisplacedLookup displaced;
   private final AtomicLong unfinishedReads = new AtomicLong();
+
+  /**
+   * What finished reads have to tell the pipeline. Only the first since a poll wakes its thread.
+   */
+  private final Queue<Runnable> readResults = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean isWoken = new AtomicBoolean();
   private volatile boolean leading;
 
   // These belong to the deciding thread.
@@ -195,6 +210,10 @@ public final class WritePath {
   }
 
   private void pollPipeline() {
+    isWoken.set(false);
+    for (Runnable result = readResults.poll(); result != null; result = readResults.poll()) {
+      result.run();
+    }
     if (pipeline != null) {
       pipeline.poll();
     }
@@ -222,20 +241,31 @@ public final class WritePath {
 
     @Override
     public void runRead(Runnable task) {
+      threads.read(counted(task));
+    }
+
+    @Override
+    public void runBulkRead(Runnable task) {
+      threads.readBulk(counted(task));
+    }
+
+    private Runnable counted(Runnable read) {
       unfinishedReads.incrementAndGet();
-      threads.read(
-          () -> {
-            try {
-              task.run();
-            } finally {
-              unfinishedReads.decrementAndGet();
-            }
-          });
+      return () -> {
+        try {
+          read.run();
+        } finally {
+          unfinishedReads.decrementAndGet();
+        }
+      };
     }
 
     @Override
     public void runOnPipeline(Runnable task) {
-      threads.decide(task);
+      readResults.add(task);
+      if (!isWoken.getAndSet(true)) {
+        threads.decide(() -> {});
+      }
     }
 
     @Override

@@ -4,15 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.namespace.store.Cursor;
 import quarry.meta.protocol.StorageClasses;
@@ -27,15 +26,12 @@ import quarry.meta.protocol.wire.Write;
 
 /**
  * One write request, with the rows that its decision depends on. Any thread may make it, which does
- * all the work that depends on the request alone. A reading thread fills the rows in, and then
- * hands it back to the pipeline's thread.
+ * all the work that depends on the request alone. Reading threads each fill some of the rows in,
+ * and then tell the pipeline's thread.
  */
 public final class Attempt {
   /** Reading this many old records would hold up the writes behind them. */
   public static final int MIN_BULK_KEYS = 32;
-
-  /** Every reading thread shares the count, and may overshoot its limit by this many records. */
-  private static final int KEYS_PER_COUNT = 32;
 
   final Request request;
 
@@ -57,7 +53,7 @@ public final class Attempt {
   /** For each operation that is a put: its record, with no version or time yet. */
   private final byte[] @Nullable [] records;
 
-  /** As {@link RowCache#get} returns them, until they are {@link #resolved}. */
+  /** Null for a row that is absent, or not yet {@link #resolved}. */
   private final byte[] @Nullable [] values;
 
   private final boolean[] resolved;
@@ -122,6 +118,10 @@ public final class Attempt {
     return keys.length > 1 && kind != Write.KindCase.BATCH;
   }
 
+  boolean deletesBucket() {
+    return kind == Write.KindCase.DELETE_BUCKET;
+  }
+
   boolean resetsTime() {
     return request.getAdmin().hasResetTime();
   }
@@ -146,68 +146,68 @@ public final class Attempt {
   }
 
   /**
-   * Reads what the cache knows at {@code index}, and returns whether that was everything.
+   * Reads what the cache knows at {@code index}.
    *
    * @param previous has just done so at the same index, and is likely to name the same bucket
    */
-  boolean readCached(RowCache cache, long index, @Nullable Attempt previous) {
-    boolean complete = kind != Write.KindCase.DELETE_BUCKET;
-    for (int i = takeBucketFrom(previous) ? 1 : 0; i < keys.length; i++) {
-      byte[] cached = cache.get(keys[i], index);
-      resolved[i] = cached != null;
-      values[i] = cached == null ? null : RowCache.valueOf(cached);
-      complete &= resolved[i];
+  void readCached(RowCache cache, long index, @Nullable Attempt previous) {
+    readCached(cache, index, takeBucketFrom(previous) ? 1 : 0, keys.length);
+  }
+
+  /** Returns whether the cache had {@code keys[position]}. */
+  boolean isRead(int position) {
+    return resolved[position];
+  }
+
+  /** Reads the rows from one position up to another, and returns their size. */
+  long readStored(RowCache cache, View view, int from, int to) {
+    if (isBulk()) {
+      cache.prefetch(Arrays.asList(keys).subList(from, to));
+      readCached(cache, view.index(), from, to);
     }
-    return complete;
+    for (int i = from; i < to; i++) {
+      values[i] = resolved[i] ? values[i] : cache.load(view.rows(), view.index(), keys[i]);
+    }
+    return storedBytes(from, to);
   }
 
   /**
-   * Reads the rest, and returns false if it had to stop for want of memory.
+   * Reads one more key than can be deleted meanwhile, so that a bucket cannot wrongly look empty.
+   * Returns their size.
    *
    * @param earlierChanges the most rows that can change between this view and the decision
    */
-  boolean readStored(
-      AppliedState state,
-      View view,
-      int earlierChanges,
-      BooleanSupplier mustStop,
-      OldRecordBytes old) {
-    for (int from = 0; from < keys.length; from += KEYS_PER_COUNT) {
-      if (mustStop.getAsBoolean()) {
-        return false;
-      }
-      int to = Math.min(keys.length, from + KEYS_PER_COUNT);
-      for (int i = from; i < to; i++) {
-        values[i] =
-            resolved[i] ? values[i] : state.rowCache().load(view.rows(), view.index(), keys[i]);
-      }
-      count(from, to, old);
-    }
-    if (kind == Write.KindCase.DELETE_BUCKET) {
-      firstObjects = new ArrayList<>();
-      // With one more than can be deleted meanwhile, a bucket cannot wrongly look empty.
-      byte[] prefix = objectPrefix();
-      try (Cursor cursor = view.rows().cursor(prefix, Keys.afterPrefix(prefix, prefix.length))) {
-        while (firstObjects.size() <= earlierChanges && cursor.next()) {
-          firstObjects.add(new RowKey(cursor.copyKey()));
-        }
+  long readFirstObjects(View view, int earlierChanges) {
+    firstObjects = new ArrayList<>();
+    long size = 0;
+    byte[] prefix = objectPrefix();
+    try (Cursor cursor = view.rows().cursor(prefix, Keys.afterPrefix(prefix, prefix.length))) {
+      while (firstObjects.size() <= earlierChanges && cursor.next()) {
+        firstObjects.add(new RowKey(cursor.copyKey()));
+        size += firstObjects.getLast().bytes().length;
       }
     }
-    return true;
+    return size;
   }
 
-  /** Counts the values from one position up to another. */
-  void count(int from, int to, OldRecordBytes old) {
+  long storedBytes(int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
       sum += values[i] == null ? 0 : values[i].length;
     }
-    oldBytes += sum;
-    old.add(sum);
+    return sum;
   }
 
   byte[] objectPrefix() {
     return Keys.object(request.getWrite().getBucketBytes(), ByteString.EMPTY);
+  }
+
+  private void readCached(RowCache cache, long index, int from, int to) {
+    for (int i = from; i < to; i++) {
+      byte[] cached = cache.get(keys[i], index);
+      resolved[i] = cached != null;
+      values[i] = cached == null ? null : RowCache.valueOf(cached);
+    }
   }
 
   private boolean takeBucketFrom(@Nullable Attempt other) {

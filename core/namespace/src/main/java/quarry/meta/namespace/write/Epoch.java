@@ -18,11 +18,15 @@ import quarry.meta.protocol.wire.Reply;
 
 /**
  * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
- * {@link Rounds}, proposed, committed, and retired once applied. Nothing here outlives the epoch.
+ * {@link UndecidedWrites}, proposed, committed, and retired once applied. Nothing here outlives the
+ * epoch.
  */
 public final class Epoch {
   /** The setting that records the last reset of the log's time: the times before and after. */
   private static final String TIME_RESET = "time-reset";
+
+  /** Their cache entries are fetched together, and the processor's cache must hold them. */
+  private static final int MAX_GATHERED_KEYS = 128;
 
   private final long number;
   private final AppliedState state;
@@ -32,14 +36,13 @@ public final class Epoch {
   private final ClassSurvey survey;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
-
-  private final Rounds rounds = new Rounds();
+  private final UndecidedWrites undecided;
 
   /** Proposed and not yet retired, oldest first. */
   private final Deque<Draft> proposed = new ArrayDeque<>();
 
-  /** Ordinary writes for the next round. */
-  private List<Attempt> gathered = new ArrayList<>();
+  /** Writes whose reads have yet to start. */
+  private final List<Attempt> gathered = new ArrayList<>();
 
   private int gatheredKeys;
   private @Nullable Draft open;
@@ -54,6 +57,7 @@ public final class Epoch {
     this.host = host;
     this.limits = limits;
     this.old = new OldRecordBytes(limits.oldRecordBytes());
+    this.undecided = new UndecidedWrites(state, host, old);
     AppliedState.Handover handover = state.handover();
     this.totals = handover.totals();
     this.decider = new Decider(number, handover, pending, host, limits);
@@ -70,13 +74,9 @@ public final class Epoch {
     }
     heldKeys += attempt.weight();
     heldBytes += attempt.bytes();
-    if (attempt.isBulk()) {
-      start(List.of(attempt));
-      return;
-    }
     gathered.add(attempt);
     gatheredKeys += attempt.weight();
-    if (gatheredKeys >= Round.MAX_KEYS) {
+    if (gatheredKeys >= MAX_GATHERED_KEYS) {
       startGathered();
     }
   }
@@ -86,15 +86,7 @@ public final class Epoch {
       survey.poll();
     }
     startGathered();
-    for (Round round = rounds.takeReady(); round != null; round = rounds.takeReady()) {
-      for (Attempt attempt : round.attempts) {
-        if (round.hasFailed()) {
-          refuseUnread(attempt);
-        } else {
-          decide(attempt);
-        }
-      }
-    }
+    undecided.takeReady(this::decide, this::refuseUnread);
     if (uncommitted < limits.entriesInFlight()) {
       proposeOpen();
     }
@@ -107,24 +99,16 @@ public final class Epoch {
     if (open != null) {
       open.abandon(WriteReplies.NOT_LEADER);
     }
-    for (Round round = rounds.takeAny(); round != null; round = rounds.takeAny()) {
-      gathered.addAll(round.attempts);
-    }
+    undecided.forEach(gathered::add);
     gathered.forEach(attempt -> attempt.done().accept(WriteReplies.NOT_LEADER));
   }
 
   private void startGathered() {
     if (!gathered.isEmpty()) {
-      start(gathered);
-      gathered = new ArrayList<>(gathered.size());
+      undecided.start(gathered, heldKeys);
+      gathered.clear();
       gatheredKeys = 0;
     }
-  }
-
-  private void start(List<Attempt> attempts) {
-    Round round = new Round(attempts, appliedIndex(), old, rounds.isEmpty());
-    rounds.add(round);
-    round.start(state, host, heldKeys);
   }
 
   private void decide(Attempt attempt) {
@@ -195,7 +179,7 @@ public final class Epoch {
 
   /** Forgets the entries that every undecided write, and every later one, reads from the store. */
   private void retireApplied() {
-    long floorIndex = rounds.floorIndex(appliedIndex());
+    long floorIndex = undecided.floorIndex(appliedIndex());
     while (!proposed.isEmpty()
         && proposed.getFirst().index() != 0
         && proposed.getFirst().index() <= floorIndex) {

@@ -6,8 +6,14 @@ import quarry.meta.namespace.codec.Payload;
 
 /** What the write pipeline needs from the node. Called on the pipeline's thread unless stated. */
 public interface PipelineHost {
-  /** Runs a task that may wait for the disk. The pipeline bounds their number; none is refused. */
+  /**
+   * Runs a task that may wait for the disk, and must not hold up the next. The pipeline bounds
+   * their number; none is refused.
+   */
   void runRead(Runnable task);
+
+  /** As {@link #runRead}, for a bulk write. These tasks must leave room for the others. */
+  void runBulkRead(Runnable task);
 
   /** As {@link #runRead}, for a task that no write waits for. There is one at a time. */
   void runScan(Runnable task);

@@ -159,6 +159,11 @@ public final class Rehearsal implements AutoCloseable {
     }
 
     @Override
+    public void runBulkRead(Runnable task) {
+      runRead(task);
+    }
+
+    @Override
     public void runRead(Runnable task) {
       task.run();
     }

@@ -19,16 +19,19 @@ import quarry.meta.server.state.LiveState;
 /** Runs a {@link WritePath}. A node that never leads starts no thread. */
 public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   /**
-   * A new leader finds its rows on the disk, as does any leader of a large namespace. At 0.3 ms a
+   * A new leader finds its rows on the disk, as does any leader of a large namespace. At 1 ms a
    * read, this many threads do 100,000 a second.
    */
-  private static final int READERS = 32;
+  private static final int READERS = 128;
+
+  /** Most of a bulk load's reads end at a filter, and these leave most of a disk to the others. */
+  private static final int BULK_READERS = 16;
 
   private final Executor core;
   private final Consumer<Throwable> onFailure;
   private final PolledLoop decider;
-  private final ExecutorService readers =
-      Executors.newFixedThreadPool(READERS, new DefaultThreadFactory("read-for-write", true));
+  private final ReaderPool readers = new ReaderPool("read-for-write", READERS);
+  private final ReaderPool bulkReaders = new ReaderPool("read-for-bulk", BULK_READERS);
   private final ExecutorService encoder =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
   private final WritePath path;
@@ -65,6 +68,11 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   }
 
   @Override
+  public void readBulk(Runnable task) {
+    runOn(bulkReaders, task);
+  }
+
+  @Override
   public void encode(Runnable task) {
     runOn(encoder, task);
   }
@@ -78,11 +86,12 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   public void close() {
     decider.halt();
     decider.eventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    readers.shutdownNow();
+    readers.close();
+    bulkReaders.close();
     encoder.shutdownNow();
   }
 
-  private void runOn(ExecutorService threads, Runnable task) {
+  private void runOn(Executor threads, Runnable task) {
     try {
       threads.execute(() -> runOrFail(task));
     } catch (RejectedExecutionException closed) {

@@ -1,0 +1,84 @@
+package quarry.meta.namespace.write;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKey;
+
+/**
+ * Shared and exclusive locks on keys, granted in the order that they were asked for. A holder asks
+ * for all of its locks before the next asks for any, so there is no deadlock.
+ */
+final class KeyLocks<T> {
+  /** One exclusive holder of a key, or several shared ones that came in a row. */
+  static final class Turn<T> {
+    private final RowKey key;
+    private final boolean isShared;
+    private final T first;
+    private int holders;
+    private @Nullable Turn<T> next;
+
+    /** Null once the turn has come. */
+    private @Nullable List<T> waiters;
+
+    private Turn(RowKey key, boolean isShared, T first) {
+      this.key = key;
+      this.isShared = isShared;
+      this.first = first;
+    }
+
+    boolean hasCome() {
+      return waiters == null;
+    }
+  }
+
+  private final Map<RowKey, Turn<T>> lastTurns = new HashMap<>();
+  private final Consumer<T> onGranted;
+
+  /**
+   * @param onGranted called once for each turn that had not come when it was taken
+   */
+  KeyLocks(Consumer<T> onGranted) {
+    this.onGranted = onGranted;
+  }
+
+  /** Returns the turn to release later, or null if the holder has already asked for this key. */
+  @SuppressWarnings("ReferenceEquality") // Holders have no other identity.
+  @Nullable Turn<T> acquire(T holder, RowKey key, boolean isShared) {
+    Turn<T> turn = lastTurns.get(key);
+    if (turn != null && turn.first == holder) {
+      return null;
+    }
+    if (turn == null || !isShared || !turn.isShared) {
+      Turn<T> earlier = turn;
+      turn = new Turn<>(key, isShared, holder);
+      lastTurns.put(key, turn);
+      if (earlier != null) {
+        earlier.next = turn;
+        turn.waiters = new ArrayList<>(1);
+      }
+    }
+    turn.holders++;
+    if (turn.waiters != null) {
+      turn.waiters.add(holder);
+    }
+    return turn;
+  }
+
+  /** Gives up a turn that has come. */
+  void release(Turn<T> turn) {
+    if (--turn.holders > 0) {
+      return;
+    }
+    Turn<T> next = turn.next;
+    if (next == null) {
+      lastTurns.remove(turn.key);
+    } else if (next.waiters != null) {
+      next.waiters.forEach(onGranted);
+      next.waiters = null;
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package quarry.meta.namespace.write;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.View;
+
+/**
+ * Writes from the start of their reads until their decision. All rows are read at once, and a write
+ * is ready as soon as its own have come, so a slow read holds up only the writes that must follow:
+ *
+ * <ul>
+ *   <li>Ordinary writes to one object keep their order, and so do bulk writes among themselves.
+ *   <li>Nothing in a bucket passes the bucket's creation or deletion, or is passed by it. Deleting
+ *       a bucket counts on knowing every write that can come before it.
+ * </ul>
+ */
+final class UndecidedWrites {
+  /** A bulk write's task reads this many rows in turn. No caller of one counts milliseconds. */
+  private static final int BULK_KEYS_PER_TASK = 32;
+
+  /** What bulk writes lock, in place of their many keys. No row has an empty key. */
+  private static final RowKey BULK_LANE = new RowKey(new byte[0]);
+
+  /** A write, and what it still waits for. */
+  private static final class Write {
+    final Attempt attempt;
+
+    /** The applied index when its reads began. Each of them reflects at least this. */
+    final long floorIndex;
+
+    final List<KeyLocks.Turn<Write>> turns = new ArrayList<>(2);
+
+    /** Unfinished reads, and turns that have not come. */
+    int awaited;
+
+    boolean hasFailed;
+
+    Write(Attempt attempt, long floorIndex) {
+      this.attempt = attempt;
+      this.floorIndex = floorIndex;
+    }
+  }
+
+  private final AppliedState state;
+  private final PipelineHost host;
+  private final OldRecordBytes old;
+  private final KeyLocks<Write> locks = new KeyLocks<>(this::onArrived);
+
+  /** Oldest first. */
+  private final SequencedSet<Write> all = new LinkedHashSet<>();
+
+  private final Deque<Write> ready = new ArrayDeque<>();
+
+  UndecidedWrites(AppliedState state, PipelineHost host, OldRecordBytes old) {
+    this.state = state;
+    this.host = host;
+    this.old = old;
+  }
+
+  /**
+   * Takes what the cache has of their rows, and starts tasks for the rest.
+   *
+   * @param heldKeys the most rows that earlier writes can still change
+   */
+  void start(List<Attempt> attempts, int heldKeys) {
+    prefetch(attempts);
+    long index = state.views().position().index();
+    Attempt previous = null;
+    for (Attempt attempt : attempts) {
+      Write write = new Write(attempt, index);
+      // The oldest reads on regardless of memory, so that writes cannot all stop each other.
+      boolean mayStop = !all.isEmpty();
+      all.add(write);
+      lock(write);
+      if (attempt.isBulk()) {
+        readBulk(write, mayStop);
+      } else {
+        attempt.readCached(state.rowCache(), index, previous);
+        readMissing(write, mayStop, heldKeys);
+        previous = attempt;
+      }
+      if (write.awaited == 0) {
+        ready.add(write);
+      }
+    }
+  }
+
+  /** Hands over every write that is ready, and those that thereby become so. */
+  void takeReady(Consumer<Attempt> read, Consumer<Attempt> unreadable) {
+    for (Write write = ready.poll(); write != null; write = ready.poll()) {
+      all.remove(write);
+      write.turns.forEach(locks::release);
+      (write.hasFailed ? unreadable : read).accept(write.attempt);
+    }
+  }
+
+  /** Returns an index that every undecided write's reads reflect, and so will later writes'. */
+  long floorIndex(long appliedIndex) {
+    return all.isEmpty() ? appliedIndex : Math.min(appliedIndex, all.getFirst().floorIndex);
+  }
+
+  void forEach(Consumer<Attempt> action) {
+    all.forEach(write -> action.accept(write.attempt));
+  }
+
+  private void prefetch(List<Attempt> attempts) {
+    List<RowKey> keys = new ArrayList<>(attempts.size());
+    for (Attempt attempt : attempts) {
+      for (int i = 1; !attempt.isBulk() && i < attempt.keys.length; i++) {
+        keys.add(attempt.keys[i]);
+      }
+    }
+    state.rowCache().prefetch(keys);
+  }
+
+  private void lock(Write write) {
+    RowKey[] keys = write.attempt.keys;
+    if (keys.length > 0) {
+      lock(write, keys[0], keys.length > 1);
+    }
+    if (write.attempt.isBulk()) {
+      lock(write, BULK_LANE, false);
+      return;
+    }
+    for (int i = 1; i < keys.length; i++) {
+      lock(write, keys[i], false);
+    }
+  }
+
+  private void lock(Write write, RowKey key, boolean isShared) {
+    KeyLocks.Turn<Write> turn = locks.acquire(write, key, isShared);
+    if (turn != null) {
+      write.turns.add(turn);
+      write.awaited += turn.hasCome() ? 0 : 1;
+    }
+  }
+
+  private void readMissing(Write write, boolean mayStop, int heldKeys) {
+    Attempt attempt = write.attempt;
+    long cachedBytes = attempt.storedBytes(0, attempt.keys.length);
+    old.add(cachedBytes);
+    attempt.oldBytes += cachedBytes;
+    for (int i = 0; i < attempt.keys.length; i++) {
+      if (!attempt.isRead(i)) {
+        host.runRead(task(write, mayStop, rows(attempt, i, i + 1)));
+      }
+    }
+    if (attempt.deletesBucket()) {
+      host.runRead(task(write, mayStop, view -> attempt.readFirstObjects(view, heldKeys)));
+    }
+  }
+
+  private void readBulk(Write write, boolean mayStop) {
+    int keys = write.attempt.keys.length;
+    for (int from = 0; from < keys; from += BULK_KEYS_PER_TASK) {
+      Read read = rows(write.attempt, from, Math.min(keys, from + BULK_KEYS_PER_TASK));
+      host.runBulkRead(task(write, mayStop, read));
+    }
+  }
+
+  /** Returns how many bytes of records it has read. */
+  private interface Read {
+    long from(View view);
+  }
+
+  private Read rows(Attempt attempt, int from, int to) {
+    return view -> attempt.readStored(state.rowCache(), view, from, to);
+  }
+
+  private Runnable task(Write write, boolean mayStop, Read read) {
+    write.awaited++;
+    return () -> {
+      Long bytes = null;
+      try (View view = state.views().acquire()) {
+        if (view != null && !(mayStop && old.isFull())) {
+          bytes = read.from(view);
+          old.add(bytes);
+        }
+      } finally {
+        Long result = bytes;
+        host.runOnPipeline(() -> onRead(write, result));
+      }
+    };
+  }
+
+  private void onRead(Write write, @Nullable Long bytes) {
+    if (bytes == null) {
+      write.hasFailed = true;
+    } else {
+      write.attempt.oldBytes += bytes;
+    }
+    onArrived(write);
+  }
+
+  private void onArrived(Write write) {
+    if (--write.awaited == 0) {
+      ready.add(write);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.put;
+import static quarry.meta.namespace.Requests.putIfAbsent;
+import static quarry.meta.namespace.Requests.request;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Rename;
+
+/** Which writes wait for one whose read is slow. */
+class SlowReadTest {
+  private final TestNode node = TestNode.with();
+
+  @Test
+  void everyMissingRowHasATaskOfItsOwn() {
+    Batch.Builder batch = Batch.newBuilder();
+    IntStream.range(0, 5).forEach(i -> batch.addOpsBuilder().setPut(Requests.putOf("b" + i, "e")));
+    node.pipeline.submit(request(Requests.write().setBatch(batch)), _ -> {});
+    IntStream.range(0, 40).forEach(i -> node.pipeline.submit(request(put("k" + i, "e")), _ -> {}));
+
+    node.pipeline.poll();
+
+    assertThat(node.reads).hasSize(45);
+  }
+
+  @Test
+  void writesToOtherKeysPassIt() {
+    var slow = node.submit(request(put("slow", "e")));
+    List<Runnable> hasRead = node.readAndHold();
+
+    assertThat(node.write(put("other", "e")).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(node.write(Requests.createBucket().setBucket("another")).getError())
+        .isEqualTo(ErrorCode.OK);
+    assertThat(slow).isNotDone();
+
+    finish(hasRead);
+    assertThat(slow.join().getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void writesToItsKeyWaitAndSoDoThoseThatShareAKeyWithThem() {
+    var slow = node.submit(request(putIfAbsent("a", "slow")));
+    List<Runnable> hasRead = node.readAndHold();
+    Rename.Builder aToB = Rename.newBuilder().setKey(Requests.utf8("a")).setTo(Requests.utf8("b"));
+    var rename = node.submit(request(Requests.write().setRename(aToB)));
+    var late = node.submit(request(putIfAbsent("b", "late")));
+    node.settle();
+    assertThat(List.of(slow, rename, late)).noneMatch(reply -> reply.isDone());
+
+    finish(hasRead);
+
+    assertThat(late.join().getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(node.stat("b").getEtag()).isEqualTo("slow");
+  }
+
+  @Test
+  void theDeletionOfItsBucketWaits() {
+    node.submit(request(put("slow", "e")));
+    List<Runnable> hasRead = node.readAndHold();
+    var deletion = node.submit(request(Requests.deleteBucket()));
+    node.settle();
+
+    finish(hasRead);
+
+    assertThat(deletion.join().getError()).isEqualTo(ErrorCode.BUCKET_NOT_EMPTY);
+  }
+
+  @Test
+  void aSlowDeletionOfABucketHoldsUpThatBucketAlone() {
+    node.write(put("first", "e"));
+    node.write(put("second", "e"));
+    node.write(put("third", "e"));
+    var deletion = node.submit(request(Requests.deleteBucket()));
+    List<Runnable> hasRead = node.readAndHold();
+    // It has read only the first two keys. Were these to pass it, the bucket would look empty.
+    var first = node.submit(request(Requests.delete("first")));
+    node.submit(request(Requests.delete("second")));
+
+    assertThat(node.write(Requests.createBucket().setBucket("another")).getError())
+        .isEqualTo(ErrorCode.OK);
+    assertThat(first).isNotDone();
+
+    finish(hasRead);
+    assertThat(deletion.join().getError()).isEqualTo(ErrorCode.BUCKET_NOT_EMPTY);
+  }
+
+  @Test
+  void aLeaderThatStepsDownAnswersItAndThoseBehindIt() {
+    var slow = node.submit(request(put("k", "slow")));
+    var behind = node.submit(request(put("k", "behind")));
+
+    node.pipeline.stepDown();
+
+    assertThat(List.of(slow.join().getError(), behind.join().getError()))
+        .containsOnly(ErrorCode.NOT_LEADER);
+  }
+
+  private void finish(List<Runnable> hasRead) {
+    hasRead.forEach(Runnable::run);
+    node.settle();
+  }
+}
