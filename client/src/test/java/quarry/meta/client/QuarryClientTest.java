@@ -74,6 +74,25 @@ class QuarryClientTest {
     assertThat(seen.get(2).hasMaxStalenessMs()).isTrue();
   }
 
+  /** Release 0.1.0 would ignore the id and answer from its own log. */
+  @Test
+  void anOldNodeIsNotAskedForAHistoryThatHasAnId() {
+    node.newestLevel = 0;
+    List<Request> seen = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          seen.add(request);
+          return Replies.ok(30);
+        };
+    Session session =
+        client.resume(new Cursor(StubNode.CLUSTER, 99, 7, 0)).at(node.address()).withoutRetries();
+
+    assertThatThrownBy(session::readIndex)
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("0.1.0");
+    assertThat(seen).isEmpty();
+  }
+
   @Test
   void aSessionHasSeenWhatItsChangeStreamHas() {
     node.script = request -> Replies.ok(30, ChangePage.newBuilder().setLastIndex(30).build());

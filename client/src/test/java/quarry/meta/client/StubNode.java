@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
@@ -31,6 +32,9 @@ final class StubNode implements AutoCloseable {
 
   /** Null leaves the request unanswered. */
   volatile Function<Request, @Nullable Reply> script = request -> Replies.ok(1);
+
+  /** What it tells each new connection. */
+  volatile int newestLevel = FormatLevel.NEWEST;
 
   private final EventLoopGroup loops;
   private final Channel server;
@@ -85,6 +89,7 @@ final class StubNode implements AutoCloseable {
             out,
             Welcome.newBuilder()
                 .setProtocolVersion(Frames.PROTOCOL_VERSION)
+                .setNewestLevel(newestLevel)
                 .setClusterId(CLUSTER)
                 .build());
         return;

@@ -20,6 +20,7 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.NewFields;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -29,6 +30,10 @@ import quarry.meta.protocol.wire.Welcome;
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements Network.Connection {
   private static final int FIRST_BUFFER_BYTES = 8192;
+
+  /** Not final, since the node may only have missed the upgrade. */
+  private static final Reply NO_HISTORY =
+      Replies.unavailable("it runs release 0.1.0, so cannot hold the history that this caller saw");
 
   private final Network.Events events;
   private final Consumer<NettyConnection> flushSoon;
@@ -132,7 +137,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void send(long id, Request request) {
-    Reply refusal = oldNode ? NewFields.refusalOf(request, "a node runs release 0.1.0") : null;
+    Reply refusal = oldNode ? refusalByOldNode(request) : null;
     if (refusal != null) {
       Reply reply = refusal.toBuilder().setId(id).build();
       bootstrap.config().group().execute(() -> events.onReply(reply));
@@ -143,6 +148,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
       flushSoon.accept(this);
     }
     Frames.writeWithId(pending, request, id);
+  }
+
+  /** What an old node would answer if it understood the request. */
+  private static @Nullable Reply refusalByOldNode(Request request) {
+    boolean tied = request.getHistoryId() != 0 && !request.hasGetStatus() && !request.hasDiscover();
+    return tied ? NO_HISTORY : NewFields.refusalOf(request, "a node runs release 0.1.0");
   }
 
   void flush() {

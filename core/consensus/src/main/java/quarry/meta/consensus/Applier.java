@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.Objects;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.protocol.FormatLevel;
 
 /**
@@ -57,6 +59,11 @@ final class Applier {
     return applied;
   }
 
+  /** The data that this replica has to lose, which readers cannot see while it is converted. */
+  Basis held() {
+    return Objects.requireNonNullElse(snapshots.unfinishedConversion(), applied);
+  }
+
   /** Safe on any thread. */
   int formatLevel() {
     return FormatLevel.of(applied.getMembership().getFormatLevel());
@@ -96,8 +103,9 @@ final class Applier {
    * nothing worth keeping. A log that agrees keeps its suffix.
    */
   private void joinLogToState() {
-    if (!needsSnapshot() && !Chain.holds(log, applied.getPosition())) {
-      log.reset(applied.getPosition());
+    Position state = held().getPosition();
+    if (state.getIndex() >= log.base().getIndex() && !Chain.holds(log, state)) {
+      log.reset(state);
     }
   }
 

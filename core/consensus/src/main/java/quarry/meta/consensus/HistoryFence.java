@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.PeerMessage;
 
@@ -17,12 +18,12 @@ final class HistoryFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFence.class);
 
   private final Transport transport;
-  private final Supplier<Basis> applied;
+  private final Supplier<Basis> held;
   private boolean fencedOut;
 
-  HistoryFence(Transport transport, Supplier<Basis> applied) {
+  HistoryFence(Transport transport, Supplier<Basis> held) {
     this.transport = transport;
-    this.applied = applied;
+    this.held = held;
   }
 
   /** Whether the latest word from a voter was that it has another history. */
@@ -35,9 +36,9 @@ final class HistoryFence implements Transport {
     if (!message.hasHistory()) {
       // A voter whose history has no id can only answer with the empty message.
       fencedOut |= fromVoter && message.equals(PeerMessage.getDefaultInstance());
-      return true;
+      return !mayReplaceWithOther(message, held.get());
     }
-    Basis own = applied.get();
+    Basis own = held.get();
     boolean other = isOther(message.getHistory(), own);
     if (fromVoter) {
       if (other && !fencedOut) {
@@ -54,7 +55,7 @@ final class HistoryFence implements Transport {
 
   @Override
   public void send(Peer to, Lane lane, PeerMessage message) {
-    var membership = applied.get().getMembership();
+    var membership = held.get().getMembership();
     transport.send(
         to,
         lane,
@@ -66,6 +67,22 @@ final class HistoryFence implements Transport {
   @Override
   public int requiredLevel() {
     return transport.requiredLevel();
+  }
+
+  /**
+   * A node that is still copying its first checkpoint names no history, yet passes on its log's
+   * position and that checkpoint. Either would make a replica give up its data.
+   */
+  private static boolean mayReplaceWithOther(PeerMessage unnamed, Basis own) {
+    boolean ownHasId = own.getMembership().hasHistory();
+    if (unnamed.getCatchUp().hasManifest()) {
+      var theirs = unnamed.getCatchUp().getManifest().getBasis().getMembership();
+      return theirs.hasHistory() ? isOther(theirs.getHistory(), own) : ownHasId;
+    }
+    FeedRefusal refusal = unnamed.getRelay().getRefusal();
+    return refusal.getReason() == FeedRefusal.Reason.BEHIND
+        && own.getPosition().getIndex() > 0
+        && (ownHasId || refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0);
   }
 
   private static boolean isOther(History theirs, Basis own) {

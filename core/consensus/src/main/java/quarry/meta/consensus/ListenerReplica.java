@@ -28,7 +28,7 @@ public final class ListenerReplica extends AbstractReplica {
     this.host = host;
     this.applier = new Applier(settings, host);
     // Its seeds may all have been replaced since it was configured.
-    Basis basis = applier.applied();
+    Basis basis = applier.held();
     KnownVoters voters = new KnownVoters();
     voters.learn(0, "", basis.getMembership(), basis.getPosition().getTerm());
     this.parts =

@@ -45,7 +45,7 @@ final class ReplicaParts {
       Progress progress,
       ProbeTarget target) {
     this.settings = settings;
-    this.fence = new HistoryFence(ports.transport(), applier::applied);
+    this.fence = new HistoryFence(ports.transport(), applier::held);
     this.host = ports.withTransport(fence);
     this.applier = applier;
     this.voters = voters;

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
-import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
 
 /**
@@ -70,7 +70,7 @@ public interface Snapshots {
    * Where the checkpoint stands whose conversion was found unfinished at the start, or else null.
    * {@link #install} finishes it, and this is null again from when that calls back.
    */
-  default @Nullable Position unfinishedConversion() {
+  default @Nullable Basis unfinishedConversion() {
     return null;
   }
 

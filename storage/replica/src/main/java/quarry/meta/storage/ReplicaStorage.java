@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
-import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
@@ -190,8 +190,8 @@ public final class ReplicaStorage implements AutoCloseable {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
     FileLog.Host logHost =
         new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
-    Position converting = snapshots.unfinishedConversion();
-    long stateIndex = converting == null ? state.openedAt() : converting.getIndex();
+    Basis converting = snapshots.unfinishedConversion();
+    long stateIndex = converting == null ? state.openedAt() : converting.getPosition().getIndex();
     return openPart(
         DataFolder.LOG,
         () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, options.log(), logHost),

@@ -95,7 +95,10 @@ class ListenerCopyTest {
     }
 
     try (TestReplica listener = new TestReplica(folder, false)) {
-      assertThat(Objects.requireNonNull(listener.snapshots.unfinishedConversion()).getIndex())
+      assertThat(
+              Objects.requireNonNull(listener.snapshots.unfinishedConversion())
+                  .getPosition()
+                  .getIndex())
           .isEqualTo(TestReplica.INDEX);
       listener.snapshots.abandonConversion();
       assertThat(listener.install()).isFalse();

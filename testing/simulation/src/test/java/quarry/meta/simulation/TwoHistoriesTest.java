@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -68,6 +69,44 @@ class TwoHistoriesTest {
     assertRefusesAndKeepsItsData(story, survivor);
   }
 
+  /** Until it has converted its folder, its live store is empty and names no history. */
+  @ParameterizedTest
+  @CsvSource({"2, 10, 200", "1, 60, 5"})
+  void aReleasedListenerKeepsItsDataWhileItConverts(int newLevel, int oldWrites, int newWrites) {
+    Story old = new Story(1, setup(SHORT_LOG), FormatLevel.FIRST);
+    Survivor survivor = survivorOf(old, oldWrites, true);
+    Story story = new Story(2, setup(SHORT_LOG), newLevel);
+    write(story, newWrites);
+
+    Machine listener = restore(story, survivor);
+    // The checkers would take the end of the conversion for a fork.
+    node(listener).snapshots().slowConversions(1000 * SECONDS);
+    story.world.runFor(2 * SECONDS);
+    assertThat(node(listener).replica().holdsOtherHistory()).isTrue();
+    write(story, 200);
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(node(listener).snapshots().unfinishedConversion()).isNotNull();
+    assertThat(node(listener).replica().status().commitIndex()).isEqualTo(survivor.index());
+  }
+
+  /** A listener that is copying its first checkpoint has no history to name either. */
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.FIRST, FormatLevel.SECOND})
+  void anEmptyListenerCannotPassTheOtherHistoryOn(int oldLevel) {
+    Survivor survivor = survivorOf(new Story(1, setup(WHOLE_LOG), oldLevel), 10);
+    Story story = new Story(2, setup(SHORT_LOG));
+    write(story, 200);
+
+    Machine empty = restartEmpty(story);
+    node(empty).snapshots().slowConversions(10 * SECONDS);
+    story.cluster.machine("l1").alsoSeed(empty.peer());
+    restore(story, survivor);
+    story.read(empty);
+
+    assertServesNothingAndHolds(story, survivor);
+  }
+
   @Test
   void aListenerThatMissedTheUpgradeIsOfTheSameHistory() {
     Story story = new Story(1, setup(SHORT_LOG), FormatLevel.FIRST);
@@ -88,19 +127,34 @@ class TwoHistoriesTest {
   }
 
   private static void assertRefusesAndKeepsItsData(Story story, Survivor survivor) {
+    Machine listener = restore(story, survivor);
+    story.await(() -> node(listener).replica().holdsOtherHistory());
+    // A new listener must not be fed by it, and the checkers would see that.
+    Machine newcomer = restartEmpty(story);
+    write(story, 200);
+    story.read(newcomer);
+
+    assertServesNothingAndHolds(story, survivor);
+  }
+
+  private static Machine restore(Story story, Survivor survivor) {
     Machine listener = story.cluster.machine("l1");
     listener.kill();
     listener.disk().restore(survivor.disk());
     listener.start();
-    story.await(() -> node(listener).replica().holdsOtherHistory());
-    // A new listener must not be fed by it, and the checkers would see that.
+    return listener;
+  }
+
+  private static Machine restartEmpty(Story story) {
     Machine newcomer = story.cluster.machine("l2");
     newcomer.kill();
     newcomer.disk().wipe();
     newcomer.start();
-    write(story, 200);
-    story.read(newcomer);
+    return newcomer;
+  }
 
+  private static void assertServesNothingAndHolds(Story story, Survivor survivor) {
+    Machine listener = story.cluster.machine("l1");
     List<Reply> replies = new ArrayList<>();
     node(listener).handle(Requests.list(), replies::add);
     node(listener).handle(Requests.list().toBuilder().setMaxStalenessMs(-1).build(), replies::add);
@@ -113,6 +167,10 @@ class TwoHistoriesTest {
   }
 
   private static Survivor survivorOf(Story old, int writes) {
+    return survivorOf(old, writes, false);
+  }
+
+  private static Survivor survivorOf(Story old, int writes, boolean released) {
     Machine listener = old.cluster.machine("l1");
     write(old, writes);
     old.world.runFor(SECONDS); // Lets the spare attempts at the last write finish.
@@ -121,6 +179,9 @@ class TwoHistoriesTest {
     node(listener).flush();
     old.world.runFor(SECONDS);
     long index = node(listener).namespace().appliedIndex();
+    if (released) {
+      node(listener).snapshots().leaveReleasedFolder();
+    }
     listener.kill();
     return new Survivor(listener.disk().copy(), index);
   }

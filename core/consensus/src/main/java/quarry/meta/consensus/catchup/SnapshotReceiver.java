@@ -13,6 +13,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -110,8 +111,9 @@ public final class SnapshotReceiver {
     this.nextActionNanos = now;
     this.spoolHeldNanos = now;
     this.takesRuns = !progress.isVoter();
-    this.installing = host.snapshots().unfinishedConversion();
-    if (installing != null) {
+    Basis converting = host.snapshots().unfinishedConversion();
+    if (converting != null) {
+      installing = converting.getPosition();
       host.snapshots().install(this::onConverted);
     }
   }

@@ -45,6 +45,10 @@ public final class ReadChecks {
   private final Host host;
   private final long run;
   private final long worryNanos;
+
+  /** Of the rows that were found half converted. They were applied before any check started. */
+  private final long convertedIndex;
+
   private final ReadGate gate;
   private final CheckPacer pacer;
   private final QuorumGatherer gatherer;
@@ -63,6 +67,8 @@ public final class ReadChecks {
     this.self = settings.self();
     this.host = host;
     this.run = host.random().nextLong();
+    Basis converting = host.snapshots().unfinishedConversion();
+    this.convertedIndex = converting == null ? 0 : converting.getPosition().getIndex();
     this.worryNanos = maxLagNanos / 4;
     this.lastAnsweredNanos = host.clock().nanos() - worryNanos;
     this.gate = new ReadGate(host.clock(), settings.maxLag());
@@ -251,8 +257,9 @@ public final class ReadChecks {
       return;
     }
     // What was applied before a check started was committed before it, too.
-    if (commit.getIndex() < newest.appliedIndex()) {
-      onDiverged(newest.appliedIndex());
+    long applied = Math.max(newest.appliedIndex(), convertedIndex);
+    if (commit.getIndex() < applied) {
+      onDiverged(applied);
       return;
     }
     lastAnsweredNanos = host.clock().nanos();

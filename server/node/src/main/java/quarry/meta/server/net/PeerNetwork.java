@@ -157,12 +157,16 @@ public final class PeerNetwork implements Transport {
     }
     onCore(
         () -> {
+          boolean fromVoter = access.isVoter(from.id()) && !saysListener;
           if (link.newestLevel() < requiredLevel) {
             link.close();
           } else if (message.getRequiredLevel() > 0) {
-            requireLevel(message.getRequiredLevel());
+            // A voter stores nothing from a listener, which may be left over from another history.
+            if (fromVoter || listener) {
+              requireLevel(message.getRequiredLevel());
+            }
           } else if (replica != null) {
-            replica.onMessage(from, access.isVoter(from.id()) && !saysListener, message);
+            replica.onMessage(from, fromVoter, message);
           }
         });
   }

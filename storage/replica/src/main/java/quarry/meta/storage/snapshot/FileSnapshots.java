@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
-import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
@@ -41,7 +41,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   private final Installer installer;
 
   /** The core thread's. */
-  private @Nullable Position unfinishedConversion;
+  private @Nullable Basis unfinishedConversion;
 
   /** The changer's. */
   private @Nullable Staging staging;
@@ -207,7 +207,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   }
 
   @Override
-  public @Nullable Position unfinishedConversion() {
+  public @Nullable Basis unfinishedConversion() {
     return unfinishedConversion;
   }
 

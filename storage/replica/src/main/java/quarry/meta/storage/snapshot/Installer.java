@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -47,14 +47,14 @@ final class Installer implements AutoCloseable {
   }
 
   /** Opens the folder's conversion, if it has one, and returns where its rows stand. */
-  @Nullable Position openConversion() throws IOException {
+  @Nullable Basis openConversion() throws IOException {
     if (!Conversion.existsIn(folder.conversion())) {
       return null;
     }
     try {
       Conversion opened = new Conversion(disk, folder.conversion(), state.runLimits());
       conversion = opened;
-      return opened.basis().getPosition();
+      return opened.basis();
     } catch (DamagedDataException e) {
       deleteConversion(String.valueOf(e.getMessage()));
       return null;

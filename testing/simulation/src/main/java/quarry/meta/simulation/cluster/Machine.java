@@ -1,5 +1,8 @@
 package quarry.meta.simulation.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.simulation.disk.Disk;
@@ -15,6 +18,7 @@ public final class Machine {
   private final Disk disk;
   private Peer peer;
   private int moves;
+  private final List<Peer> otherSeeds = new ArrayList<>();
   private Configuration configuration;
   private @Nullable Node node;
   private boolean powered = true;
@@ -57,6 +61,15 @@ public final class Machine {
   /** What its next start will read. */
   public Configuration configuration() {
     return configuration;
+  }
+
+  /** From its next start, a listener also has this node among its seeds. */
+  public void alsoSeed(Peer seed) {
+    otherSeeds.add(seed);
+  }
+
+  List<Peer> seeds() {
+    return Stream.concat(configuration.voters().stream(), otherSeeds.stream()).toList();
   }
 
   public void configure(Configuration next) {

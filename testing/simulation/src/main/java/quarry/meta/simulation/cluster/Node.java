@@ -250,7 +250,7 @@ public final class Node {
 
   private Replica newReplica(Host host, boolean trustDisk) {
     Setup setup = cluster.setup();
-    ReplicaSettings settings = setup.replica(machine.peer(), configuredVoters(), machine.isVoter());
+    ReplicaSettings settings = setup.replica(machine.peer(), machine.seeds(), machine.isVoter());
     return machine.isVoter()
         ? new VoterReplica(
             settings, host, voterStore, setup.raft(machine.peer(), configuration, trustDisk))

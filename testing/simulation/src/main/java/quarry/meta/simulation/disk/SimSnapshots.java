@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
-import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.SnapshotManifest.Engine;
@@ -36,7 +36,7 @@ public final class SimSnapshots implements Snapshots {
   private final Engine engine;
   private long createNanos;
   private long convertNanos;
-  private @Nullable Position unfinished;
+  private @Nullable Basis unfinished;
   private boolean abandoned;
   private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
@@ -52,7 +52,7 @@ public final class SimSnapshots implements Snapshots {
     this.ids = drive.world().dice().fork();
     this.engine = voter ? Engine.ROCKSDB : Engine.RUNS;
     MemoryStore converting = drive.disk().image().converting;
-    this.unfinished = converting == null ? null : SimState.basisOf(converting).getPosition();
+    this.unfinished = converting == null ? null : SimState.basisOf(converting);
   }
 
   /** Makes each new checkpoint take this long, as reading a large store does. */
@@ -193,7 +193,7 @@ public final class SimSnapshots implements Snapshots {
   }
 
   @Override
-  public @Nullable Position unfinishedConversion() {
+  public @Nullable Basis unfinishedConversion() {
     return unfinished;
   }
 

@@ -1,0 +1,41 @@
+package quarry.meta.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.PeerMessage;
+
+/** What a replica takes from a node that has applied nothing, and so names no history. */
+class HistoryFenceTest {
+  /** An id of 0 is none. Each history begins at index 50. */
+  @ParameterizedTest
+  @CsvSource({
+    "7, 60, 7, true",
+    "7, 60, 9, false",
+    "7, 60, 0, false",
+    "0, 60, 9, false",
+    "0, 40, 9, true",
+    "0, 60, 0, true",
+    "0, 0, 9, true"
+  })
+  void aCheckpointThatIsPassedOnSpeaksForItself(
+      long ownId, long ownIndex, long offeredId, boolean admitted) {
+    HistoryFence fence = new HistoryFence((to, lane, sent) -> {}, () -> basis(ownId, ownIndex));
+    PeerMessage.Builder offer = PeerMessage.newBuilder();
+    offer.getCatchUpBuilder().getManifestBuilder().setBasis(basis(offeredId, 100));
+
+    assertThat(fence.admits(new Peer("l2", "l2:1"), false, offer.build())).isEqualTo(admitted);
+  }
+
+  private static Basis basis(long historyId, long index) {
+    Basis.Builder basis = Basis.newBuilder();
+    basis.getPositionBuilder().setIndex(index);
+    basis.getMembershipBuilder().setIndex(Math.min(index, 1));
+    if (historyId != 0) {
+      basis.getMembershipBuilder().getHistoryBuilder().setId(historyId).setSinceIndex(50);
+    }
+    return basis.build();
+  }
+}
