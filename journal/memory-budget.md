@@ -26,7 +26,9 @@ operations. The limits are in [guarantees.md](../docs/guarantees.md#limits-on-ca
   pages being built for callers that had gone.
 - **JSON replies** were built in the heap and copied there once more. With 12 MB replies that killed the small listener.
 - **The leader's own copies.** A write is charged twice its length, and deciding and logging it take more. With an eighth of the heap
-  for writes in progress, the small leader died among the largest JSON requests.
+  for writes in progress, the small leader died among the largest JSON requests, so it now has 1/32. That was a guess, and it still died.
+- **Scratch space.** Heap histograms then showed 100 MB that stayed after the flood of lists: each of 48 workers kept the largest
+  page that it had built. They now let go of any above 256 KiB.
 
 Stats that go to workers have no reservation. They rest on the assumption that failed for changes, with replies a thousand times smaller.
 The sum of all worst cases, caches included, is above 256 MiB; the test's mixtures fit, and there is no proof that all do.

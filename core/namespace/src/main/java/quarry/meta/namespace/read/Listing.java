@@ -35,6 +35,9 @@ final class Listing {
    */
   private record Scratch(ByteWriter page, ByteWriter lastKey) {}
 
+  /** Fits a page of usual keys. Dozens of workers that each kept more would fill a small heap. */
+  private static final int KEPT_SCRATCH_BYTES = 256 << 10;
+
   private static final ThreadLocal<Scratch> SCRATCH =
       ThreadLocal.withInitial(() -> new Scratch(new ByteWriter(0), new ByteWriter(0)));
 
@@ -85,7 +88,11 @@ final class Listing {
 
   /** Returns the encoded {@link ObjectPage}, which is empty if nothing matched. */
   ByteString page(StoreView rows) {
-    return requireNonNull(advance(rows, () -> false, Integer.MAX_VALUE));
+    ByteString page = requireNonNull(advance(rows, () -> false, Integer.MAX_VALUE));
+    if (page.size() > KEPT_SCRATCH_BYTES) {
+      SCRATCH.remove();
+    }
+    return page;
   }
 
   /**
