@@ -33,6 +33,7 @@
     <module>tools/transfer</module>
     <module>cli</module>
     <module>testing/simulation</module>
+    <module>examples/object-store</module>
     <module>testing/acceptance</module>
   </modules>
 

@@ -1,0 +1,76 @@
+package example.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * One bucket's data layer: a folder of files that never change. A record's location is its file's
+ * name. No name is used twice, so deleting one again is harmless. Thread-safe.
+ */
+final class Blobs {
+  private static final String OWN_PREFIX = "blob-";
+
+  /** Anyone who can write a record can set its location, so it must not lead out of the folder. */
+  private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,200}");
+
+  private final Path folder;
+
+  Blobs(Path folder) {
+    this.folder = folder;
+  }
+
+  static ByteString newLocation() {
+    return ByteString.copyFromUtf8(OWN_PREFIX + UUID.randomUUID());
+  }
+
+  static boolean isLocation(ByteString location) {
+    return NAME.matcher(location.toStringUtf8()).matches();
+  }
+
+  void write(ByteString location, byte[] data) throws IOException {
+    Files.write(fileOf(location), data, CREATE_NEW, WRITE, SYNC);
+    sync();
+  }
+
+  byte[] read(ByteString location) throws IOException {
+    return Files.readAllBytes(fileOf(location));
+  }
+
+  /** Lasts through a power cut only after {@link #sync}. */
+  void delete(ByteString location) throws IOException {
+    Files.deleteIfExists(fileOf(location));
+  }
+
+  void sync() throws IOException {
+    try (FileChannel entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+  }
+
+  /** Leaves out the files of a store that is moving in, whose records may be yet to come. */
+  Set<ByteString> listOwn() throws IOException {
+    Set<ByteString> locations = new HashSet<>();
+    try (var files = Files.newDirectoryStream(folder, OWN_PREFIX + "*")) {
+      files.forEach(file -> locations.add(ByteString.copyFromUtf8(file.getFileName().toString())));
+    }
+    return locations;
+  }
+
+  private Path fileOf(ByteString location) throws IOException {
+    if (!isLocation(location)) {
+      throw new IOException("the record's location is not a blob's name");
+    }
+    return folder.resolve(location.toStringUtf8());
+  }
+}

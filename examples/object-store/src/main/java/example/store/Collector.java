@@ -1,0 +1,150 @@
+package example.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
+import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+
+/**
+ * Deletes an {@link ObjectStore}'s dead blobs, as the change stream tells of them. It saves its
+ * cursor after the deletes, so it may be killed at any moment. It needs format level 2, at which
+ * the stream marks renames.
+ */
+public final class Collector {
+  private static final Duration WAIT = Duration.ofSeconds(1);
+
+  private final QuarryClient metadata;
+  private final String bucket;
+  private final Blobs blobs;
+  private final Path cursorFile;
+  private final Duration uploadTime;
+
+  /** An upload that has not been committed within {@code uploadTime} is abandoned. */
+  public Collector(
+      QuarryClient metadata, String bucket, Path folder, Path cursorFile, Duration uploadTime) {
+    this.metadata = metadata;
+    this.bucket = bucket;
+    this.blobs = new Blobs(folder);
+    this.cursorFile = cursorFile;
+    this.uploadTime = uploadTime;
+  }
+
+  public static void main(String[] args) throws IOException {
+    if (args.length != 5) {
+      System.err.println("Arguments: SEED,... BUCKET FOLDER CURSOR_FILE UPLOAD_SECONDS");
+      System.exit(2);
+    }
+    Duration uploadTime = Duration.ofSeconds(Long.parseLong(args[4]));
+    try (QuarryClient client = QuarryClient.builder(List.of(args[0].split(",", -1))).build()) {
+      new Collector(client, args[1], Path.of(args[2]), Path.of(args[3]), uploadTime).run();
+    }
+  }
+
+  /** Runs until an error that an operator must look at, such as WRONG_CLUSTER after a restore. */
+  public void run() throws IOException {
+    while (true) {
+      try {
+        requireMarkedRenames();
+        follow(Files.exists(cursorFile) ? Cursor.parse(Files.readString(cursorFile)) : sweep());
+      } catch (QuarryException e) {
+        switch (e.code()) {
+          case CURSOR_COMPACTED -> Files.delete(cursorFile);
+          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> System.err.println("Trying again: " + e);
+          default -> throw e;
+        }
+      }
+    }
+  }
+
+  /** At format level 1 a rename looks like a delete, and its live blob would be collected. */
+  private void requireMarkedRenames() {
+    if (metadata.historyId() == 0) {
+      throw new IllegalStateException("the cluster is at format level 1; run 'quarry-meta upgrade'");
+    }
+  }
+
+  private void follow(Cursor start) throws IOException {
+    ChangeStream stream = metadata.changesAfter(start);
+    while (true) {
+      for (ChangeEntry entry : stream.next(WAIT)) {
+        for (Change change : entry.getChangesList()) {
+          if (change.getBucket().equals(bucket) && endsABlob(change)) {
+            blobs.delete(change.getBefore().getLocation());
+          }
+        }
+      }
+      save(stream.cursor());
+      if (stream.lag() == 0) {
+        abandonOldUploads();
+      }
+    }
+  }
+
+  /** A rename moves its blob to another key, and an update of metadata keeps it. */
+  private static boolean endsABlob(Change change) {
+    ByteString location = change.getBefore().getLocation();
+    return Blobs.isLocation(location)
+        && change.getMovedTo().isEmpty()
+        && !location.equals(change.getAfter().getLocation());
+  }
+
+  /**
+   * Deletes only the record, and the blob when the stream says so. The log puts this before or
+   * after the writer's commit, so a wrong clock can fail an upload but never lose an object.
+   */
+  private void abandonOldUploads() {
+    Instant oldest = Instant.now().minus(uploadTime);
+    metadata
+        .listAll(ListQuery.of(bucket).prefix(ObjectStore.UPLOADS))
+        .objects()
+        .filter(upload -> upload.modified().isBefore(oldest))
+        .forEach(upload -> metadata.delete(bucket, upload.key()));
+  }
+
+  /**
+   * Stands in for changes that cannot be read. The files are listed first: each had its record by
+   * then, so one that has none in the later snapshot is dead. The stream takes over from before the
+   * listing, since a blob can be made and die between that and the snapshot.
+   */
+  private Cursor sweep() throws IOException {
+    metadata.readIndex();
+    Cursor start = metadata.cursor();
+    Set<ByteString> dead = blobs.listOwn();
+    try (Snapshot snapshot = metadata.snapshot()) {
+      snapshot
+          .listAll(ListQuery.of(bucket).fullRecords())
+          .objects()
+          .forEach(object -> dead.remove(object.location()));
+    }
+    for (ByteString location : dead) {
+      blobs.delete(location);
+    }
+    save(start);
+    return start;
+  }
+
+  private void save(Cursor cursor) throws IOException {
+    blobs.sync();
+    Path next = cursorFile.resolveSibling(cursorFile.getFileName() + ".next");
+    Files.writeString(next, cursor.token(), CREATE, TRUNCATE_EXISTING, SYNC);
+    Files.move(next, cursorFile, ATOMIC_MOVE);
+  }
+}
