@@ -30,7 +30,7 @@ the Java SDK's model, sets each alone, and requires a refusal or a visible diffe
 | Judgement | Why |
 |---|---|
 | A presigned put's checksum of no bytes is skipped | The JavaScript SDK adds it to every such URL before there is a body. Checking it fails every default upload; skipping all checksums in URLs would ignore real ones |
-| `If-Match: *`, lists and weak etags on a write are refused | The leader compares one etag. A stat and then a write would give 412 in a race where the condition held throughout |
+| `If-Match: *`, lists and weak etags on a write were refused at first | The leader compares one etag. They are now [served by a stat and a retry](one-endpoint.md) |
 | A malformed date or range on a read is ignored | HTTP says so and S3 does so. For a range, the status shows it |
 | At format level 1, `Content-Type` is dropped | The Java SDK sends one with every put, so refusing it would stop all puts for the length of an upgrade |
 | Stored text that looks like an RFC 2047 word is returned as it is | 0.1.0 stored such words undecoded. Encoding them again would change what their readers get |

@@ -72,6 +72,7 @@ class S3WriteTest extends S3Fixture {
     assertThat(node.requests).isEmpty();
     assertThat(put(s3, r -> r.checksumCRC64NVME("rosUhgp5mIg=")).checksumCRC64NVME())
         .isEqualTo("rosUhgp5mIg=");
+    assertThat(node.requests).hasSize(1);
     assertThat(put(s3, r -> {}).checksumCRC32()).isEqualTo("y/Q5Jg==");
   }
 
@@ -101,6 +102,10 @@ class S3WriteTest extends S3Fixture {
   void onlyTheNullVersionCanBeDeleted() {
     ObjectIdentifier.Builder object = ObjectIdentifier.builder().key("k");
     assertError(() -> deleteAll(List.of(object.versionId("v").build())), 400, "InvalidArgument");
+    assertError(
+        () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").versionId("v")),
+        400,
+        "InvalidArgument");
     assertThat(deleteAll(List.of(object.versionId("null").build())).deleted())
         .containsExactly(DeletedObject.builder().key("k").versionId("null").build());
     assertThat(s3.deleteObject(r -> r.bucket(BUCKET).key("k").versionId("null")).versionId())
