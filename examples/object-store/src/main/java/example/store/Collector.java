@@ -18,7 +18,6 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
-import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -77,7 +76,8 @@ public final class Collector {
   /** At format level 1 a rename looks like a delete, and its live blob would be collected. */
   private void requireMarkedRenames() {
     if (metadata.historyId() == 0) {
-      throw new IllegalStateException("the cluster is at format level 1; run 'quarry-meta upgrade'");
+      throw new IllegalStateException(
+          "the cluster is at format level 1; run 'quarry-meta upgrade'");
     }
   }
 

@@ -79,7 +79,8 @@ class ObjectStoreExampleTest {
     moveInOneObject();
     writers =
         IntStream.range(0, WRITERS)
-            .mapToObj(seed -> CompletableFuture.runAsync(() -> write(seed), Thread::startVirtualThread))
+            .mapToObj(
+                seed -> CompletableFuture.runAsync(() -> write(seed), Thread::startVirtualThread))
             .toList();
 
     // The sweep comes first, so that it cannot hide what the stream misses.
@@ -178,7 +179,8 @@ class ObjectStoreExampleTest {
     await()
         .atMost(MixedCluster.PATIENCE)
         .failFast("the collector ended", () -> !collector.isAlive())
-        .until(() -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
+        .until(
+            () -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
   }
 
   private Process startCollector() throws IOException {

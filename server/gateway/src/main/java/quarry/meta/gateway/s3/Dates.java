@@ -31,9 +31,9 @@ final class Dates {
   static AsciiString http(long epochMillis) {
     LocalDate date = LocalDate.ofEpochDay(day(epochMillis));
     byte[] out = HTTP_FORM.clone();
-    System.arraycopy(WEEKDAYS, 3 * date.getDayOfWeek().ordinal(), out, 0, 3);
+    System.arraycopy(WEEKDAYS, 3 * (date.getDayOfWeek().getValue() - 1), out, 0, 3);
     twoDigits(out, 5, date.getDayOfMonth());
-    System.arraycopy(MONTHS, 3 * date.getMonth().ordinal(), out, 8, 3);
+    System.arraycopy(MONTHS, 3 * (date.getMonthValue() - 1), out, 8, 3);
     year(out, 12, date);
     timeOfDay(out, 17, epochMillis);
     return new AsciiString(out, false);
