@@ -93,6 +93,24 @@ The simulator and its scripted tests found three faults, none a lost write.
 
 Two more seeds were the checker's fault: it waited for a read at a voter whose abandoned removal had meanwhile committed.
 
+Two searches did not finish in 400 s, and had found nothing: growth from three to five with configurations being rewritten, and
+from four to five with faults at any time.
+
+**Is the simulator now harsh enough?** Rules were taken out of the product one at a time, and seeds run from 0.
+
+| Taken out | Seeds that fail |
+|---|---|
+| A mark judges only its own start | 10 of 12,000 |
+| Joining members are on the roll | 13 of 12,000 |
+| Removal takes two steps | 1 of 12,000 |
+| The guard on growth | None of 12,000. Then 1 of 4,000, once a fault gave the founders their first disks and cut them off together |
+| A superseded start is not named again | None of 12,000 |
+
+So random runs remain weak on these schedules, and the model and the scripted tests in `RollCallTest` and
+`ReplicationRulesTest` are what guards them.
+
+On real processes, 16 faults on three voters and 100 on five kept every promise, with the rig's four new kinds among them.
+
 ## Costs
 
 - When a majority reboots under a live leader, that leader must step down and a roll call must elect one. That takes about a second.
