@@ -141,12 +141,13 @@ class SmallNodeTest {
 
   @Test
   void othersAreServedWhileUploadsStallAndIdleConnectionsPileUp() throws IOException {
-    String head =
-        "POST /v1/batch HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n{";
     for (ClusterFile.Node node : nodes) {
       URI port = URI.create(node.http());
       for (int length : new int[] {16_000_000, 1_000_000, 60_000}) {
-        open(port, 100, head.formatted(length).getBytes(US_ASCII));
+        String head =
+            "POST /v1/batch HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n{"
+                .formatted(length);
+        open(port, 100, head.getBytes(US_ASCII));
       }
       int most = (int) metric(node, "max_connections");
       open(port, most, ("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(50)).getBytes(US_ASCII));

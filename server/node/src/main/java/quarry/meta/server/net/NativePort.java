@@ -195,7 +195,7 @@ public final class NativePort {
 
     /** A node forwards writes as a client, and must not lose its place to one. */
     private boolean findRoom(Channel channel, Hello hello) {
-      return hello.hasPeer() || access.isNode(channel)
+      return (hello.hasPeer() || access.isNode(channel))
           ? budget.admitPeer()
           : budget.admitClient(credentialOf(channel));
     }
