@@ -20,12 +20,19 @@ place in the tree is below an empty listener, a late listener that has data wait
 The test of 1 showed a second fault. After a power cut a converting listener's log can end before its rows, and it then
 followed the tree from that earlier entry. Now its log restarts at the rows, as it does for a store that is live.
 
+`PagePool.free` looked a page's frame up twice. A `statMany` that has failed gives up its view while its other pages are still
+being read, so a late page could arrive between the two, and another page's frame would be freed. It now looks once.
+No test can force that moment.
+
 ## Left open
 
 - A listener at level 2 from another history still raises a *listener* of a level-1 cluster that it reaches. That one then
   refuses voters of 0.1.0 until they are upgraded or it is emptied. No answer is wrong.
 - A node of 0.1.0 ignores a cursor's hash. In a mixed cluster that test therefore depends on who answers.
 - A conversion that meets a damaged table deletes the old store, and does not move it to `damaged/`.
+- A run that a crash or a full disk cuts short stays until the conversion ends: up to eight for each attempt.
+- `LoopReader` and `AioQueue` rely on a reply's callback never throwing. If one did, that loop's reads would hang. We found
+  none that does.
 
 ## Schedules that held
 

@@ -214,7 +214,8 @@ public final class PagePool implements AutoCloseable {
 
   private synchronized void free(Table table, int number) {
     int frame = table.frames[number] - 1;
-    if (holds(table, number)) {
+    // A read that has been given up may still put this page into another frame.
+    if (stampOf(table, number, frame) != NO_STAMP) {
       WORD.setVolatile(memory, frame * FRAME_BYTES + STAMP, NO_STAMP);
       WORD.setVolatile(memory, frame * FRAME_BYTES + TAG, (long) -firstFree - 2);
       firstFree = frame;
