@@ -162,7 +162,7 @@ class UpgradeTest {
             System.getProperty("java.home") + "/bin/java",
             "-Xmx128m",
             "-cp",
-            build.root + "/cli/target/lib/*",
+            build == OLD ? OLD.root + "/cli/target/lib/*" : System.getProperty("java.class.path"),
             "src/test/resources/programs/ReleasedProgram.java",
             cluster.seeds(),
             bucket));
