@@ -54,3 +54,6 @@ These were reasoned from the code, not run. Page packing, filters, and the quoru
 `StatusPageTest` now shows its token prompt with one listener, since none is no longer healthy. A new case covers none, so
 it is as strict. `Calls.copyTree` skips a file that vanishes during the copy. Only an open RocksDB deletes files then, and only
 obsolete ones; a missing folder still throws. It is as strict too.
+
+`UpgradeTest` failed once here. It compiled its program against the packaged jars, which `mvn test` on a fresh clone does not
+build. It now uses its own class path, and asserts the same.
