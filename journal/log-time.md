@@ -22,7 +22,11 @@ There is no round-trip correction. A late ack makes a clock seem behind, which c
 With one of three voters down there is no median. Taking the lower lets a clock that is behind stall the log. Taking the
 median of the two and the last time carried forward lets the leader's monotonic clock set the pace. So the leader picks the
 clock nearer to the last undisputed time. That time is not updated during the dispute, or a clock that creeps would lead it
-away. It is never in the future, so the clock that is ahead never wins.
+away. We thought that it could never be in the future, so that a clock that is ahead would never win.
+
+That was wrong for a fast oscillator, which drives the leader's monotonic clock too: after 10 s of drift the log followed it, without
+limit. Two clocks that drift apart cannot be told from each other, so the earlier now wins. The later wins only if it is within 2.5 s
+of the expected time, as after the other's step back, or is nearer to the last entry's time.
 
 A new leader knows only the last entry's time. After a long idle spell it may choose a clock that is behind by less than
 that spell. Entries that only advance the time would close this gap, and the format already allows them: a payload may be empty.

@@ -44,7 +44,7 @@ public final class VoterClocks {
   private final Map<String, Reading> readings = new TreeMap<>();
   private Set<String> others = Set.of();
 
-  /** The last time that was beyond dispute, carried forward on the monotonic clock. */
+  /** The last time that was agreed or won a dispute as the later, carried forward on the monotonic clock. */
   private long expectedMillis;
 
   private long expectedAt;
@@ -106,13 +106,25 @@ public final class VoterClocks {
       return others.isEmpty() || !readings.isEmpty() ? own : lastMillis;
     }
     if (clocks.length == 2 && clocks[1] - clocks[0] > TOLERANCE_MILLIS) {
-      // Nothing expected lies in the future, so this never picks a clock that is far ahead.
-      long expected = Math.max(expectedMillis, lastMillis);
-      return clocks[1] - expected < expected - clocks[0] ? clocks[1] : clocks[0];
+      return settleDispute(clocks[0], clocks[1], lastMillis);
     }
     long median = clocks[(clocks.length - 1) / 2];
     expectedMillis = Math.abs(own - median) <= NEAR_MILLIS ? own : median;
     return expectedMillis;
+  }
+
+  /**
+   * Takes the later of two clocks only if the earlier one is shown to have stepped back. Clocks that
+   * drift apart cannot be told from each other: the expected time runs on the leader's oscillator,
+   * as its wall clock does. It then stays a whole tolerance behind the later one, which so loses.
+   */
+  private long settleDispute(long earlier, long later, long lastMillis) {
+    boolean isExpected = Math.abs(later - expectedMillis) <= TOLERANCE_MILLIS / 2;
+    if (isExpected || later - lastMillis < lastMillis - earlier) {
+      expectedMillis = later;
+      return later;
+    }
+    return earlier;
   }
 
   /** Returns the time now, if a majority of all voters agrees on it. */

@@ -64,6 +64,40 @@ class VoterClocksTest implements Clock {
   }
 
   @Test
+  void aLeaderWhoseOscillatorRunsFastDoesNotOutvoteTheOnlyOtherClock() {
+    long last = 0;
+    for (int second = 0; second <= 100; second++) {
+      monotonicMillis = 1500L * second;
+      wallMillis = NOW + 1500L * second;
+      hear("b", NOW + 1000L * second);
+      last = Math.max(last, clocks.logMillis(last));
+    }
+
+    assertThat(last).isEqualTo(NOW + 100_000);
+  }
+
+  @Test
+  void theOnlyOtherClockStepsBackAndAnIdleLogGoesOnByTheLeaders() {
+    hear("b", NOW);
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW);
+    for (int second = 1; second <= 1000; second++) {
+      // A monotonic clock that is a little slow must not lose sight of the right one.
+      monotonicMillis = 990L * second;
+      wallMillis = NOW + 1000L * second;
+      hear("b", wallMillis - 60_000);
+    }
+
+    assertThat(clocks.logMillis(NOW)).isEqualTo(wallMillis);
+  }
+
+  @Test
+  void aNewLeaderPassesOverAClockThatIsFarBehindTheLastEntry() {
+    hear("b", NOW - DAY);
+
+    assertThat(clocks.logMillis(NOW - 600_000)).isEqualTo(NOW);
+  }
+
+  @Test
   void aJoiningMemberHasNoSay() {
     wallMillis += DAY;
     hear("joining", NOW + DAY);
