@@ -1,5 +1,9 @@
 package quarry.meta.requests;
 
+import quarry.meta.namespace.codec.Payload;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -11,18 +15,27 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
-/** Finds in the log what a write displaced, so that its retry gets the first attempt's answer. */
+/**
+ * Finds in the log what a write displaced, so that its retry gets the first attempt's answer. A
+ * short retry can name an entry of many megabytes, which no budget has paid for. So one entry is read
+ * at a time, for all the retries that wait for it.
+ */
 final class DisplacedLookup {
-  /** Each may hold an entry that it read from the disk. */
   private static final int MAX_LOOKUPS = 64;
 
   /** The client library asks again under the same id. */
   private static final Reply BUSY =
       Replies.error(ErrorCode.OUTCOME_UNKNOWN, "too many retries are being looked up in the log");
 
+  private record Retry(Request request, Reply reply, Consumer<Reply> done) {}
+
   private final Log log;
   private final WritePath.Threads threads;
   private final AtomicInteger lookups = new AtomicInteger();
+
+  // These belong to the core thread.
+  private final SequencedMap<Long, List<Retry>> waiting = new LinkedHashMap<>();
+  private boolean isReading;
 
   DisplacedLookup(Log log, WritePath.Threads threads) {
     this.log = log;
@@ -37,19 +50,39 @@ final class DisplacedLookup {
       lookups.decrementAndGet();
       done.accept(BUSY);
     } else {
-      Consumer<List<Entry>> finish =
-          found ->
-              threads.read(
-                  () -> {
-                    Reply whole =
-                        found.isEmpty()
-                            ? reply
-                            : Displaced.recover(request, reply, found.getFirst().getPayload());
-                    lookups.decrementAndGet();
-                    done.accept(whole);
-                  });
-      threads.core(() -> read(reply.getIndex(), finish));
+      threads.core(
+          () -> {
+            waiting.computeIfAbsent(reply.getIndex(), _ -> new ArrayList<>()).add(new Retry(request, reply, done));
+            readNext();
+          });
     }
+  }
+
+  private void readNext() {
+    if (!isReading && !waiting.isEmpty()) {
+      isReading = true;
+      long index = waiting.firstEntry().getKey();
+      read(
+          index,
+          found -> {
+            List<Retry> retries = waiting.pollFirstEntry().getValue();
+            threads.read(() -> answer(retries, found));
+          });
+    }
+  }
+
+  private void answer(List<Retry> retries, List<Entry> found) {
+    Payload payload = found.isEmpty() ? null : Payload.decode(found.getFirst().getPayload());
+    for (Retry retry : retries) {
+      lookups.decrementAndGet();
+      retry.done.accept(
+          payload == null ? retry.reply : Displaced.recover(retry.request, retry.reply, payload));
+    }
+    threads.core(
+        () -> {
+          isReading = false;
+          readNext();
+        });
   }
 
   private void read(long index, Consumer<List<Entry>> done) {

@@ -114,12 +114,28 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     log.cold = true;
     var retries = Stream.generate(() -> send(put(1, "first"))).limit(100).toList();
 
-    assertThat(log.fetches).hasSize(64);
+    assertThat(retries).filteredOn(reply -> !reply.isDone()).hasSize(64);
     assertThat(retries.getLast().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-    log.fetches.forEach(Runnable::run);
+    log.fetches.removeFirst().run();
     run();
+    assertThat(retries.subList(0, 64)).allMatch(reply -> reply.isDone() && reply.join().getError() == ErrorCode.OK);
     log.cold = false;
     assertThat(send(put(1, "first")).join().getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void retriesHoldOneEntryInMemoryAtATime() {
+    List<Request> writes = List.of(put(2, "second"), put(3, "third"), put(4, "fourth"));
+    List<Reply> answers = writes.stream().map(write -> send(write).join()).toList();
+    log.cold = true;
+    var retries = writes.stream().map(this::send).toList();
+
+    for (int i = 0; i < writes.size(); i++) {
+      assertThat(log.fetches).hasSize(1);
+      log.fetches.removeFirst().run();
+      run();
+      assertThat(retries.get(i)).isCompletedWithValue(answers.get(i));
+    }
   }
 
   @Test

@@ -34,8 +34,7 @@ public final class Displaced {
   }
 
   /** Completes the reply to a retry from the payload at the reply's index. Any thread. */
-  public static Reply recover(Request request, Reply reply, ByteString logged) {
-    Payload payload = Payload.decode(logged);
+  public static Reply recover(Request request, Reply reply, Payload payload) {
     WriteId id = request.getWriteId();
     for (Annex.Span span : payload.annex().spans()) {
       if (span.session() == id.getSession() && span.sequence() == id.getSequence()) {
