@@ -86,6 +86,26 @@ class StorageClassesTest {
     assertThat(node.scans).isEmpty();
   }
 
+  @Test
+  void theSurveyWaitsForAPutThatWasDecidedJustBeforeTheRaiseWasApplied() {
+    node.formatLevel = FormatLevel.FIRST;
+    node.write(Requests.createBucket());
+    put("a", "");
+    node.submit(Requests.request(write().setPut(of("b", "LATE"))));
+    node.finishReads();
+
+    node.formatLevel = FormatLevel.SECOND;
+    do {
+      node.finishReads();
+    } while (node.commitOne());
+    node.scans.removeFirst().run();
+    node.settle();
+    finishSurvey();
+
+    assertThat(known()).containsExactly("LATE");
+    assertThat(put("c", "GLACEIR")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
   private void finishSurvey() {
     while (!node.scans.isEmpty()) {
       node.scans.removeFirst().run();

@@ -17,7 +17,9 @@ import quarry.meta.protocol.wire.ErrorCode;
  * the leader. It logs its progress, so that the next leader goes on from there.
  *
  * <p>It needs no snapshot. Until it ends, the {@link Decider} makes the class of every record that
- * it writes known, so an object that moves behind the survey is not missed.
+ * it writes known, so an object that moves behind the survey is not missed. It did not do so for
+ * the last writes of level 1, which can follow the raise in the log. So the survey begins with an
+ * entry of its own, and reads nothing until that has been applied.
  */
 final class ClassSurvey {
   /** Some milliseconds of work, so that no view is held for long. */
@@ -35,6 +37,9 @@ final class ClassSurvey {
   private ByteString next;
   private int unloggedSteps;
 
+  /** Of this survey's last entry; 0 before its first. */
+  private long loggedIndex;
+
   private boolean busy;
 
   ClassSurvey(AppliedState state, Settings settings, PipelineHost host, Consumer<Attempt> submit) {
@@ -50,7 +55,7 @@ final class ClassSurvey {
       return;
     }
     busy = true;
-    if (next.isEmpty() || unloggedSteps >= STEPS_PER_ENTRY) {
+    if (loggedIndex == 0 || next.isEmpty() || unloggedSteps >= STEPS_PER_ENTRY) {
       log(next);
     } else {
       host.runScan(
@@ -67,7 +72,8 @@ final class ClassSurvey {
             settings -> KnownClasses.withSurveyAt(KnownClasses.with(settings, found), position),
             reply -> {
               if (reply.getError() == ErrorCode.OK) {
-                found.clear();
+                loggedIndex = reply.getIndex();
+found.clear();
                 unloggedSteps = 0;
               }
               busy = false;
@@ -76,7 +82,7 @@ final class ClassSurvey {
 
   private void step() {
     try (View view = state.views().acquire()) {
-      if (view != null) {
+      if (view != null && view.index() >= loggedIndex) {
         next = scan(view, next);
         unloggedSteps++;
       }
