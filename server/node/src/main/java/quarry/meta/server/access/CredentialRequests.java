@@ -121,7 +121,8 @@ final class CredentialRequests implements RequestHandler {
       String present = security.accessKeys().fingerprints().getFirst();
       log = new LoggedCredentials(log.makeCurrent(present, LoggedCredentials.RETIRED));
     }
-    return log.makeCurrent(next, overlapEnd);
+    // The repeat of an interrupted rotation may ask for less than its first run logged.
+    return new LoggedCredentials(log.makeCurrent(next, overlapEnd)).endOverlapBy(overlapEnd);
   }
 
   private void log(SettingsEdit edit, Consumer<Reply> done) {

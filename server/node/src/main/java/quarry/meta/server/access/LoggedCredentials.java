@@ -59,6 +59,12 @@ record LoggedCredentials(Settings settings) {
     return with(ends);
   }
 
+  Settings endOverlapBy(long latestEnd) {
+    Map<String, Long> ends = secretEnds();
+    ends.replaceAll((name, end) -> end == NEVER ? end : Math.min(end, latestEnd));
+    return with(ends);
+  }
+
   Settings retireEnded(long nowMs) {
     Map<String, Long> ends = secretEnds();
     ends.replaceAll((name, end) -> end <= nowMs ? RETIRED : end);

@@ -219,6 +219,19 @@ class TlsAccessTest {
   }
 
   @Test
+  void aRotationThatIsRepeatedCanShortenItsOverlapButNotLengthenIt() throws IOException {
+    cluster.leading = true;
+    String oldToken = token("writer");
+    assertThat(rotate("00000000000000AA", 60_000)).isEqualTo(ErrorCode.OK);
+    assertThat(rotate("00000000000000AA", 120_000)).isEqualTo(ErrorCode.OK);
+    assertThat(logged().secretEnds()).containsEntry(held(), now.toEpochMilli() + 60_000);
+
+    assertThat(rotate("00000000000000AA", 0)).isEqualTo(ErrorCode.OK);
+
+    assertThat(status(oldToken, WRITE)).isEqualTo(401);
+  }
+
+  @Test
   void aNodeWithAReplacedSecretRefusesItsKeysAndIsNotReady() throws IOException {
     cluster.settings = logged().makeCurrent(held(), 0);
     cluster.settings = logged().makeCurrent("00000000000000AA", 0);
