@@ -1,5 +1,7 @@
 package quarry.meta.cli;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.io.IOException;
 import java.util.List;
 import quarry.meta.client.QuarryClient;
@@ -14,8 +16,9 @@ import quarry.meta.security.Holder;
 record Revoker(Authority authority, QuarryClient client) {
   /** Returns whether the revocation is in the log, as it is from format level 2. */
   boolean revoke(String name) throws IOException {
-    if (Holder.isVoterId(name)) {
-      requireQuorumWithout(name, leaderStatus().getVotersList());
+    Set<String> voters = revokedVoters(name);
+    if (!voters.isEmpty()) {
+      requireQuorumWithout(name, voters, leaderStatus().getVotersList());
     }
     String list = authority.revoke(name).text();
     NodeStatus leader = leaderStatus();
@@ -27,19 +30,35 @@ record Revoker(Authority authority, QuarryClient client) {
     return logged;
   }
 
+  /** The list is sent whole, so it also brings any earlier revocation that never arrived. */
+  private Set<String> revokedVoters(String name) throws IOException {
+    List<Authority.Issued> issued = authority.issued();
+    Set<String> names = new TreeSet<>();
+    issued.forEach(credential -> names.add(credential.holder().name()));
+    issued.stream()
+        .filter(credential -> !credential.revoked() && !credential.holder().name().equals(name))
+        .forEach(valid -> names.remove(valid.holder().name()));
+    names.removeIf(each -> !Holder.isVoterId(each));
+    return names;
+  }
+
   /** It is judged here, and not by the leader, so that it holds under a leader of any release. */
-  private void requireQuorumWithout(String name, List<VoterStatus> members) {
+  private void requireQuorumWithout(String name, Set<String> revoked, List<VoterStatus> members) {
     List<VoterStatus> voters = members.stream().filter(voter -> !voter.getJoining()).toList();
+    List<String> lost = voters.stream().filter(voter -> voter.getReachable() || voter.getId().equals(name)).map(VoterStatus::getId).filter(revoked::contains).sorted().toList();
+    if (lost.isEmpty()) {
+      return;
+    }
     long left =
         voters.stream()
             .filter(voter -> voter.getReachable() && voter.getVerified())
-            .filter(voter -> !voter.getId().equals(name) && answers(voter))
+            .filter(voter -> !revoked.contains(voter.getId()) && answers(voter))
             .count();
-    if (voters.stream().anyMatch(v -> v.getId().equals(name)) && 2 * left <= voters.size()) {
+    if (2 * left <= voters.size()) {
       throw new IllegalArgumentException(
           ("without %s, only %d of the %d voters would count, and the cluster would stop. Nothing"
                   + " was revoked. First bring the others back, or remove or replace this voter")
-              .formatted(name, left, voters.size()));
+              .formatted(String.join(" and ", lost), left, voters.size()));
     }
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.security.Authority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -61,6 +62,20 @@ class RevocationTest {
     assertThat(cluster.credentials("list")).containsPattern("voter-2 +voter +expires");
     admin("credentials", "revoke", cluster.folder(""), "voter-3");
     assertThat(put("listener", cluster.token("admin"))).isEqualTo(200);
+  }
+
+  @Test
+  void aVotersRevocationThatNeverArrivedCannotCostTheQuorumLater() throws Exception {
+    start(Build.NEW);
+    admin("voter", "lead", "voter-1");
+    new Authority(cluster.folder("")).revoke("voter-2");
+
+    assertThat(cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-3").err())
+        .contains("without voter-2 and voter-3", "Nothing was revoked");
+    cluster.kill("voter-3");
+    assertThat(cluster.as("admin", "credentials", "revoke", cluster.folder(""), "writer").err())
+        .contains("without voter-2", "Nothing was revoked");
+    assertThat(put("listener", cluster.token("writer"))).isEqualTo(200);
   }
 
   @Test
