@@ -31,10 +31,13 @@ sealed interface Verdict {
       if (!row.dated() || !other.dated()) {
         return UNKNOWN;
       }
-      long earliestMs = row.record().getModifiedMs();
-      long latestMs = earliestMs % 1000 == 0 ? earliestMs + 999 : earliestMs;
+      long rowMs = row.record().getModifiedMs();
       long otherMs = other.record().getModifiedMs();
-      return earliestMs > otherMs ? NEWER : latestMs < otherMs ? OLDER : SAME;
+      return rowMs > latest(otherMs) ? NEWER : latest(rowMs) < otherMs ? OLDER : SAME;
+    }
+
+    private static long latest(long millis) {
+      return millis % 1000 == 0 ? millis + 999 : millis;
     }
   }
 

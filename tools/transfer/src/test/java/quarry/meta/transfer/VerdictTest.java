@@ -60,6 +60,16 @@ class VerdictTest {
         .isEqualTo(new Verdict.Store(state(result.replace("KEPT", KEPT))));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5500, Unsettled", "5999, Unsettled", "6000, Store", "4999, Superseded"})
+  void aStoredTimeThatAnInventoryCutToItsSecondMayBeLaterThanTheRows(long rowMs, String verdict)
+      throws IOException {
+    KeyState row = state("size:5 etag:'x' modified_ms:" + rowMs);
+
+    assertThat(Verdict.of(row, state(KEPT + "modified_ms:5000")).getClass().getSimpleName())
+        .isEqualTo(verdict);
+  }
+
   private static KeyState state(String text) throws IOException {
     ObjectRecord record = TextFormat.parse(text.replace("deleted", ""), ObjectRecord.class);
     return new KeyState(record, text.contains("modified_ms"), text.startsWith("deleted"));
