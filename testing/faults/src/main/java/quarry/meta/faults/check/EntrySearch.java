@@ -22,7 +22,7 @@ import quarry.meta.protocol.wire.ErrorCode;
  */
 final class EntrySearch {
   /** Writes that agree in this can take each other's place. */
-  private record Likeness(List<Step> steps, @Nullable List<Item> displaced) {}
+  private record Likeness(List<Step> steps, @Nullable List<Item> displaced, @Nullable String by) {}
 
   private final List<Change> changes;
   private final List<Event.Write> answered;
@@ -93,7 +93,7 @@ final class EntrySearch {
       Map<String, Optional<Item>> effects = matchingEffects(write, state, position);
       if (effects.isEmpty()
           || chosen.contains(write)
-          || !tried.add(new Likeness(write.steps(), write.displaced()))) {
+          || !tried.add(new Likeness(write.steps(), write.displaced(), write.by()))) {
         continue;
       }
       chosen.add(write);
@@ -116,7 +116,11 @@ final class EntrySearch {
     int count = Rules.effects(write, state, 0).size();
     long version = write.version();
     Map<String, Optional<Item>> next = new HashMap<>();
-    for (Change change : changes.subList(position, Math.min(position + count, changes.size()))) {
+    List<Change> own = changes.subList(position, Math.min(position + count, changes.size()));
+    if (!Rules.areMarkedFor(write, own)) {
+      return Map.of();
+    }
+    for (Change change : own) {
       next.put(change.key(), Optional.ofNullable(change.after()));
       if (change.after() != null && !write.call().answered()) {
         version = change.after().version();

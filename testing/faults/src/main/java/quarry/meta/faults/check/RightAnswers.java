@@ -81,7 +81,7 @@ final class RightAnswers extends Checker {
       }
       last = name;
       if (cut < 0) {
-        items.add(item.asListed());
+        items.add(query.fullRecords() ? item : item.asListed());
       } else {
         prefixes.add(name);
       }

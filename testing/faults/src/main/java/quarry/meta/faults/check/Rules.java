@@ -1,5 +1,8 @@
 package quarry.meta.faults.check;
 
+import quarry.meta.faults.history.Change;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +69,28 @@ final class Rules {
             write.steps().stream()
                 .flatMap(step -> objects.apply(step.to() == null ? step.key() : step.to()).stream())
                 .toList());
+  }
+
+  /** Whether its changes name its author, and each rename's delete the key that is written next. */
+  static boolean areMarkedFor(Event.Write write, List<Change> changes) {
+    String by = write.by();
+    if (by == null) {
+      return true;
+    }
+    Map<String, @Nullable String> targets = new HashMap<>();
+    write.steps().forEach(step -> targets.put(step.key(), step.to()));
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      String to = targets.get(change.key());
+      boolean isMarked =
+          to == null
+              ? change.movedTo() == null
+              : to.equals(change.movedTo()) && i + 1 < changes.size() && to.equals(changes.get(i + 1).key());
+      if (!isMarked || !by.equals(requireNonNullElse(change.by(), ""))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether the write, decided against these objects, gives its outcome and changes nothing. */

@@ -3,7 +3,7 @@ package quarry.meta.faults.history;
 /**
  * An object's record. No two puts of a run have the same etag.
  *
- * @param location in Base64; empty in a listing
+ * @param location in Base64; empty in a listing without full records
  */
 public record Item(
     String key, String etag, long size, String storageClass, String location, long version) {

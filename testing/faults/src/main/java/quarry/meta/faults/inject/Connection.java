@@ -72,10 +72,14 @@ final class Connection {
       for (int count = 0; count >= 0; ) {
         count = read(source, chunk, 0);
         // Even the end of a connection is news that a cut holds back.
-        network.pass(from, to, this);
+        boolean wasHeld = network.pass(from, to, this);
         // All that was held arrives together, before a reply can reset a connection that has ended.
-        int more =
-            count > 0 && source.getInputStream().available() > 0 ? read(source, chunk, count) : 0;
+        int more = 0;
+        if (wasHeld && count > 0 && source.getInputStream().available() > 0) {
+          more = read(source, chunk, count);
+          // Some of it may have been sent under a cut or a delay that came meanwhile.
+          network.pass(from, to, this);
+        }
         sink.getOutputStream().write(chunk, 0, Math.max(count, 0) + Math.max(more, 0));
       }
       close();

@@ -87,17 +87,19 @@ public final class Network implements AutoCloseable {
     delays.remove(rule);
   }
 
-  /** Blocks until a chunk may go on its way. */
-  void pass(String from, String to, Connection connection) throws InterruptedException {
+  /** Blocks until a chunk may go on its way, and returns whether a cut held it. */
+  boolean pass(String from, String to, Connection connection) throws InterruptedException {
     for (Rule rule : delays) {
       if (rule.covers.test(from, to)) {
         Thread.sleep(rule.delay);
       }
     }
-    while (connection.isOpen()
-        && (connection.held || cuts.stream().anyMatch(rule -> rule.covers.test(from, to)))) {
+    boolean wasHeld = false;
+    while (connection.isOpen() && (connection.held || cuts.stream().anyMatch(rule -> rule.covers.test(from, to)))) {
+      wasHeld = true;
       Thread.sleep(POLL);
     }
+    return wasHeld;
   }
 
   @Override

@@ -30,9 +30,14 @@ final class Caller {
   private final String name;
   private final Api api;
   private final Recorder recorder;
+  private final @Nullable String by;
   private String nodeId = "";
 
-  Caller(String name, Api api, Recorder recorder) {
+  /**
+   * @param by as in {@link Event.Write}
+   */
+  Caller(String name, @Nullable String by, Api api, Recorder recorder) {
+    this.by = by;
     this.name = name;
     this.api = api;
     this.recorder = recorder;
@@ -58,7 +63,7 @@ final class Caller {
         new Api.Written(0, null),
         (call, written) ->
             new Event.Write(
-                call, bucket, steps, written.version(), written.displaced(), got504.get()));
+                call, bucket, steps, written.version(), written.displaced(), got504.get(), by));
   }
 
   Result<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {

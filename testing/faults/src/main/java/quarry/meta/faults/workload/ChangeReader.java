@@ -38,12 +38,16 @@ record ChangeReader(String clusterId, List<String> buckets) {
           String key = change.getKey().toStringUtf8();
           Item before = item(key, change.hasBefore(), change.getBefore());
           Item now = item(key, change.hasAfter(), change.getAfter());
-          changes.add(new Change(entry.getIndex(), change.getBucket(), key, before, now));
+          changes.add(new Change(entry.getIndex(), change.getBucket(), key, before, now, nullIfEmpty(change.getBy()), nullIfEmpty(change.getMovedTo().toStringUtf8())));
         }
       }
     }
     long last = stream.cursor().index();
     return new Indexed<>(last + stream.lag(), new Page(last, changes));
+  }
+
+  private static @Nullable String nullIfEmpty(String text) {
+    return text.isEmpty() ? null : text;
   }
 
   private static @Nullable Item item(String key, boolean present, ObjectRecord record) {

@@ -74,6 +74,9 @@ final class JsonApi implements Api {
     fields.put("prefix", query.prefix());
     fields.put("delimiter", query.delimiter());
     fields.put("maxKeys", query.maxKeys());
+    if (query.fullRecords()) {
+      fields.put("fullRecords", true);
+    }
     if (token.isEmpty()) {
       fields.put("startAfter", query.after());
     } else {

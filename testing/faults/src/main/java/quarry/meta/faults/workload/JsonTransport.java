@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import quarry.meta.security.AccessKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringReader;
@@ -46,6 +47,12 @@ final class JsonTransport implements AutoCloseable {
     }
     token = secrets.getProperty("QUARRY_META_TOKEN");
     http = builder.build();
+  }
+
+  /** Whom the cluster takes for the author of its writes. A short key carries no name. */
+  String author(String credential) {
+    String accessKey = token == null ? "" : AccessKeys.accessKeyIn(token);
+    return AccessKeys.fingerprintIn(accessKey).isEmpty() ? accessKey : credential;
   }
 
   /** Throws a {@link QuarryException} for an error, and for silence. */

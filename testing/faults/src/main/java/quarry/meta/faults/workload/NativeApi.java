@@ -28,7 +28,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /** The Java client, which keeps the session's index and retries by itself. */
-final class NativeApi implements Api {
+sealed class NativeApi implements Api permits NamedWriter {
   /**
    * Objects of this class get metadata that the history leaves out. It compresses well, so it fills
    * write buffers but not the log.
@@ -112,6 +112,7 @@ final class NativeApi implements Api {
             .prefix(query.prefix())
             .delimiter(query.delimiter())
             .maxKeys(query.maxKeys());
+    list = query.fullRecords() ? list.fullRecords() : list;
     return token.isEmpty() ? list.startAfter(query.after()) : list.continuationToken(token);
   }
 

@@ -73,10 +73,10 @@ final class Prober implements Actor {
         caller.stat(folder.bucket(), keyspace.keys(folder, 1, random), Freshness.DEFAULT);
         changes.read(caller, api.reads(Freshness.DEFAULT), after);
       }
-      case 1 -> caller.walk(all(folder), pinned, 1, (_, _) -> scan(snapshot, folder));
+      case 1 -> caller.walk(all(folder, random.nextBoolean()), pinned, 1, (query, _) -> scan(snapshot, folder, query.fullRecords()));
       case 2 -> {
         Freshness freshness = Worker.anyFreshness(random);
-        caller.walk(all(folder), freshness, 1, (_, _) -> scanWithoutPin(folder, freshness));
+        caller.walk(all(folder, false), freshness, 1, (_, _) -> scanWithoutPin(folder, freshness));
       }
       default ->
           caller.walk(
@@ -105,10 +105,10 @@ final class Prober implements Actor {
     }
   }
 
-  private static Indexed<Api.Page> scan(Snapshot snapshot, Keyspace.Folder folder) {
+  private static Indexed<Api.Page> scan(Snapshot snapshot, Keyspace.Folder folder, boolean fullRecords) {
     Snapshot.Range range = new Snapshot.Range(position(folder, ""), position(folder, "~"));
     try {
-      return page(snapshot.index(), snapshot.scanPage(range, false).join());
+      return page(snapshot.index(), snapshot.scanPage(range, fullRecords).join());
     } catch (CompletionException e) {
       throw e.getCause() instanceof QuarryException failure ? failure : e;
     }
@@ -135,8 +135,8 @@ final class Prober implements Actor {
     return new Indexed<>(index, new Api.Page(listed, ""));
   }
 
-  private static Query all(Keyspace.Folder folder) {
-    return new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE);
+  private static Query all(Keyspace.Folder folder, boolean fullRecords) {
+    return new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE, fullRecords);
   }
 
   private static ByteString position(Keyspace.Folder folder, String name) {

@@ -1,5 +1,7 @@
 package quarry.meta.faults.workload;
 
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.security.Holder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +27,11 @@ public record Target(
 
   /** A node, and its native address. */
   public record Node(String id, String address) {}
+
+  /** Empty without credentials. */
+  String credentialName() throws IOException {
+    return credentials == null ? "" : Holder.of(new CredentialFolder(credentials).certificate()).name();
+  }
 
   QuarryClient connect() throws IOException {
     QuarryClient.Builder builder = QuarryClient.builder(seeds);

@@ -60,6 +60,7 @@ public final class Workload implements AutoCloseable {
   /** Has connections of its own, so that what befalls the other's does not hold it up. */
   private final QuarryClient direct;
 
+  private final String credential;
   private final JsonTransport json;
   private final ChangeReader changes;
   private final Witness witness;
@@ -79,6 +80,7 @@ public final class Workload implements AutoCloseable {
     buckets = keyspaces.stream().flatMap(each -> each.buckets.stream()).toList();
     client = target.connect();
     direct = target.connect();
+    credential = target.credentialName();
     json = new JsonTransport(target.credentials());
     changes = new ChangeReader(client.clusterId(), buckets);
     witness = new Witness(changes, client.readIndex());
@@ -112,6 +114,10 @@ public final class Workload implements AutoCloseable {
         traffic.start(worker(session(client, timeout), 0, List.of()), period);
         traffic.start(worker(session(client, timeout), 0, target.nodes()), period);
         traffic.start(worker(new JsonApi(json, timeout), 40, target.nodes()), period);
+      }
+      if (keyspace.isSecondLevel()) {
+        Api named = new NamedWriter(client.newSession().withTimeout(timeout), "writer-" + callers);
+        traffic.start(worker(named, 100, List.of()), period);
       }
     }
     target.nodes().forEach(this::startProbers);
@@ -172,7 +178,7 @@ public final class Workload implements AutoCloseable {
     Caller caller = caller(session(direct, TIMEOUTS.getLast()));
     caller.readFrom(node);
     return buckets.stream()
-        .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE))
+        .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE, keyspace.isSecondLevel()))
         .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
   }
 
@@ -271,7 +277,15 @@ public final class Workload implements AutoCloseable {
   }
 
   private Caller caller(Api api) {
-    return new Caller((api instanceof JsonApi ? "json-" : "java-") + ++callers, api, recorder);
+    String name = (api instanceof JsonApi ? "json-" : "java-") + ++callers;
+    return new Caller(name, keyspace.isSecondLevel() ? author(api) : null, api, recorder);
+  }
+
+  private String author(Api api) {
+    if (api instanceof NamedWriter writer && credential.isEmpty()) {
+      return writer.name;
+    }
+    return api instanceof JsonApi ? json.author(credential) : credential;
   }
 
   private static NativeApi session(QuarryClient on, Duration timeout) {

@@ -1,5 +1,6 @@
 package quarry.meta.faults.check;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.faults.check.Story.BUCKET;
 import static quarry.meta.faults.check.Story.NODE;
@@ -42,6 +43,17 @@ class ReadCheckersTest {
     story.put(2, NEW);
     story.put(3, DEEP);
     story.client = "java-2";
+  }
+
+  @Test
+  void aListingOfFullRecordsCannotLeaveOutALocation() throws IOException {
+    Item placed = new Item("g/a", "placed", 10, "STANDARD", "ZGlzaw==", 4);
+    story.put(4, placed);
+    Query query = new Query(BUCKET, "g/", "", "", 10, true);
+    Consumer<Item> list = item -> story.add(new Event.Page(story.call(OK, 4), DEFAULT, query, new Listed(List.of(item), List.of(), false)));
+
+    list.accept(placed);
+    thenBreaks("P6", () -> list.accept(placed.asListed()));
   }
 
   @Test
@@ -107,7 +119,7 @@ class ReadCheckersTest {
 
   @Test
   void changesCarryTheOldRecord() throws IOException {
-    thenBreaks("P4", () -> story.log.set(1, new Change(2, BUCKET, "f/a", null, NEW)));
+    thenBreaks("P4", () -> story.log.set(1, new Change(2, BUCKET, "f/a", null, NEW, null, null)));
   }
 
   @Test
@@ -228,7 +240,7 @@ class ReadCheckersTest {
   }
 
   private void list(String after, Listed listed) {
-    Query query = new Query(BUCKET, "f/", "/", after, 10);
+    Query query = new Query(BUCKET, "f/", "/", after, 10, false);
     story.add(new Event.Page(story.call(OK, 3), DEFAULT, query, listed));
   }
 

@@ -26,6 +26,7 @@ final class Story {
   long nowUs = 1;
   String client = "java-1";
   boolean concurrent;
+  @Nullable String by;
   private final List<Event> events = new ArrayList<>();
   private final Map<String, Item> objects = new HashMap<>();
 
@@ -50,23 +51,27 @@ final class Story {
   }
 
   void write(ErrorCode outcome, long index, long version, Step... steps) {
-    add(new Event.Write(call(outcome, index), BUCKET, List.of(steps), version, null, false));
+    add(new Event.Write(call(outcome, index), BUCKET, List.of(steps), version, null, false, by));
   }
 
   /** A write that succeeded, and was told what it displaced. */
   void displacing(long index, long version, Step step, Item... displaced) {
     add(
         new Event.Write(
-            call(OK, index), BUCKET, List.of(step), version, List.of(displaced), false));
+            call(OK, index), BUCKET, List.of(step), version, List.of(displaced), false, by));
   }
 
   void got504(Step step) {
-    add(new Event.Write(call(ErrorCode.OUTCOME_UNKNOWN, 0), BUCKET, List.of(step), 0, null, true));
+    add(new Event.Write(call(ErrorCode.OUTCOME_UNKNOWN, 0), BUCKET, List.of(step), 0, null, true, by));
   }
 
   void logged(long index, String key, @Nullable Item after) {
+    logged(index, key, after, by, null);
+  }
+
+  void logged(long index, String key, @Nullable Item after, @Nullable String author, @Nullable String movedTo) {
     Item before = after == null ? objects.remove(key) : objects.put(key, after);
-    log.add(new Change(index, BUCKET, key, before, after));
+    log.add(new Change(index, BUCKET, key, before, after, author, movedTo));
   }
 
   void stat(Freshness freshness, long index, String key, Item... found) {

@@ -1,5 +1,8 @@
 package quarry.meta.faults.check;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.faults.check.Story.item;
 import static quarry.meta.protocol.wire.ErrorCode.INTERNAL;
@@ -87,6 +90,26 @@ class WriteCheckersTest {
     story.put(1, FIRST);
     story.write(OK, 2, 2, Step.rename("f/a", "f/b"));
     story.logged(2, "f/b", FIRST.at("f/b", 2));
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ann, f/b, , true", "bob, f/b, , false", ", f/b, , false", "ann, , , false", "ann, f/c, , false", "ann, f/b, f/a, false"})
+  void aRenameNamesItsAuthorAndOnItsDeleteItsTarget(String author, String onDelete, String onPut, boolean isRight) throws IOException {
+    story.by = "ann";
+    story.put(1, FIRST);
+    story.write(OK, 2, 2, Step.rename("f/a", "f/b"));
+    story.logged(2, "f/a", null, author, onDelete);
+    story.logged(2, "f/b", FIRST.at("f/b", 2), author, onPut);
+    assertThat(story.broken()).isEqualTo(isRight ? List.of() : List.of("P7"));
+  }
+
+  @Test
+  void aPlainDeleteCannotPassForAMove() throws IOException {
+    story.by = "ann";
+    story.put(1, FIRST);
+    story.write(OK, 2, 2, Step.delete("f/a"));
+    story.logged(2, "f/a", null, "ann", "f/b");
     assertThat(story.broken()).containsExactly("P7");
   }
 
