@@ -1,9 +1,9 @@
 package quarry.meta.cli;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.FormatLevel;
@@ -45,7 +45,13 @@ record Revoker(Authority authority, QuarryClient client) {
   /** It is judged here, and not by the leader, so that it holds under a leader of any release. */
   private void requireQuorumWithout(String name, Set<String> revoked, List<VoterStatus> members) {
     List<VoterStatus> voters = members.stream().filter(voter -> !voter.getJoining()).toList();
-    List<String> lost = voters.stream().filter(voter -> voter.getReachable() || voter.getId().equals(name)).map(VoterStatus::getId).filter(revoked::contains).sorted().toList();
+    List<String> lost =
+        voters.stream()
+            .filter(voter -> voter.getReachable() || voter.getId().equals(name))
+            .map(VoterStatus::getId)
+            .filter(revoked::contains)
+            .sorted()
+            .toList();
     if (lost.isEmpty()) {
       return;
     }

@@ -34,9 +34,15 @@ class AuditTest extends OnEachEngine {
     assertThat(Set.copyOf(rig.step().values())).hasSize(3);
 
     Path out = folder.resolve("cut");
-    Export.Manifest manifest = export(ExportFormat.JSON, out);
+    long index = cluster.head();
+    cluster.writeRandom(10);
+    Export.Manifest manifest;
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
+      Cut cut = new Cut(snapshot, Rig.VIEWS, new SourceReader(cluster), index);
+      manifest = Export.write(cut, Rig.VIEWS, ExportFormat.JSON, out);
+    }
 
-    assertThat(manifest.index()).isEqualTo(cluster.head());
+    assertThat(manifest.index()).isEqualTo(index);
     assertThat(manifest.views()).hasSize(Rig.VIEWS.size());
     for (Export.ViewFile view : manifest.views()) {
       List<String> rows = new ArrayList<>();

@@ -122,6 +122,18 @@ class DefinitionTest extends OnEachEngine {
     assertThat(rig.status("bucket_usage").problem()).isNull();
   }
 
+  @Test
+  void aViewThatFailsInItsBuildPublishesNothingAndHoldsNoOtherBack() throws Exception {
+    cluster.write(put("a", 1), put("bad", 1));
+    Table table = new UsageByExtension().table();
+    MirrorProcess failing = rig.start(List.of(new Faulty(table, rows -> rows.emit("logs"))));
+    MirrorProcess healthy = rig.start();
+    rig.traffic(20, failing, healthy);
+
+    assertThat(rig.step()).hasSize(Rig.VIEWS.size()).doesNotContainKey(table.name());
+    assertThat(failing.failures.getFirst()).hasMessageContaining("emitted 1 columns, not 3");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, -1})
   void aMirrorsWrongClockDoesNotShowInItsStatus(int hours) throws Exception {

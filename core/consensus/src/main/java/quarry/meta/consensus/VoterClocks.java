@@ -44,7 +44,10 @@ public final class VoterClocks {
   private final Map<String, Reading> readings = new TreeMap<>();
   private Set<String> others = Set.of();
 
-  /** The last time that was agreed or won a dispute as the later, carried forward on the monotonic clock. */
+  /**
+   * The last time that was agreed or won a dispute as the later, carried forward on the monotonic
+   * clock.
+   */
   private long expectedMillis;
 
   private long expectedAt;
@@ -114,9 +117,10 @@ public final class VoterClocks {
   }
 
   /**
-   * Takes the later of two clocks only if the earlier one is shown to have stepped back. Clocks that
-   * drift apart cannot be told from each other: the expected time runs on the leader's oscillator,
-   * as its wall clock does. It then stays a whole tolerance behind the later one, which so loses.
+   * Takes the later of two clocks only if the earlier one is shown to have stepped back. Clocks
+   * that drift apart cannot be told from each other: the expected time runs on the leader's
+   * oscillator, as its wall clock does. It then stays a whole tolerance behind the later one, which
+   * so loses.
    */
   private long settleDispute(long earlier, long later, long lastMillis) {
     boolean isExpected = Math.abs(later - expectedMillis) <= TOLERANCE_MILLIS / 2;

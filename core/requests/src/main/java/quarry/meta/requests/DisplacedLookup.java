@@ -1,14 +1,14 @@
 package quarry.meta.requests;
 
-import quarry.meta.namespace.codec.Payload;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.Displaced;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -17,8 +17,8 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Finds in the log what a write displaced, so that its retry gets the first attempt's answer. A
- * short retry can name an entry of many megabytes, which no budget has paid for. So one entry is read
- * at a time, for all the retries that wait for it.
+ * short retry can name an entry of many megabytes, which no budget has paid for. So one entry is
+ * read at a time, for all the retries that wait for it.
  */
 final class DisplacedLookup {
   private static final int MAX_LOOKUPS = 64;
@@ -52,7 +52,9 @@ final class DisplacedLookup {
     } else {
       threads.core(
           () -> {
-            waiting.computeIfAbsent(reply.getIndex(), _ -> new ArrayList<>()).add(new Retry(request, reply, done));
+            waiting
+                .computeIfAbsent(reply.getIndex(), _ -> new ArrayList<>())
+                .add(new Retry(request, reply, done));
             readNext();
           });
     }

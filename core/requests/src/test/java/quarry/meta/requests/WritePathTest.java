@@ -118,7 +118,8 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     assertThat(retries.getLast().join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     log.fetches.removeFirst().run();
     run();
-    assertThat(retries.subList(0, 64)).allMatch(reply -> reply.isDone() && reply.join().getError() == ErrorCode.OK);
+    assertThat(retries.subList(0, 64))
+        .allMatch(reply -> reply.isDone() && reply.join().getError() == ErrorCode.OK);
     log.cold = false;
     assertThat(send(put(1, "first")).join().getError()).isEqualTo(ErrorCode.OK);
   }

@@ -1,6 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.security.Authority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.security.Authority;
 
 /** Revoked credentials and replaced secrets stay so, whatever the nodes' folders say. */
 @Tag("slow")

@@ -73,7 +73,7 @@ final class ClassSurvey {
             reply -> {
               if (reply.getError() == ErrorCode.OK) {
                 loggedIndex = reply.getIndex();
-found.clear();
+                found.clear();
                 unloggedSteps = 0;
               }
               busy = false;

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.List;

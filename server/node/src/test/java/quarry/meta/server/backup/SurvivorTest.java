@@ -126,7 +126,7 @@ class SurvivorTest {
     try (Survivor survivor = new Survivor(data(), temp)) {
       assertThat(survivor.index()).isEqualTo(29);
       assertThat(survivor.reach().problems())
-          .contains("the log goes on to index 40, but not from index 29");
+          .containsExactly("the log goes on to index 40, but not from index 29");
       assertBackedUp(survivor, 29);
     }
   }

@@ -1,8 +1,7 @@
 package quarry.meta.faults.check;
 
-import quarry.meta.faults.history.Change;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Step;
@@ -85,7 +86,9 @@ final class Rules {
       boolean isMarked =
           to == null
               ? change.movedTo() == null
-              : to.equals(change.movedTo()) && i + 1 < changes.size() && to.equals(changes.get(i + 1).key());
+              : to.equals(change.movedTo())
+                  && i + 1 < changes.size()
+                  && to.equals(changes.get(i + 1).key());
       if (!isMarked || !by.equals(requireNonNullElse(change.by(), ""))) {
         return false;
       }

@@ -9,4 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param movedTo on the first half of a rename, the new key
  */
 public record Change(
-    long index, String bucket, String key, @Nullable Item before, @Nullable Item after, @Nullable String by, @Nullable String movedTo) {}
+    long index,
+    String bucket,
+    String key,
+    @Nullable Item before,
+    @Nullable Item after,
+    @Nullable String by,
+    @Nullable String movedTo) {}

@@ -45,7 +45,8 @@ public sealed interface Event {
    *
    * @param displaced the records that it replaced or deleted, in order, if the caller was told
    * @param got504 whether the outcome is unknown because a node said so over HTTP
-   * @param by the author that its changes must name, or empty for none; null at format level 1, which logs neither authors nor moves
+   * @param by the author that its changes must name, or empty for none; null at format level 1,
+   *     which logs neither authors nor moves
    */
   record Write(
       Call call,
@@ -53,7 +54,8 @@ public sealed interface Event {
       List<Step> steps,
       long version,
       @Nullable List<Item> displaced,
-      boolean got504, @Nullable String by)
+      boolean got504,
+      @Nullable String by)
       implements Operation {}
 
   /** A stat of one or many keys. With none it is a read that gives only an index. */

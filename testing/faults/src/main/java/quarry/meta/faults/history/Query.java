@@ -5,7 +5,13 @@ package quarry.meta.faults.history;
  *
  * @param after {@code startAfter} or, with a continuation token, the last name already listed
  */
-public record Query(String bucket, String prefix, String delimiter, String after, int maxKeys, boolean fullRecords) {
+public record Query(
+    String bucket,
+    String prefix,
+    String delimiter,
+    String after,
+    int maxKeys,
+    boolean fullRecords) {
   public Query after(String name) {
     return new Query(bucket, prefix, delimiter, name, maxKeys, fullRecords);
   }

@@ -95,7 +95,8 @@ public final class Network implements AutoCloseable {
       }
     }
     boolean wasHeld = false;
-    while (connection.isOpen() && (connection.held || cuts.stream().anyMatch(rule -> rule.covers.test(from, to)))) {
+    while (connection.isOpen()
+        && (connection.held || cuts.stream().anyMatch(rule -> rule.covers.test(from, to)))) {
       wasHeld = true;
       Thread.sleep(POLL);
     }

@@ -38,7 +38,15 @@ record ChangeReader(String clusterId, List<String> buckets) {
           String key = change.getKey().toStringUtf8();
           Item before = item(key, change.hasBefore(), change.getBefore());
           Item now = item(key, change.hasAfter(), change.getAfter());
-          changes.add(new Change(entry.getIndex(), change.getBucket(), key, before, now, nullIfEmpty(change.getBy()), nullIfEmpty(change.getMovedTo().toStringUtf8())));
+          changes.add(
+              new Change(
+                  entry.getIndex(),
+                  change.getBucket(),
+                  key,
+                  before,
+                  now,
+                  nullIfEmpty(change.getBy()),
+                  nullIfEmpty(change.getMovedTo().toStringUtf8())));
         }
       }
     }

@@ -1,6 +1,5 @@
 package quarry.meta.faults.workload;
 
-import quarry.meta.security.AccessKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringReader;
@@ -27,6 +26,7 @@ import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.security.AccessKeys;
 import quarry.meta.security.Authority;
 
 /** Posts to the JSON API once, as any HTTP caller would. Thread-safe. */

@@ -101,7 +101,13 @@ sealed class Keyspace permits WideKeyspace {
     String prefix = random.nextInt(8) == 0 ? "" : folder.name;
     String after = random.nextInt(3) == 0 ? keys(folder, 1, random).getFirst() : "";
     int maxKeys = random.nextInt(3) == 0 ? random.nextInt(1, 5) : names.size() + 1;
-    return new Query(folder.bucket, prefix, random.nextBoolean() ? "/" : "", after, maxKeys, secondLevel && random.nextBoolean());
+    return new Query(
+        folder.bucket,
+        prefix,
+        random.nextBoolean() ? "/" : "",
+        after,
+        maxKeys,
+        secondLevel && random.nextBoolean());
   }
 
   void saw(Item item) {

@@ -73,7 +73,12 @@ final class Prober implements Actor {
         caller.stat(folder.bucket(), keyspace.keys(folder, 1, random), Freshness.DEFAULT);
         changes.read(caller, api.reads(Freshness.DEFAULT), after);
       }
-      case 1 -> caller.walk(all(folder, random.nextBoolean()), pinned, 1, (query, _) -> scan(snapshot, folder, query.fullRecords()));
+      case 1 ->
+          caller.walk(
+              all(folder, random.nextBoolean()),
+              pinned,
+              1,
+              (query, _) -> scan(snapshot, folder, query.fullRecords()));
       case 2 -> {
         Freshness freshness = Worker.anyFreshness(random);
         caller.walk(all(folder, false), freshness, 1, (_, _) -> scanWithoutPin(folder, freshness));
@@ -105,7 +110,8 @@ final class Prober implements Actor {
     }
   }
 
-  private static Indexed<Api.Page> scan(Snapshot snapshot, Keyspace.Folder folder, boolean fullRecords) {
+  private static Indexed<Api.Page> scan(
+      Snapshot snapshot, Keyspace.Folder folder, boolean fullRecords) {
     Snapshot.Range range = new Snapshot.Range(position(folder, ""), position(folder, "~"));
     try {
       return page(snapshot.index(), snapshot.scanPage(range, fullRecords).join());

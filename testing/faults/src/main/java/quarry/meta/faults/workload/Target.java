@@ -1,12 +1,12 @@
 package quarry.meta.faults.workload;
 
-import quarry.meta.client.CredentialFolder;
-import quarry.meta.security.Holder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.security.Holder;
 
 /**
  * The cluster under test.
@@ -30,7 +30,9 @@ public record Target(
 
   /** Empty without credentials. */
   String credentialName() throws IOException {
-    return credentials == null ? "" : Holder.of(new CredentialFolder(credentials).certificate()).name();
+    return credentials == null
+        ? ""
+        : Holder.of(new CredentialFolder(credentials).certificate()).name();
   }
 
   QuarryClient connect() throws IOException {

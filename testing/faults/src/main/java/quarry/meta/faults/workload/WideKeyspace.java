@@ -90,6 +90,7 @@ final class WideKeyspace extends Keyspace {
         acrossFolders ? "" : folder.name(),
         grouped ? "/" : "",
         acrossFolders || random.nextBoolean() ? keys(folder, 1, random).getFirst() : "",
-        isLong ? LONG_PAGE : random.nextInt(1, SHORT_PAGE), isSecondLevel() && random.nextInt(4) == 0);
+        isLong ? LONG_PAGE : random.nextInt(1, SHORT_PAGE),
+        isSecondLevel() && random.nextInt(4) == 0);
   }
 }

@@ -1,6 +1,5 @@
 package quarry.meta.faults.check;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.faults.check.Story.BUCKET;
 import static quarry.meta.faults.check.Story.NODE;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.faults.history.Change;
@@ -50,7 +50,14 @@ class ReadCheckersTest {
     Item placed = new Item("g/a", "placed", 10, "STANDARD", "ZGlzaw==", 4);
     story.put(4, placed);
     Query query = new Query(BUCKET, "g/", "", "", 10, true);
-    Consumer<Item> list = item -> story.add(new Event.Page(story.call(OK, 4), DEFAULT, query, new Listed(List.of(item), List.of(), false)));
+    Consumer<Item> list =
+        item ->
+            story.add(
+                new Event.Page(
+                    story.call(OK, 4),
+                    DEFAULT,
+                    query,
+                    new Listed(List.of(item), List.of(), false)));
 
     list.accept(placed);
     thenBreaks("P6", () -> list.accept(placed.asListed()));

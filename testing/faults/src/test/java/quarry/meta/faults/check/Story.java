@@ -62,14 +62,21 @@ final class Story {
   }
 
   void got504(Step step) {
-    add(new Event.Write(call(ErrorCode.OUTCOME_UNKNOWN, 0), BUCKET, List.of(step), 0, null, true, by));
+    add(
+        new Event.Write(
+            call(ErrorCode.OUTCOME_UNKNOWN, 0), BUCKET, List.of(step), 0, null, true, by));
   }
 
   void logged(long index, String key, @Nullable Item after) {
     logged(index, key, after, by, null);
   }
 
-  void logged(long index, String key, @Nullable Item after, @Nullable String author, @Nullable String movedTo) {
+  void logged(
+      long index,
+      String key,
+      @Nullable Item after,
+      @Nullable String author,
+      @Nullable String movedTo) {
     Item before = after == null ? objects.remove(key) : objects.put(key, after);
     log.add(new Change(index, BUCKET, key, before, after, author, movedTo));
   }

@@ -1,8 +1,5 @@
 package quarry.meta.faults.check;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.faults.check.Story.item;
 import static quarry.meta.protocol.wire.ErrorCode.INTERNAL;
@@ -13,7 +10,10 @@ import static quarry.meta.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Step;
 
@@ -94,8 +94,16 @@ class WriteCheckersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ann, f/b, , true", "bob, f/b, , false", ", f/b, , false", "ann, , , false", "ann, f/c, , false", "ann, f/b, f/a, false"})
-  void aRenameNamesItsAuthorAndOnItsDeleteItsTarget(String author, String onDelete, String onPut, boolean isRight) throws IOException {
+  @CsvSource({
+    "ann, f/b, , true",
+    "bob, f/b, , false",
+    ", f/b, , false",
+    "ann, , , false",
+    "ann, f/c, , false",
+    "ann, f/b, f/a, false"
+  })
+  void aRenameNamesItsAuthorAndOnItsDeleteItsTarget(
+      String author, String onDelete, String onPut, boolean isRight) throws IOException {
     story.by = "ann";
     story.put(1, FIRST);
     story.write(OK, 2, 2, Step.rename("f/a", "f/b"));
