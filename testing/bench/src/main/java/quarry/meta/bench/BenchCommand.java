@@ -71,6 +71,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--load-only", description = "Load the keys and stop.")
   boolean loadOnly;
 
+  @Option(names = "--shuffled", description = "Load the keys in no order.")
+  boolean shuffled;
+
   @Option(
       names = "--search",
       description = "Find the highest read rate that keeps every p99 limit, starting at --reads.")
@@ -119,7 +122,8 @@ public final class BenchCommand implements Callable<Integer> {
     try (LedgerviewTables ledgerview = loadOnly ? null : target.openLedgerview();
         Clients clients = new Clients(target.builder(), connections, maxListeners, ioThreads())) {
       Sessions sessions = clients.sessions();
-      Totals loaded = new Loader(plan.dataset(), sessions, err::println).loadOrAwait(plan.shard());
+      Loader loader = new Loader(plan.dataset(), shuffled, sessions, err::println);
+      Totals loaded = loader.loadOrAwait(plan.shard());
       if (loadOnly) {
         return 0;
       }

@@ -1,5 +1,6 @@
 package quarry.meta.bench.load;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,16 +21,28 @@ public final class Loader {
   /** Loading two billion keys takes about an hour. */
   private static final Duration LONGEST_LOAD = Duration.ofHours(4);
 
+  /** A prime above any key count, so multiplying by it permutes a bucket's keys. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  /** Up to a batch of a bucket's keys, starting from a position among them. */
+  private record Part(int firstKey, int bucketKeys, int from) {}
+
   private final Dataset dataset;
+  private final boolean shuffled;
   private final Marks marks;
   private final BulkWriter writer;
   private final Consumer<String> progress;
   private final Totals totals = new Totals();
   private final long startNanos = System.nanoTime();
+  private int keysSoFar;
   private long nextProgressNanos = startNanos + PROGRESS_NANOS;
 
-  public Loader(Dataset dataset, Sessions sessions, Consumer<String> progress) {
+  /**
+   * @param shuffled whether batches come in no order, each with keys from all over its bucket
+   */
+  public Loader(Dataset dataset, boolean shuffled, Sessions sessions, Consumer<String> progress) {
     this.dataset = dataset;
+    this.shuffled = shuffled;
     this.progress = progress;
     marks = new Marks(sessions);
     writer = new BulkWriter(sessions);
@@ -55,10 +68,8 @@ public final class Loader {
       writer.send(Requests.createBucket(bucket));
     }
     writer.finish();
-    for (int key = 0; key < dataset.keys(); ) {
-      Directory first = dataset.directoryOf(key);
-      loadBucket(first);
-      key += first.keysFromHere();
+    for (Part part : parts()) {
+      load(part);
     }
     writer.finish();
     marks.set(mark());
@@ -67,26 +78,35 @@ public final class Loader {
     return totals;
   }
 
-  private void loadBucket(Directory first) throws IOException, InterruptedException {
-    List<ObjectRecord> batch = new ArrayList<>();
-    for (Directory at = first; at != null; at = at.next()) {
-      for (int key = at.firstKey(); key < at.firstKey() + at.files(); key++) {
-        batch.add(Records.create(at.fileKey(key), key, Records.LOADED));
-        if (batch.size() == Limits.BATCH_KEYS) {
-          flush(first.bucket(), batch, key);
-        }
+  private List<Part> parts() {
+    List<Part> parts = new ArrayList<>();
+    for (int key = 0; key < dataset.keys(); ) {
+      int bucketKeys = dataset.directoryOf(key).keysFromHere();
+      for (int from = 0; from < bucketKeys; from += Limits.BATCH_KEYS) {
+        parts.add(new Part(key, bucketKeys, from));
       }
+      key += bucketKeys;
     }
-    if (!batch.isEmpty()) {
-      flush(first.bucket(), batch, first.firstKey() + first.keysFromHere());
+    if (shuffled) {
+      Collections.shuffle(parts);
     }
+    return parts;
   }
 
-  private void flush(String bucket, List<ObjectRecord> batch, int keysSoFar)
-      throws IOException, InterruptedException {
-    writer.send(Requests.putAll(bucket, batch));
-    batch.forEach(record -> totals.add(bucket, record.getStorageClass(), 1, record.getSize()));
-    batch.clear();
+  private void load(Part part) throws IOException, InterruptedException {
+    List<ObjectRecord> batch = new ArrayList<>();
+    Directory at = dataset.directoryOf(part.firstKey);
+    for (int i = part.from; i < part.bucketKeys && batch.size() < Limits.BATCH_KEYS; i++) {
+      int key = part.firstKey + (shuffled ? (int) (i * SCATTER % part.bucketKeys) : i);
+      if (key < at.firstKey() || key >= at.firstKey() + at.files()) {
+        at = dataset.directoryOf(key);
+      }
+      ObjectRecord record = Records.create(at.fileKey(key), key, Records.LOADED);
+      totals.add(at.bucket(), record.getStorageClass(), 1, record.getSize());
+      batch.add(record);
+    }
+    writer.send(Requests.putAll(at.bucket(), batch));
+    keysSoFar += batch.size();
     if (System.nanoTime() - nextProgressNanos >= 0) {
       nextProgressNanos = System.nanoTime() + PROGRESS_NANOS;
       progress.accept("  %,d keys (%d%%)".formatted(keysSoFar, 100L * keysSoFar / dataset.keys()));

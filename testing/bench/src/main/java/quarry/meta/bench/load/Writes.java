@@ -16,6 +16,7 @@ import quarry.meta.protocol.wire.Request;
  * Sends the mix's writes from one thread: 50% new keys, 10% overwrites of which half are
  * conditional, 30% deletes and 10% renames. New keys are task files, scattered evenly over the
  * directories. Plain overwrites go to popular loaded keys, and the rest to this run's task files.
+ * Cold writes are all plain overwrites.
  */
 final class Writes {
   private final Traffic traffic;
@@ -29,7 +30,7 @@ final class Writes {
 
   void send(long due) {
     int percentile = picker.random.nextInt(100);
-    if (percentile < 5) {
+    if (percentile < 5 || traffic.plan.workload() == Workload.COLD_WRITES) {
       put(due, freeLoadedKey());
     } else if (percentile < 55 || idle.isEmpty()) {
       put(due, newTask());

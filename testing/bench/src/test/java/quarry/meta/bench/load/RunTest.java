@@ -1,5 +1,7 @@
 package quarry.meta.bench.load;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,7 +35,7 @@ class RunTest {
   private Dataset dataset = new Dataset(Workload.MIX.layout(), 8000);
 
   @ParameterizedTest
-  @EnumSource(names = {"MIX", "FLAT", "HOT_KEY", "HERD", "LONG_KEYS", "WIDE_DIRECTORY"})
+  @EnumSource(names = {"MIX", "COLD_WRITES", "FLAT", "HOT_KEY", "HERD", "LONG_KEYS", "WIDE_DIRECTORY"})
   void anHonestServicePassesAndEndsWithTheExpectedTotals(Workload workload) throws Exception {
     dataset = new Dataset(workload.layout(), 8000);
     Totals loaded = load();
@@ -44,10 +46,42 @@ class RunTest {
   }
 
   @Test
+  void aShuffledLoadPutsTheSameKeysOnceEachInAnotherOrder() throws Exception {
+    List<String> ordered = keysLoaded(false);
+
+    List<String> shuffled = keysLoaded(true);
+
+    assertThat(ordered).hasSize(8000).isSorted();
+    assertThat(shuffled.stream().sorted().toList()).isEqualTo(ordered);
+    long rises =
+        IntStream.range(1, 8000)
+            .filter(i -> shuffled.get(i - 1).compareTo(shuffled.get(i)) < 0)
+            .count();
+    assertThat(rises).isLessThan(7000);
+  }
+
+  private List<String> keysLoaded(boolean shuffled) throws Exception {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    ModelService empty = new ModelService();
+    Sessions sessions =
+        sessions(
+            request -> {
+              String bucket = request.getWrite().getBucket();
+              keys.addAll(
+                  request.getWrite().getBatch().getOpsList().stream()
+                      .map(op -> bucket + "/" + op.getPut().getRecord().getKey().toStringUtf8())
+                      .toList());
+              return empty.answer(request);
+            });
+    new Loader(dataset, shuffled, sessions, _ -> {}).loadOrAwait(Plan.Shard.ONLY);
+    return keys;
+  }
+
+  @Test
   void aRerunLoadsNothingAndAcceptsWhatTheFirstRunLeft() throws Exception {
     load();
     run(model::answer);
-    assertThat(new Loader(dataset, sessions(model::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY))
+    assertThat(new Loader(dataset, false, sessions(model::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY))
         .isNull();
     assertThat(run(model::answer).examples()).isEmpty();
   }
@@ -129,7 +163,7 @@ class RunTest {
 
   private Totals load() throws Exception {
     Totals loaded =
-        new Loader(dataset, sessions(model::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY);
+        new Loader(dataset, false, sessions(model::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY);
     assertThat(loaded).isNotNull().extracting(Totals::rows).isEqualTo(totals().rows());
     return totals();
   }
