@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures one voter whose memory, page cache included, is capped at CAP_MIB (default 700). Makes and
-# loads it if FOLDER is new, and restarts it cold for each step. Every step runs 20,000 writes/s:
+# loads it if FOLDER is new, and restarts it cold for each step. Every step runs WRITES (20,000) a second:
 #
 #   mix      the mix's writes
 #   cold     overwrites of loaded keys, chosen uniformly
@@ -23,12 +23,12 @@ shift 2
 here=$(dirname "$0")
 : "${BENCH:=$here/../../quarry-meta}" "${QUARRY:=$BENCH}"
 : "${CAP_MIB:=700}" "${VOTER_CORES:=0-3}" "${BENCH_CORES:=4-7}" "${PORT:=7100}"
-: "${RUN_SECONDS:=30}" "${LOAD_KEYS:=$((keys / 2))}"
+: "${WRITES:=20000}" "${RUN_SECONDS:=30}" "${LOAD_KEYS:=$((keys / 2))}"
 : "${PARENT_GROUP:=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)}"
 group=$PARENT_GROUP/quarry-meta-$$
 voter=$dir/voter-1
 seeds=(--seeds "127.0.0.1:$PORT")
-readonly STALL_ETAG=Zq7-stalls-Xw9
+readonly STALL_ETAG=Zq7Xw9Kj4Vy2Pf
 
 metric() {
   curl -sf "127.0.0.1:$((PORT + 1))/metrics" | awk -v name="quarry_meta_$1" '$1 == name { printf "%d", $2 }'
@@ -37,7 +37,7 @@ metric() {
 bench() { taskset -c "$BENCH_CORES" "$BENCH" bench "${seeds[@]}" "$@"; }
 
 write() {
-  bench --keys "$keys" --ledgerview none --reads "${reads:-0}" --writes 20000 --warm-up 15 --seconds "$RUN_SECONDS" "$@" 2>&1 |
+  bench --keys "$keys" --ledgerview none --reads "${reads:-0}" --writes "$WRITES" --warm-up 15 --seconds "$RUN_SECONDS" "$@" 2>&1 |
     grep -v '^  *[0-9]* s: '
 }
 
@@ -50,12 +50,25 @@ create() {
     sleep 0.2
   done
   kill "$(jq .ledgerview.pid "$dir/cluster.json")"
-  # Before the load, so that the record lies among old ones, which no run soon reads.
-  "$BENCH" mb "${seeds[@]}" bench-stall
-  "$BENCH" put "${seeds[@]}" bench-stall/key --size 1 --etag $STALL_ETAG
   bench --keys "$keys" --load-only
   kill $up
   wait $up || true
+}
+
+# Puts the record whose read stalls, between two that keep every other out of its block.
+plant() {
+  start $NEVER
+  head -c 4096 /dev/urandom >"$dir/padding"
+  "$BENCH" mb "${seeds[@]}" bench-stall || true
+  "$BENCH" put "${seeds[@]}" bench-stall/a --body "$dir/padding"
+  "$BENCH" put "${seeds[@]}" bench-stall/key --size 1 --etag $STALL_ETAG
+  "$BENCH" put "${seeds[@]}" bench-stall/z --body "$dir/padding"
+  stop
+}
+
+stop() {
+  kill "$pid"
+  wait "$pid" || true
 }
 
 # start AUDIT_INTERVAL_MS [NAME=VALUE]...
@@ -67,7 +80,7 @@ start() {
   (
     echo $BASHPID >"$group/cgroup.procs"
     exec env "$@" taskset -c "$VOTER_CORES" "$QUARRY" node --config "$voter/capped.json"
-  ) >>"$voter/output.log" 2>&1 &
+  ) >"$voter/output.log" 2>&1 &
   pid=$!
   until [[ $(metric ready) == 1 ]]; do
     kill -0 $pid 2>/dev/null || { tail "$voter/output.log"; exit 1; }
@@ -82,6 +95,14 @@ usage() {
     /^RssAnon/ { printf ", resident %d MiB\n", $2 / 1024 }' "/proc/$pid/"{stat,io,status}
 }
 
+# Also says what the voter has used by the end of the warm-up.
+alone() {
+  write "$@" &
+  sleep 17
+  usage
+  wait $!
+}
+
 # Runs a command once the writes have warmed up, and times it.
 beside() {
   local writer began
@@ -90,7 +111,7 @@ beside() {
   sleep 20
   usage
   began=$EPOCHREALTIME
-  "$@"
+  "$@" || true
   awk "BEGIN { printf \"It took %.1f s\n\", $EPOCHREALTIME - $began }"
   wait $writer
 }
@@ -113,13 +134,14 @@ readonly NEVER=1000000000000 SHIM=LD_PRELOAD=$dir/slow-reads.so
 for step in "$@"; do
   echo "== $step: $(du -sm "$voter/data/state" | cut -f1) MiB of state, $CAP_MIB MiB of memory, load $(cut -d' ' -f1 /proc/loadavg)"
   case $step in
-    mix) start $NEVER && write ;;
-    cold) start $NEVER && write --workload cold-writes ;;
-    slow) start $NEVER "$SHIM" SLOW_READ_MICROS=1000 && write --workload cold-writes ;;
+    mix) start $NEVER && alone ;;
+    cold) start $NEVER && alone --workload cold-writes ;;
+    slow) start $NEVER "$SHIM" SLOW_READ_MICROS=1000 && alone --workload cold-writes ;;
     stall)
+      plant >/dev/null 2>&1
       start $NEVER "$SHIM" STALL_TEXT=$STALL_ETAG
-      # The condition fails, so the record stays where it is for the next run.
-      beside "$BENCH" put "${seeds[@]}" bench-stall/key --size 1 --etag e --if-absent || true
+      beside "$BENCH" put "${seeds[@]}" bench-stall/key --size 1 --etag e
+      echo "Reads stalled: $(grep -c '^A read stalls' "$voter/output.log")"
       ;;
     audit)
       start 1000
@@ -139,6 +161,5 @@ for step in "$@"; do
     *) echo "unknown step $step" >&2 && exit 2 ;;
   esac
   usage
-  kill "$pid"
-  wait "$pid" || true
+  stop
 done
