@@ -77,6 +77,11 @@ public final class Namespace implements AutoCloseable {
     return state.views().position().index();
   }
 
+  /** See {@link OrderedStore#backlog}. */
+  public double storeBacklog() {
+    return state.store().backlog();
+  }
+
   /** Returns what the last {@link #apply} stored; empty if there has been none. */
   public byte[] basis() {
     return state.views().position().basis();

@@ -10,7 +10,8 @@ import quarry.meta.namespace.write.Attempt;
 /**
  * Holds large batches back at the leader, and lets them in at an even pace. Default reads wait
  * until their listener has applied everything, and a listener has less CPU to spare than a voter.
- * The pace does not depend on any listener, so none can hold up writes. Not thread-safe.
+ * The pace does not depend on any listener, so none can hold up writes. It does fall as the leader's
+ * own store gets behind, which keys in no order make it do. Not thread-safe.
  */
 final class BulkPace {
   /**
@@ -27,6 +28,9 @@ final class BulkPace {
   /** Costs a listener about a third of a core. */
   static final Pace SHARED = new Pace(100_000, 4_000);
 
+  /** At a full backlog. Less than ordinary writes bring, and enough that no batch times out. */
+  static final long MIN_KEYS_PER_SECOND = 10_000;
+
   /** This many single writes in a second show that jobs are running. */
   static final int BUSY_WRITES = 100;
 
@@ -41,6 +45,7 @@ final class BulkPace {
   private long sharedUntilNanos;
   private long countedSinceNanos;
   private int counted;
+  private double backlog;
 
   BulkPace(long nowNanos) {
     nextNanos = nowNanos;
@@ -62,6 +67,11 @@ final class BulkPace {
     }
   }
 
+  /** Takes the store's backlog, from 0 to 1. */
+  void onBacklog(double share) {
+    backlog = share;
+  }
+
   /** Returns a batch that may go in now, if there is one. Call {@link #onAnswered} for it later. */
   @Nullable Attempt take(long nowNanos) {
     if (!isWaitingForTime(nowNanos) || nowNanos - nextNanos < 0) {
@@ -70,7 +80,7 @@ final class BulkPace {
     Attempt next = held.remove();
     keysInFlight += next.weight();
     long lateNanos = Math.min(nowNanos - nextNanos, CATCH_UP_NANOS);
-    nextNanos = nowNanos - lateNanos + next.weight() * SECOND_NANOS / pace(nowNanos).keysPerSecond;
+    nextNanos = nowNanos - lateNanos + next.weight() * SECOND_NANOS / keysPerSecond(nowNanos);
     return next;
   }
 
@@ -92,6 +102,10 @@ final class BulkPace {
 
   private boolean isWaitingForTime(long nowNanos) {
     return !held.isEmpty() && keysInFlight < pace(nowNanos).keysInFlight;
+  }
+
+  private long keysPerSecond(long nowNanos) {
+    return Math.max(MIN_KEYS_PER_SECOND, (long) (pace(nowNanos).keysPerSecond * (1 - backlog)));
   }
 
   private Pace pace(long nowNanos) {

@@ -178,6 +178,7 @@ public final class WritePath {
       }
     }
     pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
     for (Attempt batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
       int keys = batch.weight();
       inbox.release(batch);

@@ -37,6 +37,17 @@ class BulkPaceTest {
   }
 
   @Test
+  void batchesSlowDownAsTheStoreFallsBehindButNeverStop() {
+    pace.onBacklog(0.6);
+    assertThat(keysInASecond(0)).isCloseTo(100_000, withinPercentage(2));
+    pace.onBacklog(1);
+    assertThat(keysInASecond(0)).isCloseTo(10_000, withinPercentage(10));
+    pace.onBacklog(0);
+    keysInASecond(0);
+    assertThat(keysInASecond(0)).isCloseTo(250_000, withinPercentage(2));
+  }
+
+  @Test
   void aFullWindowWaitsForAnAnswerAndNotForATimer() {
     for (int keys = 0; keys < BulkPace.ALONE.keysInFlight(); keys += KEYS) {
       pace.add(BATCH);

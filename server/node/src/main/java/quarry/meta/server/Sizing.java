@@ -19,9 +19,6 @@ import quarry.meta.storage.runs.RunOptions;
 
 /** Turns a node's configuration, and the machine that it is on, into each part's settings. */
 final class Sizing {
-  /** Small write buffers make inserts cheaper and seeks dearer, and a voter rarely seeks. */
-  private static final long VOTER_STORE_BYTES = 48 << 20;
-
   /** A node that crashes replays up to twice this much, which takes up to five seconds. */
   private static final long MAX_BATCH_BYTES = 128 << 20;
 
@@ -72,12 +69,9 @@ final class Sizing {
   }
 
   private StoreOptions store() {
-    long buffers =
-        Math.min(tuning.memoryBytes(), isVoter() ? VOTER_STORE_BYTES : RocksStore.MAX_MEMORY_BYTES);
-    long spare = limitBytes - heapBytes - RUNTIME_BYTES - budget().replyBytes() - buffers;
-    // A node too small to spare anything by this sum also runs in less than RUNTIME_BYTES.
-    long indexes = Math.max(spare, limitBytes / 16);
-    return new StoreOptions(buffers, storeBatchBytes(), indexes, !isVoter());
+    long buffers = Math.min(tuning.memoryBytes(), RocksStore.MAX_MEMORY_BYTES);
+    long cache = Math.max(tuning.memoryBytes() - buffers, RocksStore.SMALL_MEMORY_BYTES);
+    return new StoreOptions(buffers, storeBatchBytes(), cache);
   }
 
   /**

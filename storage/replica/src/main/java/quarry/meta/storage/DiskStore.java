@@ -13,7 +13,7 @@ public interface DiskStore extends OrderedStore {
   /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
   void checkpoint(Path newFolder) throws IOException;
 
-  /** Returns the share of their room that indexes and filters take; 0 if that has no limit. */
+  /** Returns the share of RocksDB's cache that indexes and filters need; 0 for another engine. */
   default double indexShare() {
     return 0;
   }

@@ -106,12 +106,6 @@ final class LiveStore implements LiveState, AutoCloseable {
   @Override
   public void switchTo(Path next) throws IOException {
     DiskStore old = store;
-    long nextBytes = ListenerStore.isIn(next) ? 0 : RocksStore.readIndexBytes(next);
-    double nextShare = (double) nextBytes / options.store().indexBytes();
-    if (old.indexShare() + nextShare > 1) {
-      // The pointer already names the new store, so the node opens that one next.
-      throw new IOException("the indexes of two stores do not fit in memory together");
-    }
     store = open(next);
     host.onInstalled().accept(store);
     old.close();

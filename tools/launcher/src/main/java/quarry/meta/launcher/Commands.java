@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Commands {
   private static final String MAIN_CLASS = "quarry.meta.cli.Main";
 
-  /** Gives native memory huge pages, as a JVM flag does the heap. The root script sets it too. */
-  private static final String HUGE_PAGES = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
+  /** Gives native memory huge pages, and few arenas. The root script sets it too, and says why. */
+  private static final String MALLOC_SETTINGS = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=8";
 
   private Commands() {}
 
@@ -39,7 +39,7 @@ public final class Commands {
       command.addAll(List.of("taskset", "-c", cores));
     }
     if (profile.equals("node")) {
-      command.addAll(List.of("env", HUGE_PAGES));
+      command.addAll(List.of("env", MALLOC_SETTINGS));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags("common"));

@@ -29,6 +29,14 @@ public interface OrderedStore extends AutoCloseable {
   /** Starts making everything written so far durable. Any thread. */
   void requestFlush();
 
+  /**
+   * Returns how far its background work is behind: from 0, to 1 when {@link #write} will soon have
+   * to wait. Any thread, at any time; it never waits.
+   */
+  default double backlog() {
+    return 0;
+  }
+
   /** Returns fewer than {@code ranges} ascending keys that cut the rows into similar parts. */
   List<byte[]> splits(int ranges);
 

@@ -48,7 +48,8 @@ final class RocksCursor implements Cursor {
 
   RocksCursor(RocksDB db, CursorPool pool) {
     this.pool = pool;
-    options = new ReadOptions().setIterateUpperBound(bound);
+    // A scan would fill the cache with rows that no write wants.
+    options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
     iterator = db.newIterator(options);
   }
 

@@ -1,5 +1,8 @@
 package quarry.meta.storage.rocks;
 
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Cache;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,16 +21,19 @@ final class RocksSettings {
   /** One fills while one is flushed. The third keeps a burst from stopping for a slow flush. */
   private static final int WRITE_BUFFERS = 3;
 
-  /** Flushed write buffers are merged once there are this many bytes, or files, of them. */
-  private static final long LEVEL_ZERO_BYTES = 128 * MIB;
-
-  private static final int MAX_LEVEL_ZERO_FILES = 8;
-
   /** RocksDB adds a level above the others once the first would be larger than this. */
   private static final long FIRST_LEVEL_BYTES = 256 * MIB;
 
-  /** A cursor reads a block from every level, and filters cannot spare it any. */
-  private static final long FIRST_LEVEL_BYTES_FOR_LISTS = 512 * MIB;
+  /** Rows are evicted before indexes and filters, as long as those take no more than this. */
+  private static final double INDEX_SHARE_OF_CACHE = 0.95;
+
+  /** Each shard of the cache has a lock of its own, and up to 144 threads read at once. */
+  private static final int MAX_SHARDS = 64;
+
+  private static final long MIN_SHARD_BYTES = MIB;
+
+  /** Unpartitioned indexes take megabytes each, and a shard must hold many. */
+  private static final long MIN_SHARD_BYTES_FOR_WHOLE_INDEXES = 32 * MIB;
 
   /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
   private static final int FEW_OPEN_FILES = 20;
@@ -40,19 +46,33 @@ final class RocksSettings {
 
   private RocksSettings() {}
 
-  static Options options(StoreOptions store) {
+  /**
+   * @param wholeIndexBytes see {@link IndexMemory#cacheForWholeIndexes}
+   */
+  static Options options(StoreOptions store, long wholeIndexBytes) {
+    long cacheBytes = Math.max(store.cacheBytes(), wholeIndexBytes);
+    long shardBytes = wholeIndexBytes > 0 ? MIN_SHARD_BYTES_FOR_WHOLE_INDEXES : MIN_SHARD_BYTES;
+    long shards = Math.clamp(cacheBytes / shardBytes, 1, MAX_SHARDS);
+    int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(shards));
+    // The options keep the cache alive.
+    try (Cache cache = new LRUCache(cacheBytes, shardBits, false, INDEX_SHARE_OF_CACHE)) {
+      return options(store, tables().setBlockCache(cache).setCacheIndexAndFilterBlocks(true));
+    }
+  }
+
+  private static Options options(StoreOptions store, BlockBasedTableConfig tables) {
     long bufferBytes =
         Math.clamp(store.bufferBytes(), 4 * MIB, RocksStore.MAX_MEMORY_BYTES) / WRITE_BUFFERS;
     return withoutSetters()
-        .setTableFormatConfig(tables())
+        .setTableFormatConfig(tables)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Replicas see the same writes. With equal buffers they would all compact at one moment.
         .setWriteBufferSize(bufferBytes - ThreadLocalRandom.current().nextLong(bufferBytes / 4))
         .setMaxWriteBufferNumber(WRITE_BUFFERS)
-        .setLevel0FileNumCompactionTrigger(
-            (int) Math.min(LEVEL_ZERO_BYTES / bufferBytes, MAX_LEVEL_ZERO_FILES))
-        .setMaxBytesForLevelBase(
-            store.servesLists() ? FIRST_LEVEL_BYTES_FOR_LISTS : FIRST_LEVEL_BYTES)
+        .setLevel0FileNumCompactionTrigger(CompactionPace.COMPACT_AT_FILES)
+        .setLevel0SlowdownWritesTrigger(CompactionPace.STALL_AT_FILES)
+        .setLevel0StopWritesTrigger(CompactionPace.STALL_AT_FILES + CompactionPace.COMPACT_AT_FILES)
+        .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setAllowConcurrentMemtableWrite(false)
@@ -66,16 +86,18 @@ final class RocksSettings {
         .setKeepLogFileNum(2);
   }
 
-  /** Keeps few tables open, since their indexes would otherwise be in memory a second time. */
+  /** Has no cache and keeps few tables open, so that it can run beside the live store. */
   static Options forInspection() {
-    return options(StoreOptions.SMALL).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
+    return options(StoreOptions.SMALL, tables().setNoBlockCache(true)).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
   }
 
   private static BlockBasedTableConfig tables() {
     return new BlockBasedTableConfig()
-        // The namespace caches rows and pages itself, so this would see only reads that rarely
-        // repeat.
-        .setNoBlockCache(true)
+        // In parts of 4 KiB, none pinned, so that the cache bounds them whatever the keys are.
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(false)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
         .setIndexBlockRestartInterval(16)
         .setFilterPolicy(FILTER);

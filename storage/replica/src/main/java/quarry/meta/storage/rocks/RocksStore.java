@@ -36,10 +36,10 @@ public final class RocksStore implements DiskStore {
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
   /**
-   * It makes no use of a larger budget: inserts into bigger write buffers miss the processor's
+   * The most that it uses for write buffers: inserts into bigger ones miss the processor's
    * cache.
    */
-  public static final long MAX_MEMORY_BYTES = 96 << 20;
+  public static final long MAX_MEMORY_BYTES = 48 << 20;
 
   /** Idle cursors hold on to old files, so they are dropped every few seconds under load. */
   private static final int BYTES_PER_CURSOR_SWEEP = 16 << 20;
@@ -47,7 +47,8 @@ public final class RocksStore implements DiskStore {
   private final StoreFolder.Opened opened;
   private final RocksDB db;
   private final CursorPool cursors;
-  private final IndexMemory indexes;
+  private final CompactionPace compaction;
+  private final Object measuring = new Object();
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
@@ -59,7 +60,7 @@ public final class RocksStore implements DiskStore {
   private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
 
   /**
-   * Set under this, which keeps a close from overlapping a checkpoint, and under {@link #indexes},
+   * Set under this, which keeps a close from overlapping a checkpoint, and under {@link #measuring},
    * which does the same for a caller that must not wait for a checkpoint.
    */
   private boolean closed;
@@ -68,7 +69,7 @@ public final class RocksStore implements DiskStore {
     this.opened = opened;
     this.db = opened.db();
     this.cursors = new CursorPool(db, opened.readOnly());
-    this.indexes = new IndexMemory(db, store.indexBytes());
+    this.compaction = new CompactionPace(db, opened.limiter());
     this.writer = new BatchWriter(db, opened.options());
     this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
   }
@@ -82,22 +83,14 @@ public final class RocksStore implements DiskStore {
    * Opens a store or a checkpoint. Never creates one.
    *
    * @throws DamagedDataException if its files are missing or corrupt
-   * @throws UnusableFolderException if its indexes and filters do not fit
    */
   public static RocksStore open(Path folder, StoreOptions store) throws IOException {
-    RocksStore opened = new RocksStore(StoreFolder.open(folder, store), store);
-    opened.indexes.warnIfNearlyFull();
-    return opened;
+    return new RocksStore(StoreFolder.open(folder, store), store);
   }
 
   /** Opens a checkpoint or a closed store for reading only, and changes no file. */
   public static RocksStore inspect(Path folder) throws IOException {
     return new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL);
-  }
-
-  /** Returns the memory that a closed store's indexes and filters will take once it is open. */
-  public static long readIndexBytes(Path folder) throws IOException {
-    return StoreFolder.indexBytes(folder);
   }
 
   /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
@@ -109,12 +102,21 @@ public final class RocksStore implements DiskStore {
     }
   }
 
-  /** Returns the share of their room that indexes and filters take; 0 once closed. Any thread. */
+  /** Returns the share of the cache that indexes and filters need; 0 once closed. Any thread. */
   @Override
   public double indexShare() {
-    synchronized (indexes) {
-      return closed ? 0 : indexes.usedShare();
+    synchronized (measuring) {
+      try {
+        return closed ? 0 : IndexMemory.shareOfCache(db);
+      } catch (RocksDBException e) {
+        throw failure("measure its indexes", e);
+      }
     }
+  }
+
+  @Override
+  public double backlog() {
+    return Math.max(compaction.backlog(), recent.backlog());
   }
 
   @Override
@@ -194,9 +196,10 @@ public final class RocksStore implements DiskStore {
   @Override
   public synchronized void close() {
     if (!closed) {
-      synchronized (indexes) {
+      synchronized (measuring) {
         closed = true;
       }
+      compaction.close();
       recent.close();
       cursors.clear();
       writer.close();
@@ -212,7 +215,6 @@ public final class RocksStore implements DiskStore {
     if (bytesSinceSweep >= BYTES_PER_CURSOR_SWEEP) {
       bytesSinceSweep = 0;
       cursors.clear();
-      indexes.warnIfNearlyFull();
     }
     return new RocksView(db, cursors);
   }

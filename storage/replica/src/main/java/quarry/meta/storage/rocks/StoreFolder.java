@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import org.rocksdb.RateLimiter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,11 +19,12 @@ final class StoreFolder {
   }
 
   /** An open database, and the options that must outlive it. */
-  record Opened(RocksDB db, Options options, boolean readOnly) implements AutoCloseable {
+  record Opened(RocksDB db, Options options, RateLimiter limiter, boolean readOnly) implements AutoCloseable {
     @Override
     public void close() {
       db.close();
       options.close();
+      limiter.close();
     }
   }
 
@@ -30,13 +32,12 @@ final class StoreFolder {
 
   static Opened create(Path folder, StoreOptions store) throws IOException {
     Files.createDirectories(folder);
-    Options options = RocksSettings.options(store).setCreateIfMissing(true).setErrorIfExists(true);
+    Options options = RocksSettings.options(store, 0).setCreateIfMissing(true).setErrorIfExists(true);
     return start(folder, false, options);
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
-    IndexMemory.requireRoom(folder, indexBytes(folder), store.indexBytes());
-    return start(folder, false, RocksSettings.options(store));
+    return start(folder, false, RocksSettings.options(store, cacheForWholeIndexes(folder)));
   }
 
   /** Changes no file, and takes little memory. */
@@ -52,21 +53,24 @@ final class StoreFolder {
     return start(folder, false, RocksSettings.forInspection().setDisableAutoCompactions(true));
   }
 
-  static long indexBytes(Path folder) throws IOException {
+  private static long cacheForWholeIndexes(Path folder) throws IOException {
     try (Opened store = inspect(folder)) {
-      return IndexMemory.neededBytes(store.db);
+      return IndexMemory.cacheForWholeIndexes(store.db);
     } catch (RocksDBException e) {
       throw unreadable("measure", folder, e);
     }
   }
 
   private static Opened start(Path folder, boolean readOnly, Options options) throws IOException {
+    RateLimiter limiter = CompactionPace.newLimiter();
+    options.setRateLimiter(limiter);
     try {
       String path = folder.toString();
       RocksDB db = readOnly ? RocksDB.openReadOnly(options, path) : RocksDB.open(options, path);
-      return new Opened(db, options, readOnly);
+      return new Opened(db, options, limiter, readOnly);
     } catch (RocksDBException e) {
       options.close();
+      limiter.close();
       throw readOnly
           ? unreadable("open", folder, e)
           : DiskStore.asIoException(RocksStore.failure("open " + folder, e));

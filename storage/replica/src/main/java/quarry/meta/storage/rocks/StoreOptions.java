@@ -1,18 +1,16 @@
 package quarry.meta.storage.rocks;
 
 /**
- * How much memory a {@link RocksStore} may use, and what it is mostly used for.
+ * How much memory a {@link RocksStore} may use.
  *
  * @param bufferBytes native memory for write buffers
  * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much may
  *     be in use. More makes writes cheaper, and 0 makes cursors cheapest
- * @param indexBytes native memory that is left for the tables' indexes and filters
- * @param servesLists whether cheaper cursors are worth more compaction
+ * @param cacheBytes native memory for the tables' indexes and filters, and for their rows if any is
+ *     left. With less than those need, a read also fetches parts of them from the disk
  */
-public record StoreOptions(
-    long bufferBytes, long batchBytes, long indexBytes, boolean servesLists) {
-
+public record StoreOptions(long bufferBytes, long batchBytes, long cacheBytes) {
   /** For a store that is only filled or inspected. */
   public static final StoreOptions SMALL =
-      new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, Long.MAX_VALUE, false);
+      new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, RocksStore.SMALL_MEMORY_BYTES);
 }

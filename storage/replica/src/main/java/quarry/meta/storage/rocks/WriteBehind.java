@@ -60,6 +60,9 @@ final class WriteBehind implements AutoCloseable {
   /** An empty buffer with room for as many keys as the last batch had. */
   private final AtomicReference<@Nullable RowBuffer> spare = new AtomicReference<>();
 
+  /** How full the active buffer was at the last write, if a large batch was still queued. */
+  private volatile double backlog;
+
   // Guarded by this. From oldest to newest, rows are in `base`, `queued` and `active`.
   private Base base;
   private final Deque<Batch> queued = new ArrayDeque<>();
@@ -83,6 +86,7 @@ final class WriteBehind implements AutoCloseable {
     retireWritten();
     long before = active.bytes();
     active.add(rows);
+    backlog = queuedBytes > MAX_QUEUED_BYTES ? (double) active.bytes() / batchBytes : 0;
     if (queuedBytes > MAX_QUEUED_BYTES) {
       slowDown(active.bytes() - before);
     }
@@ -93,6 +97,11 @@ final class WriteBehind implements AutoCloseable {
       }
       sendAll();
     }
+  }
+
+  /** From 0 to 1: it rises as the next batch fills from a quarter to three quarters. Any thread. */
+  double backlog() {
+    return Math.clamp(2 * backlog - 0.5, 0, 1);
   }
 
   synchronized StoreView view() {

@@ -100,7 +100,7 @@ class LargeBatchTest {
   }
 
   private static RocksStore open(Path path) throws IOException {
-    return RocksStore.open(path, new StoreOptions(MEMORY, 64 << 20, Long.MAX_VALUE, false));
+    return RocksStore.open(path, new StoreOptions(MEMORY, 64 << 20, MEMORY));
   }
 
   private static void awaitWritten(RocksStore store) {

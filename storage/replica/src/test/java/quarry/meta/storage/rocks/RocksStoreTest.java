@@ -99,32 +99,6 @@ class RocksStoreTest {
   }
 
   @Test
-  void aStoreWhoseIndexesDoNotFitIsRefusedAndLeftAsItWas() throws IOException {
-    writeTables(1);
-    long needed = RocksStore.readIndexBytes(folder);
-    List<Path> files = files(folder);
-
-    assertThatThrownBy(() -> RocksStore.open(folder, withRoomFor(needed - 1)))
-        .isInstanceOf(UnusableFolderException.class)
-        .hasMessageContaining("more memory");
-    assertThat(files(folder)).isEqualTo(files);
-    try (RocksStore store = RocksStore.open(folder, withRoomFor(needed))) {
-      assertThat(store.indexShare()).as("the estimate is what it then takes").isBetween(0.9, 1.2);
-    }
-  }
-
-  @Test
-  void theMeasuredSizesGrowWithTheKeys() throws IOException {
-    RocksStore store = RocksStore.create(folder, withRoomFor(ROWS_PER_TABLE));
-    try (store) {
-      assertThat(store.indexShare()).isZero();
-      writeTable(store, 0);
-      assertThat(store.indexShare()).as("a filter has over a byte a key").isGreaterThan(1);
-    }
-    assertThat(store.indexShare()).isZero();
-  }
-
-  @Test
   void inspectionFindsDamageInATableThatItDoesNotKeepOpen() throws IOException {
     writeTables(30);
     Calls.verifyTables(folder);
@@ -159,10 +133,6 @@ class RocksStoreTest {
             .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.damaged()).isTrue());
       }
     }
-  }
-
-  private static StoreOptions withRoomFor(long indexBytes) {
-    return new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, indexBytes, true);
   }
 
   /** Their keys do not overlap, so compaction only moves them. */

@@ -1,0 +1,74 @@
+package quarry.meta.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import quarry.meta.namespace.store.Row;
+
+/** Long keys that differ at both ends make the largest indexes. */
+class IndexMemoryTest {
+  private static final int ROWS = 20_000;
+  private static final int CACHE_BYTES = 256 << 10;
+  private static final StoreOptions TIGHT =
+      new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, CACHE_BYTES);
+  private static final byte[] VALUE = new byte[1500];
+
+  @TempDir Path folder;
+
+  @Test
+  void indexesLargerThanTheCacheTakeNoMoreMemory() throws IOException, RocksDBException {
+    RocksStore store = RocksStore.create(folder, TIGHT);
+    try (store) {
+      assertThat(store.indexShare()).isZero();
+      store.write(IntStream.range(0, ROWS).mapToObj(row -> new Row(key(row), VALUE)).toList());
+      store.flush();
+      assertThat(store.indexShare()).isGreaterThan(2);
+    }
+    assertThat(store.indexShare()).isZero();
+
+    try (StoreFolder.Opened opened = StoreFolder.open(folder, TIGHT)) {
+      RocksDB db = opened.db();
+      for (int row = 0; row < ROWS; row += 7) {
+        assertThat(db.get(key(row))).isEqualTo(VALUE);
+      }
+      long held =
+          db.getLongProperty("rocksdb.block-cache-usage")
+              + db.getLongProperty("rocksdb.estimate-table-readers-mem");
+      assertThat(held).isLessThan(CACHE_BYTES + (32 << 10));
+    }
+  }
+
+  @Test
+  void theCacheGrowsToHoldTheWholeIndexesOfAnOldRelease() throws IOException, RocksDBException {
+    RocksDB.loadLibrary();
+    try (Options whole =
+            new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(new BlockBasedTableConfig());
+        RocksDB db = RocksDB.open(whole, folder.toString());
+        FlushOptions waiting = new FlushOptions()) {
+      for (int row = 0; row < ROWS; row++) {
+        db.put(key(row), VALUE);
+      }
+      db.flush(waiting);
+    }
+
+    try (RocksStore store = RocksStore.open(folder, TIGHT)) {
+      assertThat(store.indexShare()).isBetween(0.7, 0.9);
+    }
+  }
+
+  private static byte[] key(int row) {
+    return ByteBuffer.allocate(1023).putInt(row / 4).putInt(1019, row).array();
+  }
+}
