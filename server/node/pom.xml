@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-requests</artifactId>
       <version>${project.version}</version>

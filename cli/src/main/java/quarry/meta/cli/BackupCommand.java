@@ -14,10 +14,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.Snapshot;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupSource;
 import quarry.meta.server.backup.BackupWriter;
+import quarry.meta.server.backup.PartialBackup;
 import quarry.meta.server.backup.PinnedSource;
 import quarry.meta.server.backup.Survivor;
 
@@ -29,7 +29,10 @@ import quarry.meta.server.backup.Survivor;
 final class BackupCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  @Parameters(paramLabel = "FILE", arity = "0..1", description = "Must not exist yet.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "Must not exist yet. A backup that was cut short goes on from FILE.partial.")
   private @Nullable Path file;
 
   @Option(
@@ -72,16 +75,34 @@ final class BackupCommand implements Callable<Integer> {
 
   private void fromCluster(Path target) throws IOException {
     try (QuarryClient client = cluster.builder(TIMEOUT).build();
-        Snapshot snapshot = ClientCommand.reached(client).snapshot()) {
-      BackupInfo info = write(new PinnedSource(snapshot), target);
+        PartialBackup partial = new PartialBackup(target)) {
+      PinnedSource source = PinnedSource.open(ClientCommand.reached(client), partial.token());
+      if (partial.token().isPresent()) {
+        output
+            .err()
+            .println(
+                partial.token().equals(source.token())
+                    ? "Going on with the backup at index " + source.index()
+                    : "The unfinished backup's snapshot is gone; starting again");
+      }
+      BackupInfo info;
+      try {
+        info = write(source, partial);
+      } finally {
+        // The next run needs the snapshot for as long as there is something to go on from.
+        if (partial.token().isEmpty()) {
+          source.snapshot().close();
+        }
+      }
       output.print(() -> BackupText.describe("Backed up", info), () -> BackupText.toJson(info));
     }
   }
 
   private void fromFolder(Path folder, Path target) throws IOException {
     Path beside = Objects.requireNonNull(target.toAbsolutePath().getParent());
-    try (Survivor survivor = new Survivor(folder, beside)) {
-      BackupInfo info = write(survivor, target);
+    try (PartialBackup partial = new PartialBackup(target);
+        Survivor survivor = new Survivor(folder, beside)) {
+      BackupInfo info = write(survivor, partial);
       output.print(
           () ->
               BackupText.describe("Backed up", info) + "\n" + BackupText.describe(survivor.reach()),
@@ -89,7 +110,7 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private BackupInfo write(BackupSource source, Path target) throws IOException {
+  private BackupInfo write(BackupSource source, PartialBackup target) throws IOException {
     double total = Math.max(1, source.loggedObjects());
     try (ProgressBar progress = new ProgressBar(output.err())) {
       return BackupWriter.write(source, target, done -> progress.onProgress(done / total, done));

@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.Texts;
 
@@ -36,8 +35,8 @@ final class StorageClassCommand {
     private String name;
 
     @Override
-    String change(ClusterAdmin admin) {
-      admin.addStorageClass(name);
+    String change(QuarryClient client) {
+      client.admin().addStorageClass(name);
       return "Added the storage class " + Texts.quote(name);
     }
   }
@@ -48,11 +47,11 @@ final class StorageClassCommand {
     private String name;
 
     @Override
-    String change(ClusterAdmin admin) {
-      if (!admin.storageClasses().contains(name)) {
+    String change(QuarryClient client) {
+      if (!client.admin().storageClasses().contains(name)) {
         throw new IllegalArgumentException(Texts.quote(name) + " is not a known storage class");
       }
-      admin.removeStorageClass(name);
+      client.admin().removeStorageClass(name);
       return "Removed the storage class " + Texts.quote(name);
     }
   }

@@ -1,13 +1,20 @@
 package quarry.meta.cli;
 
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.Patience;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeStatus;
 
 @Command(
     description = "Add, remove or replace a voter, or move leadership.",
@@ -21,11 +28,11 @@ final class VoterCommand {
   /** A change, which is reported once it has committed. */
   abstract static class Action extends ClientCommand {
     /** Makes the change, and says what was done. */
-    abstract String change(ClusterAdmin admin);
+    abstract String change(QuarryClient client);
 
     @Override
     final int run(QuarryClient client) {
-      String done = change(reached(client).admin());
+      String done = change(reached(client));
       output.print(() -> done, () -> Output.object().put("done", done));
       return ExitCode.OK;
     }
@@ -44,14 +51,53 @@ final class VoterCommand {
 
   /** A change that begins with a new voter copying the whole namespace. */
   abstract static class Growth extends Action {
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(2);
+    private static final long LOOK_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The wait ends when progress does, long before this. */
     @Override
     Duration usualTimeout() {
-      return Duration.ofHours(1);
+      return Duration.ofDays(7);
     }
 
-    final void add(ClusterAdmin admin, String id, String address) {
-      output.err().println("Waiting for " + id + " to catch up; 'status' shows its progress.");
-      admin.addVoter(id, address);
+    final void add(QuarryClient client, String id, String address) {
+      output.err().println("Waiting for " + id + " to catch up.");
+      CompletableFuture<Void> added =
+          CompletableFuture.runAsync(
+              () -> client.admin().addVoter(id, address), Thread::startVirtualThread);
+      Patience patience = new Patience(id, InstantSource.system(), output.err()::println);
+      while (!isDone(added)) {
+        look(client.withTimeout(LOOK_TIMEOUT).admin(), address, patience);
+        if (patience.hasRunOut()) {
+          throw QuarryException.of(
+              Replies.error(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "%s has made no progress for %d minutes, and may still be added; see 'status'"
+                      .formatted(id, Patience.LIMIT.toMinutes())));
+        }
+      }
+    }
+
+    /** Waits a moment for the change, and throws its failure. */
+    private static boolean isDone(CompletableFuture<Void> change) {
+      try {
+        return change
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, LOOK_GAP_NANOS, TimeUnit.NANOSECONDS)
+            .join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException failure ? failure : e;
+      }
+    }
+
+    private static void look(ClusterAdmin admin, String address, Patience patience) {
+      try {
+        NodeStatus status = admin.status(address);
+        String leader = status.getLeader().getAddress();
+        patience.onStatus(status, leader.isEmpty() ? 0 : admin.status(leader).getCommitIndex());
+      } catch (QuarryException silent) {
+        // A node that does not answer shows no progress.
+      }
     }
   }
 
@@ -66,8 +112,8 @@ final class VoterCommand {
     private String address;
 
     @Override
-    String change(ClusterAdmin admin) {
-      add(admin, id, address);
+    String change(QuarryClient client) {
+      add(client, id, address);
       return "Added " + id;
     }
   }
@@ -80,7 +126,8 @@ final class VoterCommand {
     private String id;
 
     @Override
-    String change(ClusterAdmin admin) {
+    String change(QuarryClient client) {
+      ClusterAdmin admin = client.admin();
       requireVoter(admin, id);
       admin.removeVoter(id);
       return "Removed " + id;
@@ -101,15 +148,15 @@ final class VoterCommand {
     private String address;
 
     @Override
-    String change(ClusterAdmin admin) {
+    String change(QuarryClient client) {
       if (oldId.equals(newId)) {
         throw new IllegalArgumentException(
             "The new voter needs an id of its own. For a new disk, just start the voter on it.");
       }
-      requireVoter(admin, oldId);
-      add(admin, newId, address);
+      requireVoter(client.withTimeout(Patience.LIMIT).admin(), oldId);
+      add(client, newId, address);
       output.err().println("Added " + newId + "; now removing " + oldId + ".");
-      admin.removeVoter(oldId);
+      client.withTimeout(Patience.LIMIT).admin().removeVoter(oldId);
       return "Replaced " + oldId + " with " + newId;
     }
   }
@@ -120,8 +167,8 @@ final class VoterCommand {
     private String id = "";
 
     @Override
-    String change(ClusterAdmin admin) {
-      admin.transferLeader(id);
+    String change(QuarryClient client) {
+      client.admin().transferLeader(id);
       return "Handed leadership to " + (id.isEmpty() ? "a follower" : id);
     }
   }

@@ -114,7 +114,17 @@ public sealed class Session permits QuarryClient {
 
   /** As {@link #snapshot()}, divided into at most this many ranges for parallel scans. */
   public Snapshot snapshot(int ranges) {
-    return scope.await(() -> Snapshot.open(scope, ranges));
+    return snapshot(ranges, Duration.ZERO);
+  }
+
+  /** As {@link #snapshot(int)}, kept for this long when unused: up to ten minutes, and not one. */
+  public Snapshot snapshot(int ranges, Duration lease) {
+    return scope.await(() -> Snapshot.open(scope, ranges, lease));
+  }
+
+  /** Takes up a snapshot by its {@link Snapshot#token}. Its calls tell whether it has been lost. */
+  public Snapshot resumeSnapshot(String token) {
+    return Snapshot.parse(scope, token);
   }
 
   /** Follows every change after the cursor. */

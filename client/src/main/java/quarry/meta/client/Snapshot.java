@@ -1,12 +1,15 @@
 package quarry.meta.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
@@ -31,26 +34,52 @@ public final class Snapshot implements AutoCloseable {
   /** Closing is a courtesy, since the lease ends anyway. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final String TOKEN_VERSION = "v1";
+
   private final Scope scope;
   private final Pin pin;
 
-  private Snapshot(Scope scope, Pin pin) {
-    this.scope = scope;
+  private Snapshot(Scope opener, Cursor cursor, String node, Pin pin) {
+    // A session of its own, since the one that opened it moves on.
+    this.scope = opener.startingAt(cursor).at(node).withMaxStalenessMs(-1);
     this.pin = pin;
   }
 
-  static CompletableFuture<Snapshot> open(Scope scope, int ranges) {
+  /** A lease of zero is the node's default. */
+  static CompletableFuture<Snapshot> open(Scope scope, int ranges, Duration lease) {
     if (ranges < 1) {
       throw new IllegalArgumentException("ranges must be at least 1: " + ranges);
+    } else if (lease.isNegative()) {
+      throw new IllegalArgumentException("a lease cannot be negative: " + lease);
     }
+    int leaseMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(lease), Integer.MAX_VALUE);
     return scope.read(
-        scope.newRead().setOpenPin(OpenPin.newBuilder().setRanges(ranges)),
+        scope.newRead().setOpenPin(OpenPin.newBuilder().setRanges(ranges).setLeaseMs(leaseMs)),
         (reply, from) -> {
           Pin pin = Pin.parseFrom(reply.getBody());
           Cursor cursor = scope.cursorAt(reply.getIndex(), pin.getCursor().getHash());
-          // A session of its own, since the one that opened it moves on.
-          return new Snapshot(scope.startingAt(cursor).at(from).withMaxStalenessMs(-1), pin);
+          return new Snapshot(scope, cursor, from, pin);
         });
+  }
+
+  /** Sends nothing. */
+  static Snapshot parse(Scope scope, String token) {
+    String[] parts = token.split(" ", 4);
+    if (parts.length != 4 || !parts[0].equals(TOKEN_VERSION)) {
+      throw new IllegalArgumentException("not a snapshot's token");
+    }
+    try {
+      Pin pin = Pin.parseFrom(Base64.getDecoder().decode(parts[2]));
+      return new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("not a snapshot's token", e);
+    }
+  }
+
+  /** For {@link Session#resumeSnapshot}, in this process or another. */
+  public String token() {
+    String encoded = Base64.getEncoder().encodeToString(pin.toByteArray());
+    return String.join(" ", TOKEN_VERSION, scope.node(), encoded, cursor().token());
   }
 
   public long index() {

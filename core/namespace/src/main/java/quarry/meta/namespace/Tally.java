@@ -36,6 +36,12 @@ public final class Tally {
     run.getObjectsList().forEach(object -> add(run.getBucketBytes(), object));
   }
 
+  /** Adds what another has counted. */
+  public void add(long moreObjects, long theirDigest) {
+    objects += moreObjects;
+    digest += theirDigest;
+  }
+
   private Row add(byte[] key, byte[] value) {
     digest += RowKey.digest(RowKey.hash(key, key.length), value, value.length);
     return new Row(key, value);

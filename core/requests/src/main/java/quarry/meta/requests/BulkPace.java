@@ -10,8 +10,8 @@ import quarry.meta.namespace.write.Attempt;
 /**
  * Holds large batches back at the leader, and lets them in at an even pace. Default reads wait
  * until their listener has applied everything, and a listener has less CPU to spare than a voter.
- * The pace does not depend on any listener, so none can hold up writes. It does fall as the leader's
- * own store gets behind, which keys in no order make it do. Not thread-safe.
+ * The pace does not depend on any listener, so none can hold up writes. It does fall as the
+ * leader's own store gets behind, which keys in no order make it do. Not thread-safe.
  */
 final class BulkPace {
   /**

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -17,6 +18,7 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.Ports;
@@ -25,6 +27,7 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
+import quarry.meta.server.backup.PinnedSource;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.StoreOptions;
 import quarry.meta.storage.snapshot.StateFolder;
@@ -74,6 +77,25 @@ class BackupTest {
     }
     Path oldVoter = old.dir().resolve("voter-1/node.json");
     assertThat(Cli.PLAIN.run("restore", file, "--config", oldVoter).err()).contains("new identity");
+  }
+
+  @Test
+  void aSnapshotIsTakenUpByAnotherClientWhileItsNodeHoldsIt(SharedCluster old) throws IOException {
+    Optional<String> token = PinnedSource.open(old.client(), Optional.empty()).token();
+    String later = old.newBucket();
+
+    try (QuarryClient client =
+        QuarryClient.builder(ClusterFile.read(old.dir()).addresses()).build()) {
+      client.readIndex();
+      PinnedSource resumed = PinnedSource.open(client, token);
+      assertThat(resumed.token()).isEqualTo(token);
+      assertThat(resumed.buckets()).noneMatch(bucket -> bucket.getName().equals(later));
+      resumed.snapshot().close();
+
+      PinnedSource fresh = PinnedSource.open(client, token);
+      assertThat(fresh.buckets()).anyMatch(bucket -> bucket.getName().equals(later));
+      fresh.snapshot().close();
+    }
   }
 
   @Test

@@ -71,9 +71,9 @@ final class ReadTable {
           words(
               "createBucket deleteBucket put delete rename renameIfAbsent batch admin async at"
                   + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout"
-                  + " withoutRetries index cursor send Snapshot.index Snapshot.cursor"
-                  + " Snapshot.estimatedObjects Snapshot.ranges Snapshot.close Snapshot.digest"
-                  + " Snapshot.settings Snapshot.isLimited"),
+                  + " withoutRetries index cursor send resumeSnapshot Snapshot.token Snapshot.index"
+                  + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
+                  + " Snapshot.digest Snapshot.settings Snapshot.isLimited"),
           Way.S3,
           words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,

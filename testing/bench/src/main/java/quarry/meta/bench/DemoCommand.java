@@ -91,7 +91,8 @@ public final class DemoCommand implements Callable<Integer> {
                 RoutingOptions.DEFAULT_MAX_LISTENERS,
                 Clients.threadsFor(plan.reads()))) {
       Sessions sessions = clients.sessions();
-      Totals loaded = new Loader(plan.dataset(), false, sessions, out::println).loadOrAwait(plan.shard());
+      Totals loaded =
+          new Loader(plan.dataset(), false, sessions, out::println).loadOrAwait(plan.shard());
       return new Run(plan, sessions, ledgerview, out::println)
           .run(loaded, killLeader(cluster, out));
     }

@@ -3,6 +3,7 @@ package quarry.meta.launcher;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class ClusterSpec {
   Function<String, List<String>> jvmFlags = _ -> List.of();
   Cores cores = Cores.ANY;
   BinaryOperator<String> advertise = (_, listen) -> listen;
+  Consumer<String> progress = _ -> {};
   UnaryOperator<NodeConfig> configure = UnaryOperator.identity();
 
   /**
@@ -45,6 +47,12 @@ public final class ClusterSpec {
 
   public ClusterSpec(Path dir) {
     this.dir = dir.toAbsolutePath().normalize();
+  }
+
+  /** Told now and then how far a process is that takes long to get ready. */
+  public ClusterSpec progress(Consumer<String> show) {
+    progress = show;
+    return this;
   }
 
   public ClusterSpec voters(@Nullable Integer count) {

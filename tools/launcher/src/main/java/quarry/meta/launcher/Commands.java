@@ -22,7 +22,8 @@ public final class Commands {
   private static final String MAIN_CLASS = "quarry.meta.cli.Main";
 
   /** Gives native memory huge pages, and few arenas. The root script sets it too, and says why. */
-  private static final String MALLOC_SETTINGS = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=8";
+  private static final String MALLOC_SETTINGS =
+      "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=8";
 
   private Commands() {}
 

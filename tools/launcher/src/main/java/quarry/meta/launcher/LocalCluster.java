@@ -38,10 +38,10 @@ public final class LocalCluster implements AutoCloseable {
   private final List<Child> children = new CopyOnWriteArrayList<>();
   private boolean closed;
 
-  private LocalCluster(ClusterFolder folder) {
+  private LocalCluster(ClusterFolder folder, ClusterSpec spec) {
     this.folder = folder;
     shape = folder.shape;
-    readiness = new Readiness(addresses(shape.nodes()));
+    readiness = new Readiness(addresses(shape.nodes()), spec.progress);
   }
 
   /** Creates a cluster in a folder that has none, without starting it. */
@@ -57,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
    * having written {@code cluster.json}.
    */
   public static LocalCluster start(ClusterSpec spec) throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec, Node::format));
+    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec, Node::format), spec);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-cluster"));
     try {
       cluster.spawnAll(spec);
@@ -122,11 +122,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until every process is ready, and fails as soon as one has ended. */
   public void awaitReady() throws IOException, InterruptedException {
     for (int node = 0; node < shape.nodes(); node++) {
-      readiness.awaitNode(children.get(node), shape.address(node, 0), children);
+      Child child = children.get(node);
+      readiness.awaitNode(child, shape.address(node, 0), folder.data(child.id()), children);
     }
     Child mirror = mirror();
     if (mirror != null) {
-      Readiness.awaitMirror(mirror, folder.ledgerviewDatabase());
+      readiness.awaitMirror(mirror, folder.ledgerviewDatabase());
     }
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.launcher;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -18,15 +22,19 @@ import quarry.meta.protocol.wire.NodeStatus;
 
 /** Asks a local cluster's processes how they are, and waits for them. Thread-safe. */
 final class Readiness implements AutoCloseable {
-  /** Long enough to replay a large log on a busy machine. */
-  private static final Duration LIMIT = Duration.ofMinutes(5);
-
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(50);
 
-  private final QuarryClient client;
+  private static final String VIEW_IS_BUILT =
+      "SELECT 1 FROM view_progress WHERE view_name = 'bucket_usage'";
+  private static final String SCANNED_OBJECTS =
+      "SELECT sum(scanned_objects) FROM ledgerview_generations";
 
-  Readiness(List<String> addresses) {
+  private final QuarryClient client;
+  private final Consumer<String> show;
+
+  Readiness(List<String> addresses, Consumer<String> show) {
+    this.show = show;
     client = QuarryClient.builder(addresses).timeout(STATUS_TIMEOUT).build();
   }
 
@@ -40,7 +48,7 @@ final class Readiness implements AutoCloseable {
 
   /** Returns the leader's id. */
   String awaitLeader(List<String> voters) throws IOException, InterruptedException {
-    Instant end = Instant.now().plus(LIMIT);
+    Instant end = Instant.now().plus(Patience.LIMIT);
     while (Instant.now().isBefore(end)) {
       for (String address : voters) {
         NodeStatus status = status(address);
@@ -50,22 +58,30 @@ final class Readiness implements AutoCloseable {
       }
       Thread.sleep(POLL);
     }
-    throw new IOException("no voter became the leader within " + LIMIT.toMinutes() + " minutes");
+    throw new IOException(
+        "no voter became the leader within " + Patience.LIMIT.toMinutes() + " minutes");
   }
 
   /** A node can depend on any other to get ready, so the end of any is a failure. */
-  void awaitNode(Child node, String address, List<Child> all)
+  void awaitNode(Child node, String address, Path data, List<Child> all)
       throws IOException, InterruptedException {
-    Instant end = Instant.now().plus(LIMIT);
+    Patience patience = new Patience(node.id(), InstantSource.system(), show);
     for (NodeStatus status; (status = status(address)) == null || !status.getReady(); ) {
-      pause(node, all, end, status == null ? "it does not answer" : status.getProblem());
+      if (status != null && isConverting(status)) {
+        long bytes = sizeOf(data.resolve("state").toFile());
+        patience.onStep("is preparing its store, now of %,d MiB".formatted(bytes >> 20));
+      } else if (status != null) {
+        patience.onStatus(status, 0);
+      }
+      pause(node, all, patience, status == null ? "it does not answer" : status.getProblem());
     }
   }
 
-  static void awaitMirror(Child mirror, Path database) throws IOException, InterruptedException {
-    Instant end = Instant.now().plus(LIMIT);
-    while (!hasView(database)) {
-      pause(mirror, List.of(mirror), end, "it has not built its first view");
+  void awaitMirror(Child mirror, Path database) throws IOException, InterruptedException {
+    Patience patience = new Patience(mirror.id(), InstantSource.system(), show);
+    while (query(database, VIEW_IS_BUILT) == 0) {
+      patience.onStep("has scanned %,d objects".formatted(query(database, SCANNED_OBJECTS)));
+      pause(mirror, List.of(mirror), patience, "it has not built its first view");
     }
   }
 
@@ -74,21 +90,35 @@ final class Readiness implements AutoCloseable {
     client.close();
   }
 
-  private static boolean hasView(Path database) {
+  /** The status has no figure for the time between a copy's last byte and its use. */
+  private static boolean isConverting(NodeStatus status) {
+    return status.hasCatchUp()
+        && status.getCatchUp().getCopiedBytes() == status.getCatchUp().getTotalBytes();
+  }
+
+  /** Files come and go meanwhile, which the newer API would throw at. */
+  private static long sizeOf(File path) {
+    File[] children = path.listFiles();
+    return children == null
+        ? path.length()
+        : Stream.of(children).mapToLong(Readiness::sizeOf).sum();
+  }
+
+  /** Returns the one number that a query gives, or 0 until the tables exist. */
+  private static long query(Path database, String sql) {
     if (!Files.exists(database)) {
-      return false;
+      return 0;
     }
     try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + database);
         Statement query = sqlite.createStatement();
-        ResultSet rows =
-            query.executeQuery("SELECT 1 FROM view_progress WHERE view_name = 'bucket_usage'")) {
-      return rows.next();
+        ResultSet rows = query.executeQuery(sql)) {
+      return rows.next() ? rows.getLong(1) : 0;
     } catch (SQLException noTablesYet) {
-      return false;
+      return 0;
     }
   }
 
-  private static void pause(Child awaited, List<Child> needed, Instant end, String problem)
+  private static void pause(Child awaited, List<Child> needed, Patience patience, String problem)
       throws IOException, InterruptedException {
     for (Child child : needed) {
       if (!child.isAlive()) {
@@ -96,7 +126,7 @@ final class Readiness implements AutoCloseable {
             child.id() + " ended with code " + child.onExit().join() + "; " + child.logTail());
       }
     }
-    if (Instant.now().isAfter(end)) {
+    if (patience.hasRunOut()) {
       throw new IOException(awaited.id() + " is not ready (" + problem + "); " + awaited.logTail());
     }
     Thread.sleep(POLL);

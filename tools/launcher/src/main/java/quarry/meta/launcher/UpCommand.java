@@ -86,6 +86,7 @@ public final class UpCommand implements Callable<Integer> {
             .defaultBasePort(DEFAULT_BASE_PORT)
             .logRetention(logRetention)
             .hosts(hosts)
+            .progress(step -> out.println("  " + step))
             .jvmFlags(jvmFlags)
             .cores(new ClusterSpec.Cores(voterCores, listenerCores, ledgerviewCores));
     out.println("Starting the cluster in " + spec.dir);

@@ -3,6 +3,7 @@ package quarry.meta.server.backup;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -14,6 +15,9 @@ public interface BackupSource {
   interface Runs {
     void accept(BucketObjects run) throws IOException;
   }
+
+  /** Names it to a later process, if it can outlive this one. */
+  Optional<String> token();
 
   String clusterId();
 
@@ -30,6 +34,9 @@ public interface BackupSource {
 
   List<BucketRecord> buckets() throws IOException;
 
-  /** Hands on every object, in order. */
-  void scan(Runs runs) throws IOException;
+  /** How many parts its objects are in. */
+  int ranges();
+
+  /** Hands on a part's objects, in order. Several parts may be scanned at once. */
+  void scan(int range, Runs runs) throws IOException;
 }

@@ -4,96 +4,190 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
 import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
-import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.server.backup.BackupInfo.Comparison;
 
 /**
- * Writes a backup: one LZ4 frame, checksummed by block and as a whole, that holds a header, the
- * settings, the buckets, runs of objects in key order, and their count and digest.
+ * Writes a backup: LZ4 frames, each checksummed by block and as a whole. The first holds a header,
+ * the settings and the buckets. Then each range of objects has one, in key order, and the last
+ * holds their count and digest. Ranges are copied in parallel, and appended in turn.
  */
 public final class BackupWriter {
-  private BackupWriter() {}
+  /** A node scans on up to eight threads, and so is busy while these compress. */
+  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 12);
+
+  /** Ranges that are being copied or await their turn. Each takes room on the disk. */
+  private static final int RANGES_AHEAD = 2 * THREADS;
+
+  private final BackupSource source;
+  private final PartialBackup target;
+  private final LongConsumer progress;
+  private final Tally appended = new Tally();
+  private final AtomicLong copied = new AtomicLong();
+
+  private BackupWriter(BackupSource source, PartialBackup target, LongConsumer progress) {
+    this.source = source;
+    this.target = target;
+    this.progress = progress;
+  }
 
   /**
    * Copies a namespace into a new file, which only its owner can read. It appears only once it is
    * whole and durable, and has been found to match the log.
    *
-   * @param progress told the number of objects copied so far
+   * @param target what it holds of the same source is kept
+   * @param progress told the number of objects copied so far, on any thread
    */
-  public static BackupInfo write(BackupSource source, Path file, LongConsumer progress)
+  public static BackupInfo write(BackupSource source, PartialBackup target, LongConsumer progress)
       throws IOException {
-    if (Files.exists(file)) {
-      throw new IOException(file + " already exists");
-    }
-    return WholeFile.PRIVATE.write(
-        file,
-        bytes -> {
-          try (DataOutputStream out = new DataOutputStream(compress(bytes))) {
-            return copy(source, out, progress);
-          }
-        });
+    return new BackupWriter(source, target, progress).write();
   }
 
-  private static OutputStream compress(OutputStream out) throws IOException {
-    return new LZ4FrameOutputStream(
-        out,
-        BLOCKSIZE.SIZE_1MB,
-        Bits.BLOCK_INDEPENDENCE,
-        Bits.BLOCK_CHECKSUM,
-        Bits.CONTENT_CHECKSUM);
-  }
-
-  private static BackupInfo copy(BackupSource source, DataOutputStream out, LongConsumer progress)
-      throws IOException {
-    out.writeUTF(BackupInfo.MAGIC);
-    out.writeInt(BackupInfo.VERSION);
-    out.writeUTF(source.clusterId());
-    out.writeLong(source.index());
-    Map<String, ByteString> settings = source.settings();
-    out.writeInt(settings.size());
-    for (Map.Entry<String, ByteString> setting : settings.entrySet()) {
-      out.writeUTF(setting.getKey());
-      BytesValue.of(setting.getValue()).writeDelimitedTo(out);
-    }
-
-    Tally tally = new Tally();
+  private BackupInfo write() throws IOException {
     List<BucketRecord> buckets = source.buckets();
-    out.writeInt(buckets.size());
-    for (BucketRecord bucket : buckets) {
-      tally.add(bucket);
-      bucket.writeDelimitedTo(out);
+    PartialBackup.Checkpoint earlier = target.resume(source);
+    if (earlier == null) {
+      writeHeader(buckets);
+    } else {
+      appended.add(earlier.objects(), earlier.digest());
+      copied.set(earlier.objects());
     }
-    source.scan(
-        run -> {
-          tally.add(run);
-          out.writeBoolean(true);
-          run.writeDelimitedTo(out);
-          progress.accept(tally.objects());
-        });
-    tally.requireAsLogged(source.loggedObjects(), source.loggedDigest());
+    copyRanges(earlier == null ? 0 : earlier.ranges());
+    try {
+      appended.requireAsLogged(source.loggedObjects(), source.loggedDigest());
+    } catch (IOException damaged) {
+      target.forget();
+      throw damaged;
+    }
 
     boolean digestCompared = source.loggedDigest().isPresent();
-    out.writeBoolean(false);
-    out.writeLong(tally.objects());
-    out.writeLong(tally.digest());
-    out.writeBoolean(digestCompared);
+    try (DataOutputStream out = frame(target.append())) {
+      out.writeBoolean(false);
+      out.writeLong(appended.objects());
+      out.writeLong(appended.digest());
+      out.writeBoolean(digestCompared);
+    }
+    target.finish();
     return new BackupInfo(
         source.clusterId(),
         source.index(),
         buckets.size(),
-        tally.objects(),
-        tally.digest(),
+        appended.objects(),
+        appended.digest(),
         digestCompared ? Comparison.COUNT_AND_DIGEST : Comparison.COUNT);
+  }
+
+  private void writeHeader(List<BucketRecord> buckets) throws IOException {
+    try (DataOutputStream out = frame(target.append())) {
+      out.writeUTF(BackupInfo.MAGIC);
+      out.writeInt(BackupInfo.VERSION);
+      out.writeUTF(source.clusterId());
+      out.writeLong(source.index());
+      Map<String, ByteString> settings = source.settings();
+      out.writeInt(settings.size());
+      for (Map.Entry<String, ByteString> setting : settings.entrySet()) {
+        out.writeUTF(setting.getKey());
+        BytesValue.of(setting.getValue()).writeDelimitedTo(out);
+      }
+      out.writeInt(buckets.size());
+      for (BucketRecord bucket : buckets) {
+        appended.add(bucket);
+        bucket.writeDelimitedTo(out);
+      }
+    }
+  }
+
+  private void copyRanges(int first) throws IOException {
+    int ranges = source.ranges();
+    if (first == ranges - 1) {
+      // A lone range may be the whole namespace, which must not need room twice.
+      onAppended(first, copy(first, target.append()));
+      return;
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      try {
+        Deque<Future<Tally>> started = new ArrayDeque<>();
+        for (int range = first; range < ranges; range++) {
+          while (started.size() < Math.min(RANGES_AHEAD, ranges - range)) {
+            int next = range + started.size();
+            started.add(
+                threads.submit(() -> copy(next, Files.newOutputStream(target.rangeFile(next)))));
+          }
+          Tally tally = await(started.remove());
+          Path waiting = target.rangeFile(range);
+          Files.copy(waiting, target.append());
+          Files.delete(waiting);
+          onAppended(range, tally);
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private Tally copy(int range, OutputStream to) throws IOException {
+    Tally tally = new Tally();
+    try (DataOutputStream out = frame(to)) {
+      source.scan(
+          range,
+          run -> {
+            tally.add(run);
+            out.writeBoolean(true);
+            run.writeDelimitedTo(out);
+            progress.accept(copied.addAndGet(run.getObjectsCount()));
+          });
+    }
+    return tally;
+  }
+
+  private void onAppended(int range, Tally tally) throws IOException {
+    appended.add(tally.objects(), tally.digest());
+    if (source.token().isPresent()) {
+      target.save(source.token().get(), range + 1, appended.objects(), appended.digest());
+    }
+  }
+
+  /** Throws a failure as it was thrown. */
+  private static Tally await(Future<Tally> copy) throws IOException {
+    try {
+      return copy.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException failure -> throw failure;
+        case RuntimeException failure -> throw failure;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private static DataOutputStream frame(OutputStream out) throws IOException {
+    return new DataOutputStream(
+        new LZ4FrameOutputStream(
+            out,
+            BLOCKSIZE.SIZE_1MB,
+            Bits.BLOCK_INDEPENDENCE,
+            Bits.BLOCK_CHECKSUM,
+            Bits.CONTENT_CHECKSUM));
   }
 }

@@ -3,21 +3,48 @@ package quarry.meta.server.backup;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import quarry.meta.client.BucketInfo;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ScanPage;
 
 /** A running node's namespace, through the public client. */
 public record PinnedSource(Snapshot snapshot) implements BackupSource {
+  /** The most that a node gives. At two billion keys, each takes a few seconds. */
+  private static final int MAX_RANGES = 1024;
+
   public PinnedSource {
     if (snapshot.isLimited()) {
+      snapshot.close();
       throw new IllegalArgumentException(
           "a backup holds every bucket, and this credential is limited to some; use 'export'");
+    }
+  }
+
+  /** Takes up an unfinished backup's snapshot, if its node still has it, or else opens one. */
+  public static PinnedSource open(Session session, Optional<String> token) {
+    return new PinnedSource(
+        token
+            .map(session::resumeSnapshot)
+            .filter(earlier -> earlier.cursor().clusterId().equals(session.cursor().clusterId()))
+            .filter(PinnedSource::isHeld)
+            .orElseGet(() -> session.snapshot(MAX_RANGES, Pins.MAX_LEASE)));
+  }
+
+  private static boolean isHeld(Snapshot snapshot) {
+    try {
+      snapshot.scan(snapshot.ranges().getFirst(), false).iterator().next();
+      return true;
+    } catch (QuarryException lost) {
+      return false;
     }
   }
 
@@ -52,12 +79,20 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
   }
 
   @Override
-  public void scan(Runs runs) throws IOException {
-    for (Snapshot.Range range : snapshot.ranges()) {
-      for (ScanPage page : snapshot.scan(range, true)) {
-        for (BucketObjects run : page.getBucketsList()) {
-          runs.accept(run);
-        }
+  public Optional<String> token() {
+    return Optional.of(snapshot.token());
+  }
+
+  @Override
+  public int ranges() {
+    return snapshot.ranges().size();
+  }
+
+  @Override
+  public void scan(int range, Runs runs) throws IOException {
+    for (ScanPage page : snapshot.scan(snapshot.ranges().get(range), true)) {
+      for (BucketObjects run : page.getBucketsList()) {
+        runs.accept(run);
       }
     }
   }

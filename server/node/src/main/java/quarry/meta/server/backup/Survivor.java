@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import quarry.meta.consensus.wire.Basis;
@@ -192,7 +193,17 @@ public final class Survivor implements BackupSource, AutoCloseable {
   }
 
   @Override
-  public void scan(Runs runs) throws IOException {
+  public Optional<String> token() {
+    return Optional.empty();
+  }
+
+  @Override
+  public int ranges() {
+    return 1;
+  }
+
+  @Override
+  public void scan(int range, Runs runs) throws IOException {
     BucketObjects.Builder run = BucketObjects.newBuilder();
     rows.forEach(
         Keys.OBJECT,

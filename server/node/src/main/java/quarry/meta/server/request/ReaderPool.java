@@ -47,7 +47,13 @@ final class ReaderPool implements Executor, AutoCloseable {
     ThreadPoolExecutor.DiscardPolicy onceClosed = new ThreadPoolExecutor.DiscardPolicy();
     this.threads =
         new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), factory, onceClosed);
+            0,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            factory,
+            onceClosed);
     this.timer = new ScheduledThreadPoolExecutor(1, factory, onceClosed);
   }
 

@@ -149,7 +149,7 @@ class SurvivorTest {
     Path file = temp.resolve("backup.qmb");
 
     try (Survivor survivor = new Survivor(data(), temp)) {
-      assertThatThrownBy(() -> BackupWriter.write(survivor, file, done -> {}))
+      assertThatThrownBy(() -> backUp(survivor, file))
           .hasMessageContaining(lost ? "where the log counts" : "the log's digest");
     }
     assertThat(file).doesNotExist();
@@ -160,7 +160,7 @@ class SurvivorTest {
     write(true, 40, storage -> {});
     Path file = temp.resolve("backup.qmb");
     try (Survivor survivor = new Survivor(data(), temp)) {
-      BackupWriter.write(survivor, file, done -> {});
+      backUp(survivor, file);
     }
     String plain;
     try (InputStream in = new LZ4FrameInputStream(Files.newInputStream(file))) {
@@ -172,9 +172,15 @@ class SurvivorTest {
     assertThatThrownBy(() -> BackupReader.verify(file)).hasMessageContaining("its digest");
   }
 
+  private static BackupInfo backUp(Survivor survivor, Path file) throws IOException {
+    try (PartialBackup partial = new PartialBackup(file)) {
+      return BackupWriter.write(survivor, partial, _ -> {});
+    }
+  }
+
   private void assertBackedUp(Survivor survivor, int index) throws IOException {
     Path file = temp.resolve("backup.qmb");
-    BackupInfo written = BackupWriter.write(survivor, file, done -> {});
+    BackupInfo written = backUp(survivor, file);
     assertThat(BackupReader.verify(file)).isEqualTo(written);
 
     MemoryStore store = new MemoryStore();

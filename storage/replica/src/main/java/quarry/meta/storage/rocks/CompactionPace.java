@@ -50,7 +50,8 @@ final class CompactionPace implements AutoCloseable {
 
     double backlog() {
       double byFiles =
-          (double) (levelZeroFiles - BACKLOG_FROM_FILES) / (FULL_BACKLOG_FILES - BACKLOG_FROM_FILES);
+          (double) (levelZeroFiles - BACKLOG_FROM_FILES)
+              / (FULL_BACKLOG_FILES - BACKLOG_FROM_FILES);
       double byBytes = 2.0 * bytes / FULL_BACKLOG_BYTES - 1;
       return Math.clamp(Math.max(byFiles, byBytes), 0, 1);
     }

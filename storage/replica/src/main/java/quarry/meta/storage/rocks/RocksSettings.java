@@ -1,16 +1,16 @@
 package quarry.meta.storage.rocks;
 
-import org.rocksdb.IndexType;
-import org.rocksdb.LRUCache;
-import org.rocksdb.Cache;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -88,7 +88,9 @@ final class RocksSettings {
 
   /** Has no cache and keeps few tables open, so that it can run beside the live store. */
   static Options forInspection() {
-    return options(StoreOptions.SMALL, tables().setNoBlockCache(true)).setMaxOpenFiles(FEW_OPEN_FILES).setTableCacheNumshardbits(0);
+    return options(StoreOptions.SMALL, tables().setNoBlockCache(true))
+        .setMaxOpenFiles(FEW_OPEN_FILES)
+        .setTableCacheNumshardbits(0);
   }
 
   private static BlockBasedTableConfig tables() {

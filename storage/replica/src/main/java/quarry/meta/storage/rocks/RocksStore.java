@@ -25,7 +25,6 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DiskStore;
-import quarry.meta.storage.UnusableFolderException;
 
 /**
  * An {@link OrderedStore} in one folder. RocksDB's own write-ahead log is off, because the Raft log
@@ -36,8 +35,7 @@ public final class RocksStore implements DiskStore {
   public static final long SMALL_MEMORY_BYTES = 16 << 20;
 
   /**
-   * The most that it uses for write buffers: inserts into bigger ones miss the processor's
-   * cache.
+   * The most that it uses for write buffers: inserts into bigger ones miss the processor's cache.
    */
   public static final long MAX_MEMORY_BYTES = 48 << 20;
 
@@ -60,8 +58,8 @@ public final class RocksStore implements DiskStore {
   private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
 
   /**
-   * Set under this, which keeps a close from overlapping a checkpoint, and under {@link #measuring},
-   * which does the same for a caller that must not wait for a checkpoint.
+   * Set under this, which keeps a close from overlapping a checkpoint, and under {@link
+   * #measuring}, which does the same for a caller that must not wait for a checkpoint.
    */
   private boolean closed;
 

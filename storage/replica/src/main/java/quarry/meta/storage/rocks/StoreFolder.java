@@ -1,11 +1,11 @@
 package quarry.meta.storage.rocks;
 
-import org.rocksdb.RateLimiter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.store.StoreException;
@@ -19,7 +19,8 @@ final class StoreFolder {
   }
 
   /** An open database, and the options that must outlive it. */
-  record Opened(RocksDB db, Options options, RateLimiter limiter, boolean readOnly) implements AutoCloseable {
+  record Opened(RocksDB db, Options options, RateLimiter limiter, boolean readOnly)
+      implements AutoCloseable {
     @Override
     public void close() {
       db.close();
@@ -32,7 +33,8 @@ final class StoreFolder {
 
   static Opened create(Path folder, StoreOptions store) throws IOException {
     Files.createDirectories(folder);
-    Options options = RocksSettings.options(store, 0).setCreateIfMissing(true).setErrorIfExists(true);
+    Options options =
+        RocksSettings.options(store, 0).setCreateIfMissing(true).setErrorIfExists(true);
     return start(folder, false, options);
   }
 

@@ -24,7 +24,6 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.DamagedDataException;
-import quarry.meta.storage.UnusableFolderException;
 
 class RocksStoreTest {
   private static final int ROWS_PER_TABLE = 20_000;

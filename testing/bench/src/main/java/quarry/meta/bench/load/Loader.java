@@ -1,9 +1,9 @@
 package quarry.meta.bench.load;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

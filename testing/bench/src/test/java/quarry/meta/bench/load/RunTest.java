@@ -1,19 +1,19 @@
 package quarry.meta.bench.load;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +35,8 @@ class RunTest {
   private Dataset dataset = new Dataset(Workload.MIX.layout(), 8000);
 
   @ParameterizedTest
-  @EnumSource(names = {"MIX", "COLD_WRITES", "FLAT", "HOT_KEY", "HERD", "LONG_KEYS", "WIDE_DIRECTORY"})
+  @EnumSource(
+      names = {"MIX", "COLD_WRITES", "FLAT", "HOT_KEY", "HERD", "LONG_KEYS", "WIDE_DIRECTORY"})
   void anHonestServicePassesAndEndsWithTheExpectedTotals(Workload workload) throws Exception {
     dataset = new Dataset(workload.layout(), 8000);
     Totals loaded = load();
@@ -81,7 +82,9 @@ class RunTest {
   void aRerunLoadsNothingAndAcceptsWhatTheFirstRunLeft() throws Exception {
     load();
     run(model::answer);
-    assertThat(new Loader(dataset, false, sessions(model::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY))
+    assertThat(
+            new Loader(dataset, false, sessions(model::answer), _ -> {})
+                .loadOrAwait(Plan.Shard.ONLY))
         .isNull();
     assertThat(run(model::answer).examples()).isEmpty();
   }

@@ -1,0 +1,184 @@
+package quarry.meta.server.backup;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.files.DurableFiles;
+
+/**
+ * The folder FILE.partial, in which a backup grows until it is whole. It holds the backup so far, a
+ * checkpoint that says how much of that is durable, and ranges that wait for their turn.
+ */
+public final class PartialBackup implements AutoCloseable {
+  private static final int VERSION = 1;
+
+  /**
+   * What the first {@code bytes} of the backup hold.
+   *
+   * @param token of the source
+   */
+  record Checkpoint(String token, int ranges, long bytes, long objects, long digest) {}
+
+  private final DurableFiles disk = new DurableFiles();
+  private final Path file;
+  private final Path folder;
+  private final FileChannel channel;
+  private @Nullable Checkpoint checkpoint;
+
+  /** Makes the folder, or takes up the one that is there. */
+  public PartialBackup(Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new IOException(file + " already exists");
+    }
+    this.file = file;
+    // Resolved first, so that an error names a missing folder and not this one.
+    this.folder =
+        file.toAbsolutePath()
+            .resolveSibling(".")
+            .toRealPath()
+            .resolve(file.getFileName() + ".partial");
+    if (Files.notExists(folder)) {
+      Files.createDirectory(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+    requireOwn(folder);
+    this.channel = FileChannel.open(folder.resolve("backup"), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new IOException("another command is writing " + folder);
+      }
+      Files.setPosixFilePermissions(
+          folder.resolve("backup"), PosixFilePermissions.fromString("rw-------"));
+      this.checkpoint = readCheckpoint();
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** The token of the source that an earlier run was copying. */
+  public Optional<String> token() {
+    return Optional.ofNullable(checkpoint).map(Checkpoint::token);
+  }
+
+  /** Cuts the backup back to its checkpoint, or to nothing if that is of another source. */
+  @Nullable Checkpoint resume(BackupSource source) throws IOException {
+    if (checkpoint != null
+        && (!token().equals(source.token()) || channel.size() < checkpoint.bytes)) {
+      forget();
+    }
+    long bytes = checkpoint == null ? 0 : checkpoint.bytes;
+    channel.truncate(bytes).position(bytes);
+    return checkpoint;
+  }
+
+  /** Closing the stream leaves the file open. */
+  OutputStream append() {
+    return CloseShieldOutputStream.wrap(Channels.newOutputStream(channel));
+  }
+
+  Path rangeFile(int range) {
+    return folder.resolve("range-" + range);
+  }
+
+  /** Makes everything so far durable, and records what it holds. */
+  void save(String token, int ranges, long objects, long digest) throws IOException {
+    channel.force(false);
+    Checkpoint next = new Checkpoint(token, ranges, channel.position(), objects, digest);
+    checkpoint =
+        disk.replace(
+            folder.resolve("checkpoint"),
+            folder.resolve("checkpoint.next"),
+            bytes -> write(next, new DataOutputStream(bytes)));
+  }
+
+  /** Leaves nothing to resume from. */
+  void forget() throws IOException {
+    checkpoint = null;
+    Files.deleteIfExists(folder.resolve("checkpoint"));
+    disk.syncFolder(folder);
+  }
+
+  /** Gives the backup its name. */
+  void finish() throws IOException {
+    channel.force(false);
+    disk.rename(folder.resolve("backup"), file);
+    forget();
+  }
+
+  /** Removes the folder, unless a later run can go on from it. */
+  @Override
+  public void close() throws IOException {
+    try (channel) {
+      if (checkpoint == null) {
+        try (Stream<Path> files = Files.list(folder)) {
+          for (Path own : files.filter(PartialBackup::isPart).toList()) {
+            Files.delete(own);
+          }
+        }
+        Files.delete(folder);
+      }
+    }
+  }
+
+  /** In a shared place, somebody else could have prepared it, to read or redirect the backup. */
+  private static void requireOwn(Path folder) throws IOException {
+    Path probe = Files.createTempFile("quarry-meta", null);
+    try {
+      if (!Files.isDirectory(folder, NOFOLLOW_LINKS)
+          || !Files.getOwner(folder).equals(Files.getOwner(probe))) {
+        throw new IOException(folder + " is in the way: it is not a folder of this user's");
+      }
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  private static boolean isPart(Path path) {
+    return String.valueOf(path.getFileName()).matches("backup|checkpoint\\.next|range-[0-9]+");
+  }
+
+  private static Checkpoint write(Checkpoint saved, DataOutputStream out) throws IOException {
+    out.writeInt(VERSION);
+    out.writeInt(saved.ranges);
+    out.writeLong(saved.bytes);
+    out.writeLong(saved.objects);
+    out.writeLong(saved.digest);
+    out.write(saved.token.getBytes(StandardCharsets.UTF_8));
+    return saved;
+  }
+
+  private @Nullable Checkpoint readCheckpoint() throws IOException {
+    Path path = folder.resolve("checkpoint");
+    if (Files.notExists(path)) {
+      return null;
+    }
+    try (DataInputStream in = new DataInputStream(Files.newInputStream(path))) {
+      if (in.readInt() != VERSION) {
+        throw new IOException("another release wrote " + folder + "; remove it to start again");
+      }
+      int ranges = in.readInt();
+      long bytes = in.readLong();
+      long objects = in.readLong();
+      long digest = in.readLong();
+      String token = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+      return new Checkpoint(token, ranges, bytes, objects, digest);
+    }
+  }
+}
