@@ -31,7 +31,9 @@ class QuorumTest {
     // S verified under a start id that the membership does not name.
     "VVS---, false",
     // T vouched for under its earlier, named id.
-    "VVT---, true"
+    "VVT---, true",
+    // What a configuration says can stop only a roll call.
+    "VVVXA-, true"
   })
   void aMajorityCountsOnlyVerifiedVoters(String letters, boolean expected) {
     for (Sixth sixth : Sixth.values()) {
@@ -59,6 +61,12 @@ class QuorumTest {
     // X configured with a stranger, R with the member that was removed last.
     "uuuuX-, uuuuX-, UNNAMED, 1, false",
     "uuuuR-, uuuuR-, UNNAMED, 1, true",
+    // C configured with the sixth, which must then be on the roll and answer.
+    "uuuuC-, uuuuC-, UNNAMED, 1, false",
+    "uuuuC-, uuuuC-, JOINING, 1, false",
+    "uuuuCu, uuuuCu, JOINING, 1, true",
+    // A start that the membership does not name is no obstacle.
+    "VVSuu-, VVSuu-, UNNAMED, 2, true",
     "uuuuX-, uuuuX-, UNNAMED, 2, true"
   })
   void aRollCallNeedsEveryMemberTwiceFromOneProcess(
@@ -113,6 +121,7 @@ class QuorumTest {
       case 'S' -> incarnation.setVerified(true).setStartId(otherId);
       case 'T' -> incarnation.setVerified(true).setStartId(otherId).addVouchedStartIds(namedId);
       case 'A' -> incarnation.setConfiguredVotersAdded(1);
+      case 'C' -> incarnation.addConfiguredVoters("v5");
       case 'X' -> incarnation.addConfiguredVoters("stranger");
       case 'R' -> incarnation.addConfiguredVoters("removed");
       default -> incarnation;
