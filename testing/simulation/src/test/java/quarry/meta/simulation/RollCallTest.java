@@ -151,11 +151,8 @@ class RollCallTest {
       assertThat(story.cluster.voters()).hasSize(2);
       assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
       assertThat(verdict.message()).contains("\"votersAdded\": 1", "v1, v2");
-      for (Machine voter : story.cluster.voters()) {
-        voter.kill();
-        voter.configure(new Configuration(voter.configuration().voters(), 1));
-        voter.start();
-      }
+      story.cluster.voters().forEach(voter -> restartWith(voter, 1));
+      restartWith(third, 1);
     }
     story.addVoter(third);
     story.write();
@@ -170,6 +167,69 @@ class RollCallTest {
     assertThat(status(founder).obstacle()).contains("may be an old copy");
     story.heal();
     story.await(() -> node(founder).isVerified());
+  }
+
+  @Test
+  void aFounderThatWasAwayWhileTheClusterOutgrewItMustRecordThatToo() {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    DiskImage alone = founder.disk().copy();
+    story.cluster.makeConfigurationsReadOnly();
+    story.addVoter(story.cluster.machine("v2"));
+    story.removeVoter(founder);
+    story.addVoter(story.cluster.machine("v3"));
+    story.cluster.voters().forEach(voter -> restartWith(voter, 2));
+    story.write();
+    story.await(() -> story.cluster.voters().stream().allMatch(v -> node(v).isVerified()));
+    story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
+    story.world.runFor(3 * SECONDS);
+    Verdict verdict = story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
+
+    assertThat(story.cluster.voters()).doesNotContain(founder);
+    assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+    assertThat(verdict.message()).contains("\"votersAdded\": 2", "configuration of v1,");
+    restartWith(founder, 2);
+    story.addVoter(founder);
+    story.write();
+
+    founder.cutPower();
+    founder.disk().restore(alone);
+    story.isolate(List.of(founder));
+    founder.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(founder)).isFalse();
+    assertThat(status(founder).obstacle()).contains("may be an old copy");
+  }
+
+  /** Without the count they look just like a cluster of two that has lost one disk. */
+  @Test
+  void twoRemovedVotersDoNotMeetAgainIfTheEmptyOneHasTheCount() {
+    Story story = new Story(1, 2, 0);
+    Machine sole = story.leader();
+    Machine unaware = story.followers().getFirst();
+    story.cluster.makeConfigurationsReadOnly();
+    story.isolate(List.of(unaware));
+    story.removeVoter(unaware);
+    story.addVoter(story.cluster.machine("v3"));
+    story.removeVoter(sole);
+    story.write();
+    long term = story.term();
+
+    sole.kill();
+    sole.disk().wipe();
+    story.heal();
+    restartWith(sole, 1);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(unaware)).isFalse();
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  private static void restartWith(Machine voter, int votersAdded) {
+    voter.kill();
+    voter.configure(new Configuration(voter.configuration().voters(), votersAdded));
+    voter.start();
   }
 
   @Test

@@ -60,22 +60,25 @@ final class MembershipRules {
    * <p>A candidate that missed this would call a roll without the new voter. It is stopped by the
    * witnesses, who hold an entry that it lacks, so they must outnumber the disks that may be
    * harmed: now, and after every later promotion. Once the cluster outgrows the witnesses of an
-   * earlier one, their configurations must remember it for them.
+   * earlier one, their configurations must remember it for them. So must that of every later
+   * newcomer, which may be such a witness that was removed and now returns.
    *
    * @param witnesses the voters that have stored this membership and the leader's barrier
    */
-  static Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
+  static Membership promote(
+      Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
     int count = witnesses.size();
     int fewest = membership.getFewestWitnesses();
     if (outgrowsWitnesses(membership)) {
       count = (int) witnesses.stream().filter(each -> hasRecorded(membership, each)).count();
       fewest = 0;
     }
-    if (count <= harmedAfterPromotion(membership)) {
+    if (count <= harmedAfterPromotion(membership) || !hasRecorded(membership, newcomer)) {
       return membership;
     }
     return Members.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
         .setVotersAdded(membership.getVotersAdded() + 1)
+        .setVotersAddedToRecord(votersAddedToRecord(membership))
         .setFewestWitnesses(fewest == 0 ? count : Math.min(fewest, count))
         .build();
   }
@@ -86,9 +89,17 @@ final class MembershipRules {
     return fewest > 0 && fewest <= harmedAfterPromotion(membership);
   }
 
-  /** Whether a voter's configuration records every promotion so far. */
+  /**
+   * Whether a configuration records every promotion whose witnesses the next one leaves outgrown.
+   */
   static boolean hasRecorded(Membership membership, Incarnation incarnation) {
-    return incarnation.getConfiguredVotersAdded() >= membership.getVotersAdded();
+    return incarnation.getConfiguredVotersAdded() >= votersAddedToRecord(membership);
+  }
+
+  private static int votersAddedToRecord(Membership membership) {
+    return outgrowsWitnesses(membership)
+        ? membership.getVotersAdded()
+        : membership.getVotersAddedToRecord();
   }
 
   /** The largest minority of one more voter than there are now. */

@@ -2,6 +2,7 @@ package quarry.meta.consensus.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +78,7 @@ final class Reconfiguration {
     if (member != null && member.getLeaving()) {
       return BUSY;
     }
-    Verdict refusal = member == null || member.getJoining() ? refusalToGrow() : null;
+    Verdict refusal = member == null || member.getJoining() ? refusalToGrow(peer.id()) : null;
     if (refusal != null) {
       return refusal;
     }
@@ -161,7 +162,8 @@ final class Reconfiguration {
         return;
       }
     }
-    if (append(MembershipRules.promote(membership(), member, witnesses))) {
+    Incarnation newcomer = Objects.requireNonNull(followers.incarnationOf(member.getId()));
+    if (append(MembershipRules.promote(membership(), member, newcomer, witnesses))) {
       LOG.info("Promoting {} to voter", member.getId());
     }
   }
@@ -173,24 +175,23 @@ final class Reconfiguration {
   }
 
   /** Why no member could be promoted until an operator has acted, if that is so. */
-  private @Nullable Verdict refusalToGrow() {
+  private @Nullable Verdict refusalToGrow(String newcomerId) {
     if (Members.isAtFirstLevel(membership())) {
       return new Verdict(
           Verdict.Outcome.UPGRADE_REQUIRED,
           "adding a voter needs format level 2; run 'quarry-meta upgrade'");
     }
-    List<String> stuck = new ArrayList<>();
     List<Member> voters = Members.voters(membership());
-    for (Member each : voters) {
-      Incarnation incarnation = followers.incarnationOf(each.getId());
-      if (incarnation != null
-          && incarnation.getConfigurationReadOnly()
-          && !MembershipRules.hasRecorded(membership(), incarnation)) {
-        stuck.add(each.getId());
-      }
-    }
+    List<String> stuck =
+        new ArrayList<>(voters.stream().map(Member::getId).filter(this::cannotRecord).toList());
     if (!MembershipRules.outgrowsWitnesses(membership())
         || voters.size() - stuck.size() > MembershipRules.harmedAfterPromotion(membership())) {
+      stuck.clear();
+    }
+    if (cannotRecord(newcomerId)) {
+      stuck.add(newcomerId);
+    }
+    if (stuck.isEmpty()) {
       return null;
     }
     return Verdict.refused(
@@ -198,6 +199,13 @@ final class Reconfiguration {
                 + " To prevent that, set \"votersAdded\": %d in the read-only configuration of %s,"
                 + " restart them one at a time, and ask again")
             .formatted(voters.size() + 1, membership().getVotersAdded(), String.join(", ", stuck)));
+  }
+
+  private boolean cannotRecord(String id) {
+    Incarnation incarnation = followers.incarnationOf(id);
+    return incarnation != null
+        && incarnation.getConfigurationReadOnly()
+        && !MembershipRules.hasRecorded(membership(), incarnation);
   }
 
   /** The log's history, or a new one if it has none yet. */

@@ -118,7 +118,7 @@ final class ModelProtocol {
     }
     Incarnation incarnation = answers(state, l, 0).apply(id(n));
     if (member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation)) {
-      Membership promoted = rules.promote(membership, member, witnesses(state, l));
+      Membership promoted = rules.promote(membership, member, incarnation, witnesses(state, l));
       if (!Objects.requireNonNull(Members.find(promoted, id(n))).getJoining()) {
         change(state.then("%d promotes %d", l, n, 0), l, promoted);
       }

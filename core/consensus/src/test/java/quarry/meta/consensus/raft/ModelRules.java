@@ -48,7 +48,8 @@ enum ModelRules {
     }
 
     @Override
-    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
+    Membership promote(
+        Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
       return Members.with(membership, member.toBuilder().setJoining(false).build());
     }
 
@@ -134,16 +135,28 @@ enum ModelRules {
   },
   OUTGROWS_ITS_WITNESSES {
     @Override
-    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
+    Membership promote(
+        Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
       return super.promote(
-          membership.toBuilder().clearFewestWitnesses().build(), member, witnesses);
+          membership.toBuilder().clearFewestWitnesses().build(), member, newcomer, witnesses);
+    }
+  },
+  ASKS_NO_RECORD_OF_A_NEWCOMER {
+    @Override
+    Membership promote(
+        Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
+      Incarnation recorded =
+          newcomer.toBuilder().setConfiguredVotersAdded(membership.getVotersAdded()).build();
+      return super.promote(membership, member, recorded, witnesses);
     }
   },
   TAKES_EVERY_VOTER_FOR_A_WITNESS {
     @Override
-    Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
+    Membership promote(
+        Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
       int voters = Members.voters(membership).size();
-      return super.promote(membership, member, Collections.nCopies(voters, witnesses.getFirst()));
+      return super.promote(
+          membership, member, newcomer, Collections.nCopies(voters, witnesses.getFirst()));
     }
   },
   NAMES_A_SUPERSEDED_START {
@@ -198,8 +211,9 @@ enum ModelRules {
     return MembershipRules.remove(membership, member, leaderId);
   }
 
-  Membership promote(Membership membership, Member member, List<Incarnation> witnesses) {
-    return MembershipRules.promote(membership, member, witnesses);
+  Membership promote(
+      Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
+    return MembershipRules.promote(membership, member, newcomer, witnesses);
   }
 
   boolean mayCampaign(Membership membership, String id) {

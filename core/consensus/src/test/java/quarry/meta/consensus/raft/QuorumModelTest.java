@@ -21,7 +21,7 @@ class QuorumModelTest {
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
   private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=7";
   private static final String ONE_TO_THREE =
-      "voters=1 spares=2 add=2 grown=2 record=2 harm=1 terms=2 log=7";
+      "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=7";
   private static final String THREE_TO_FIVE =
       "voters=3 spares=2 add=2 grown=2 harm=2 terms=2 log=7 campaign=1";
   private static final String MOVE_AND_REBOOT = "voters=3 swap=1 reboot=1 terms=3 log=6";
@@ -63,7 +63,7 @@ class QuorumModelTest {
         THREE_TO_FIVE,
         MOVE_AND_REBOOT,
         HARM_IN_TURN,
-        "voters=1 spares=2 add=2 record=2 harm=1 terms=2 log=8",
+        "voters=1 spares=2 add=2 record=3 harm=1 terms=2 log=8",
         "voters=2 spares=1 add=1 remove=1 harm=1 power_cut=1 terms=3 log=7",
         "voters=3 harm=2 trust=1 power_cut=1 terms=3 log=5",
         "voters=3 remove=1 harm=1 terms=3 log=5 late",

@@ -138,7 +138,7 @@ public final class Operator {
             upgrade();
           } else if (verdict.message().contains("votersAdded")) {
             world.hit(Probe.GROWTH_REFUSED, machine.id());
-            world.after(0, this::recordPromotions);
+            world.after(0, () -> recordPromotions(machine));
           }
         },
         () -> cluster.voters().contains(machine),
@@ -146,8 +146,8 @@ public final class Operator {
   }
 
   /** Does by hand what a read-only configuration cannot. */
-  private void recordPromotions() {
-    for (Machine voter : cluster.voters()) {
+  private void recordPromotions(Machine newcomer) {
+    for (Machine voter : Stream.concat(cluster.voters().stream(), Stream.of(newcomer)).toList()) {
       if (voter.configuration().votersAdded() < membership().getVotersAdded()) {
         reconfigure(voter);
       }
