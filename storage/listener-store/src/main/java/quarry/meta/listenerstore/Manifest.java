@@ -111,8 +111,8 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
     for (List<RunSummary> level : levels) {
       out.varint(level.size());
       for (RunSummary run : level) {
-        out.fixed64(run.id()).fixed64(run.checksum());
-        out.varint(run.indexAt()).varint(run.filterAt()).varint(run.rootAt()).varint(run.pages());
+        out.fixed64(run.id()).fixed64(run.checksum()).u8(run.isBase() ? 1 : 0);
+        out.varint(run.indexAt()).varint(run.hashAt()).varint(run.rootAt()).varint(run.pages());
         out.varint(run.deletes()).varint(Integer.toUnsignedLong(run.weight()));
       }
     }
@@ -130,6 +130,7 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
         new RunSummary(
             in.fixed64(),
             in.fixed64(),
+            in.u8() != 0,
             (int) in.varint(),
             (int) in.varint(),
             (int) in.varint(),
@@ -137,8 +138,8 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
             (int) in.varint(),
             (int) in.varint());
     if (run.indexAt() < 1
-        || run.filterAt() <= run.indexAt()
-        || run.rootAt() < run.filterAt()
+        || run.hashAt() <= run.indexAt()
+        || run.rootAt() < run.hashAt()
         || run.pages() <= run.rootAt()
         || run.pages() > MAX_PAGES) {
       throw new MalformedException("the parts of " + run.name() + " are out of order");

@@ -109,7 +109,7 @@ public final class RangeWriter implements AutoCloseable {
                 && !Keys.isBelow(lastDurableKey, Arrays.copyOf(key, keyLength)))) {
           throw new IllegalArgumentException(name + " is past this key");
         }
-        writer = new RunWriter(folder, random.getAsLong(), limits, false, null);
+        writer = new RunWriter(folder, random.getAsLong(), limits, true, null);
       }
       writer.add(key, keyLength, Prior.ABSENT, value, valueLength);
     } catch (IOException e) {

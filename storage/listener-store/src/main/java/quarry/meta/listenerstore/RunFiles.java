@@ -57,8 +57,8 @@ final class RunFiles implements Merge.Output {
   }
 
   @Override
-  public RunWriter create(boolean filtered) throws IOException {
-    return new RunWriter(folder, random.getAsLong(), limits, filtered, pool);
+  public RunWriter create(boolean isBase) throws IOException {
+    return new RunWriter(folder, random.getAsLong(), limits, isBase, pool);
   }
 
   @Override

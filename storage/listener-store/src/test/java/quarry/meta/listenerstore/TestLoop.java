@@ -28,12 +28,12 @@ final class TestLoop {
   byte[] @Nullable [] getAll(StoreView view, byte[][] keys) {
     Fetch[] fetches =
         Stream.generate(() -> fetcher.start(view)).limit(keys.length).toArray(Fetch[]::new);
-    byte[] @Nullable [] values = new byte[keys.length][];
-    fetcher.getAll(fetches, keys, values, keys.length);
+    byte[] @Nullable [] values = fetcher.getAll(fetches, keys);
     for (int i = 0; i < keys.length; i++) {
       byte[] key = keys[i];
       if (fetches[i].isIncomplete()) {
-        values[i] = this.<byte @Nullable []>read(view, rows -> rows.get(key));
+        load(fetches[i]);
+        values[i] = this.<byte @Nullable []>repeat(fetches[i], rows -> rows.get(key));
       }
     }
     return values;
@@ -41,22 +41,29 @@ final class TestLoop {
 
   /** Repeats a read until it has had all of its pages. */
   <T extends @Nullable Object> T read(StoreView view, Function<StoreView, T> read) {
-    Fetch fetch = fetcher.start(view);
+    return repeat(fetcher.start(view), read);
+  }
+
+  private <T extends @Nullable Object> T repeat(Fetch fetch, Function<StoreView, T> read) {
     while (true) {
       T answer = read.apply(fetch);
       if (!fetch.isIncomplete()) {
         return answer;
       }
-      fetch.load(
-          failure -> {
-            if (failure != null) {
-              throw failure;
-            }
-          });
-      fetcher.submit();
-      while (!tasks.isEmpty()) {
-        tasks.remove(random.nextInt(tasks.size())).run();
-      }
+      load(fetch);
+    }
+  }
+
+  private void load(Fetch fetch) {
+    fetch.load(
+        failure -> {
+          if (failure != null) {
+            throw failure;
+          }
+        });
+    fetcher.submit();
+    while (!tasks.isEmpty()) {
+      tasks.remove(random.nextInt(tasks.size())).run();
     }
   }
 }

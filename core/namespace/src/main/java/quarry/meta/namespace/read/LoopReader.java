@@ -1,8 +1,6 @@
 package quarry.meta.namespace.read;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,7 @@ public final class LoopReader {
   }
 
   /** Enough to share a view and a system call, and few enough that the disk starts early. */
-  private static final int BATCH = Fetcher.MAX_KEYS;
+  private static final int BATCH = 32;
 
   /** About a tenth of a second of a fast disk. Beyond that, another node would answer sooner. */
   private static final int MAX_WAITING = 8192;
@@ -49,9 +47,9 @@ public final class LoopReader {
   final Fetcher fetcher;
   final Host host;
   private final Runnable answerTask = this::answerDue;
-  private final Deque<LoopRead> due = new ArrayDeque<>();
-  private final StatBatch stats;
-  private boolean scheduled;
+
+  /** Replaced in each turn, because storing a reference in an old array costs a fence. */
+  private List<LoopRead> due = new ArrayList<>();
 
   /** Those that hold a view between two turns of the loop. Each knows its place. */
   private final List<LoopRead> waiting = new ArrayList<>();
@@ -59,7 +57,6 @@ public final class LoopReader {
   public LoopReader(Fetcher fetcher, Host host) {
     this.fetcher = fetcher;
     this.host = host;
-    this.stats = new StatBatch(fetcher);
   }
 
   /** Whether it answers this kind of read. The others are long, and belong on a worker. */
@@ -94,8 +91,7 @@ public final class LoopReader {
           case STAT_MANY -> new StatManyRead(this, request, done);
           default -> new StatRead(this, request, done);
         });
-    if (!scheduled) {
-      scheduled = true;
+    if (due.size() == 1) {
       host.later(answerTask);
     }
   }
@@ -128,27 +124,33 @@ public final class LoopReader {
   }
 
   private void answerDue() {
-    // A reply may let another read in, which this turn then answers too.
-    while (!due.isEmpty()) {
-      Reads reads = host.reads();
-      try (View view = reads == null ? null : reads.acquire()) {
-        for (int i = Math.min(BATCH, due.size()); i > 0; i--) {
-          LoopRead read = due.remove();
-          if (reads == null || view == null) {
-            read.end(Reads.CLOSED);
-            continue;
-          }
-          read.bind(view, reads.tokens());
-          if (read instanceof StatRead stat) {
-            stats.add(stat);
-          } else {
-            read.run(read::attempt);
-          }
-        }
-        stats.answer();
-      }
+    List<LoopRead> reads = due;
+    due = new ArrayList<>(BATCH);
+    for (int from = 0; from < reads.size(); from += BATCH) {
+      answer(reads.subList(from, Math.min(reads.size(), from + BATCH)));
       fetcher.submit();
     }
-    scheduled = false;
+  }
+
+  private void answer(List<LoopRead> batch) {
+    Reads reads = host.reads();
+    try (View view = reads == null ? null : reads.acquire()) {
+      if (reads == null || view == null) {
+        batch.forEach(read -> read.end(Reads.CLOSED));
+        return;
+      }
+      List<StatRead> stats = new ArrayList<>(batch.size());
+      for (LoopRead read : batch) {
+        read.bind(view, reads.tokens());
+        if (read instanceof StatRead stat) {
+          stats.add(stat);
+        } else {
+          read.run(read::attempt);
+        }
+      }
+      if (!stats.isEmpty()) {
+        StatBatch.answer(stats, fetcher);
+      }
+    }
   }
 }

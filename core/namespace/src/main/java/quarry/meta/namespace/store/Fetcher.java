@@ -4,9 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's way to read a store without waiting for the disk. Called on that loop. */
 public interface Fetcher {
-  /** The most that {@link #getAll} takes. */
-  int MAX_KEYS = 32;
-
   /** Starts one read of a view, which must stay open until the read has ended. */
   Fetch start(StoreView view);
 
@@ -14,7 +11,7 @@ public interface Fetcher {
    * Gets one key through each of one or more fetches of the same view. It takes much less time than
    * getting them in turn.
    */
-  void getAll(Fetch[] fetches, byte[][] keys, byte[] @Nullable [] values, int count);
+  byte[] @Nullable [] getAll(Fetch[] fetches, byte[][] keys);
 
   /** Sends every {@link Fetch#load} since the last call to the disk, together. */
   void submit();

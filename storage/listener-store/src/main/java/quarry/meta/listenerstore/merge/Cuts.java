@@ -16,10 +16,10 @@ public final class Cuts {
   private static final int MAX_RUNS_BELOW = 12;
 
   /** Keys that no new run may span. */
-  private final byte[][] walls;
+  private final SortedKeys walls;
 
   /** The first keys of the next level's runs. Ending there spares a later merge one of them. */
-  private final byte[][] seams;
+  private final SortedKeys seams;
 
   private final long runBytes;
   private int wall;
@@ -36,19 +36,19 @@ public final class Cuts {
    * @param below the runs of the next level
    */
   public Cuts(List<Run> staying, List<Run> below, long runBytes) {
-    this.walls = staying.stream().map(Run::firstKey).toArray(byte[][]::new);
-    this.seams = below.stream().map(Run::firstKey).toArray(byte[][]::new);
+    this.walls = new SortedKeys(staying.stream().map(Run::firstKey).toList());
+    this.seams = new SortedKeys(below.stream().map(Run::firstKey).toList());
     this.runBytes = runBytes;
     aim();
   }
 
   /** Whether a run of this size should end before an entry. Called once for each, in order. */
   boolean isDueBefore(Entries entry, long bytes) {
-    boolean due = bytes >= (seams.length == 0 ? runBytes : 2 * runBytes);
+    boolean due = bytes >= (seams.size() == 0 ? runBytes : 2 * runBytes);
     if (next != null && !entry.isBelow(next)) {
       byte[] key = Arrays.copyOf(entry.key, entry.keyLength);
-      int wallsPassed = SortedKeys.countUpTo(walls, key);
-      int seamsPassed = SortedKeys.countUpTo(seams, key);
+      int wallsPassed = walls.countUpTo(key);
+      int seamsPassed = seams.countUpTo(key);
       seamsCrossed += seamsPassed - seam;
       due |= wallsPassed > wall || bytes >= runBytes / 2 || seamsCrossed > MAX_RUNS_BELOW;
       wall = wallsPassed;
@@ -60,9 +60,9 @@ public final class Cuts {
   }
 
   private void aim() {
-    next = wall < walls.length ? walls[wall] : null;
-    if (seam < seams.length && (next == null || Keys.isBelow(seams[seam], next))) {
-      next = seams[seam];
+    next = wall < walls.size() ? walls.get(wall) : null;
+    if (seam < seams.size() && (next == null || Keys.isBelow(seams.get(seam), next))) {
+      next = seams.get(seam);
     }
   }
 }

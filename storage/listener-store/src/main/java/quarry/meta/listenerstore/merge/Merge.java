@@ -23,7 +23,7 @@ public final class Merge {
 
   /** Where new runs go. */
   public interface Output {
-    RunWriter create(boolean filtered) throws IOException;
+    RunWriter create(boolean isBase) throws IOException;
 
     Run open(RunSummary summary, PagePool.Table table);
   }
@@ -87,7 +87,7 @@ public final class Merge {
       endRun();
     }
     if (writer == null) {
-      writer = output.create(!toBase);
+      writer = output.create(toBase);
     }
     int length = !entry.isDelete && entry.loadValue() ? entry.valueLength : PageBuilder.DELETE;
     writer.add(entry.key, entry.keyLength, prior, entry.value, length);

@@ -6,10 +6,11 @@ import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.RunSummary;
 
 /**
- * Reads a newly opened store into the pool: every index and filter, and then the rows too if all of
- * them fit. Long reads bring a page for a tenth of what a miss costs.
+ * Reads a newly opened store into the pool: the indexes, and then the rows too if all of them fit.
+ * Long reads bring a page for a tenth of what a miss costs.
  */
 public final class Preload {
   private static final int STEP_PAGES = 256;
@@ -22,9 +23,13 @@ public final class Preload {
 
   public Preload(RunSet runs, PagePool pool) {
     this.pool = pool;
-    runs.runs()
-        .forEach(run -> parts.add(new Part(run, run.summary().indexAt(), run.summary().rootAt())));
-    if (runs.bytes() <= pool.capacityBytes()) {
+    boolean fits = runs.bytes() <= pool.capacityBytes();
+    for (Run run : runs.runs().toList()) {
+      RunSummary summary = run.summary();
+      int end = fits || !summary.isBase() ? summary.rootAt() : summary.hashAt();
+      parts.add(new Part(run, summary.indexAt(), end));
+    }
+    if (fits) {
       runs.runs().forEach(run -> parts.add(new Part(run, 0, run.summary().indexAt())));
     }
   }

@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.page;
 
+import static java.util.Objects.requireNonNull;
 import static quarry.meta.listenerstore.page.PageFormat.BODY_UNKNOWN;
 import static quarry.meta.listenerstore.page.PageFormat.FORM_DELETE;
 import static quarry.meta.listenerstore.page.PageFormat.FORM_OVERFLOW;
@@ -74,7 +75,9 @@ public final class Page {
   /** Where the value of the row last read starts. */
   private int valueAt;
 
-  /** Where the rest of the page lies; null if it is all here. */
+  /** Whether the rest of the page still lies in a frame of the pool. */
+  private boolean lazy;
+
   private @Nullable PagePool pool;
 
   private long frame;
@@ -82,20 +85,30 @@ public final class Page {
 
   /** Declares that {@link #bytes} holds the whole page. */
   public void setWhole() {
-    pool = null;
+    lazy = false;
   }
 
   void setLazy(PagePool pool, long frame, long stamp) {
-    this.pool = pool;
+    // Storing a reference costs the collector a fence, and it is nearly always the same.
+    if (!pool.equals(this.pool)) {
+      this.pool = pool;
+    }
+    this.lazy = true;
     this.frame = frame;
     this.stamp = stamp;
   }
 
   /** Makes sure that some of {@link #bytes} are here. */
   public void need(int from, int to) {
-    if (pool != null && !pool.copy(frame, stamp, bytes, from, to)) {
+    if (lazy && !requireNonNull(pool).copy(frame, stamp, bytes, from, to)) {
       throw new EvictedException();
     }
+  }
+
+  /** Copies the bodies from a row on, so that they can be read whatever the pool does. */
+  public void keepFrom(int row) {
+    need(bodies + (slot(row) & OFFSET_MASK), SIZE);
+    lazy = false;
   }
 
   /** Starts to read it as a page of rows. */

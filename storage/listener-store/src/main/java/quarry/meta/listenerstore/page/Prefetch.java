@@ -8,8 +8,8 @@ package quarry.meta.listenerstore.page;
 public final class Prefetch {
   private static final int LINE_BYTES = 64;
 
-  /** A search that reads more bodies than this is rare. */
-  private static final int MAX_BODIES = 8;
+  /** Two for each body. A search that reads more is rare. */
+  private static final int MAX_LINES = 12;
 
   private final PagePool pool;
   private final PagePool.Table[] tables;
@@ -32,7 +32,7 @@ public final class Prefetch {
     this.numbers = new int[capacity];
     this.offsets = new int[capacity];
     this.starts = new long[capacity];
-    this.lines = new long[capacity * 2 * MAX_BODIES];
+    this.lines = new long[capacity * MAX_LINES];
   }
 
   public void add(PagePool.Table table, int number, int offset) {
@@ -51,7 +51,7 @@ public final class Prefetch {
       if (starts[i] >= 0) {
         sum += pool.peek(starts[i]);
         for (int line = 0; line < each; line++) {
-          sum += pool.peek(starts[i] + offsets[i] + (long) line * LINE_BYTES);
+          sum += pool.peek(starts[i] + Math.min(offsets[i] + line * LINE_BYTES, PageFormat.SIZE));
         }
       }
     }
@@ -84,7 +84,7 @@ public final class Prefetch {
     int bodies = PageFormat.SLOTS + (rows + 1) * PageFormat.SLOT_BYTES;
     int found = first;
     int matched = key.length - 1;
-    for (int row = 0; row < rows && found < first + 2 * MAX_BODIES; row++) {
+    for (int row = 0; row < rows && found < first + MAX_LINES; row++) {
       int slot = pool.peekInt(start + PageFormat.SLOTS + (long) row * PageFormat.SLOT_BYTES);
       int shared = slot >>> PageFormat.SHARED_SHIFT;
       if (shared <= matched) {

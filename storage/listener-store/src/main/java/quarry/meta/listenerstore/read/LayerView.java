@@ -90,20 +90,20 @@ public final class LayerView implements StoreView {
     return new LayerCursor(layers, from, to, pages, context.deadRows, () -> {});
   }
 
-  void getAll(
-      Lookups lookups, byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
+  byte[] @Nullable [] getAll(Lookups lookups) {
     try {
-      lookups.run(layers, keys, pages, values, count);
+      byte[] @Nullable [] values = lookups.run(layers);
+      for (int i = 0; i < values.length; i++) {
+        values[i] = unlessDeleted(values[i]);
+      }
+      return values;
     } catch (IndexOutOfBoundsException e) {
       throw Failures.malformed(e);
-    }
-    for (int i = 0; i < count; i++) {
-      values[i] = unlessDeleted(values[i]);
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static byte @Nullable [] unlessDeleted(byte @Nullable [] value) {
+  static byte @Nullable [] unlessDeleted(byte @Nullable [] value) {
     return value == Layer.DELETED ? null : value;
   }
 

@@ -40,6 +40,8 @@ final class PoolFetch implements Fetch, Pages {
   /** How many of its last extents a read looks through to see whether it is walking a run. */
   private static final int REMEMBERED_EXTENTS = 6;
 
+  private record Resume(byte[] key, Run run, int page) {}
+
   private final PoolFetcher fetcher;
   private final PagePool pool;
   final LayerView view;
@@ -51,6 +53,7 @@ final class PoolFetch implements Fetch, Pages {
   private int waits;
   private Map<Long, byte[]> kept = Map.of();
 
+  private @Nullable Resume resume;
   private int loading;
   private @Nullable StoreException failure;
   private @Nullable Consumer<@Nullable StoreException> done;
@@ -63,7 +66,14 @@ final class PoolFetch implements Fetch, Pages {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return view.get(key, this);
+    if (resume == null || !Arrays.equals(resume.key, key)) {
+      return view.get(key, this);
+    }
+    try {
+      return LayerView.unlessDeleted(resume.run.find(resume.page, key, this));
+    } catch (IndexOutOfBoundsException e) {
+      throw Failures.malformed(e);
+    }
   }
 
   @Override
@@ -102,6 +112,16 @@ final class PoolFetch implements Fetch, Pages {
   @Override
   public boolean read(Run run, int number, int count, Page into) {
     return pool.read(run.table(), number, into, true) || readKept(run, number, count, into);
+  }
+
+  @Override
+  public void resumeAt(byte[] key, Run run, int number) {
+    resume = new Resume(key, run, number);
+  }
+
+  @Override
+  public boolean holds(Run run, int number) {
+    return pool.holds(run.table(), number);
   }
 
   @Override

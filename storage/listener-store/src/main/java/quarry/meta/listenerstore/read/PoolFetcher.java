@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.read;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.PagePool;
@@ -17,13 +18,9 @@ public final class PoolFetcher implements Fetcher {
   final ReadQueue queue;
   final SparePages spare = new SparePages();
 
-  private final Lookups lookups;
-  private final PoolFetch[] batch = new PoolFetch[MAX_KEYS];
-
   public PoolFetcher(PagePool pool, ReadQueue queue) {
     this.pool = pool;
     this.queue = queue;
-    this.lookups = new Lookups(pool, MAX_KEYS);
   }
 
   /** For an ordinary view of a store that uses this pool. */
@@ -33,9 +30,9 @@ public final class PoolFetcher implements Fetcher {
   }
 
   @Override
-  public void getAll(Fetch[] fetches, byte[][] keys, byte[] @Nullable [] values, int count) {
-    System.arraycopy(fetches, 0, batch, 0, count);
-    batch[0].view.getAll(lookups, keys, batch, values, count);
+  public byte[] @Nullable [] getAll(Fetch[] fetches, byte[][] keys) {
+    PoolFetch[] own = Arrays.copyOf(fetches, fetches.length, PoolFetch[].class);
+    return own[0].view.getAll(new Lookups(pool, keys, own));
   }
 
   @Override

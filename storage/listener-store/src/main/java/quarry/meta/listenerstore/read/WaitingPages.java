@@ -68,6 +68,11 @@ public final class WaitingPages implements Pages {
   }
 
   @Override
+  public boolean holds(Run run, int number) {
+    return pool.holds(run.table(), number);
+  }
+
+  @Override
   public SparePages spare() {
     return spare;
   }

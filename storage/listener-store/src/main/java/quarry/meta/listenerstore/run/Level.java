@@ -14,18 +14,18 @@ public final class Level implements Layer {
   public static final Level EMPTY = new Level(List.of());
 
   private final List<Run> runs;
-  private final byte[][] ends;
+  private final SortedKeys ends;
   private final long[] weightBefore;
   private final long bytes;
 
   public Level(List<Run> runs) {
     this.runs = List.copyOf(runs);
-    this.ends = runs.stream().map(Run::end).toArray(byte[][]::new);
+    this.ends = new SortedKeys(runs.stream().map(Run::end).toList());
     this.bytes = runs.stream().mapToLong(run -> run.summary().bytes()).sum();
     this.weightBefore = new long[runs.size() + 1];
     for (int i = 0; i < runs.size(); i++) {
       weightBefore[i + 1] = weightBefore[i] + runs.get(i).summary().weight();
-      if (i > 0 && Keys.isBelow(runs.get(i).firstKey(), ends[i - 1])) {
+      if (i > 0 && Keys.isBelow(runs.get(i).firstKey(), ends.get(i - 1))) {
         throw Failures.damaged(runs.get(i).summary().name() + " overlaps the run before it");
       }
     }
@@ -45,7 +45,7 @@ public final class Level implements Layer {
 
   /** Returns the position of the first run that ends above a key; the number of runs if none. */
   public int positionOf(byte[] key) {
-    return SortedKeys.countUpTo(ends, key);
+    return ends.countUpTo(key);
   }
 
   /** Returns a level with some runs in the place of others. */
@@ -66,7 +66,7 @@ public final class Level implements Layer {
   /** Returns the only run that could hold a key. */
   @Nullable Run runOf(byte[] key) {
     int position = positionOf(key);
-    return position == ends.length ? null : runs.get(position);
+    return position == ends.size() ? null : runs.get(position);
   }
 
   @Override
@@ -78,14 +78,14 @@ public final class Level implements Layer {
   public long weightBelow(byte[] key, Pages pages) {
     int position = positionOf(key);
     return weightBefore[position]
-        + (position == ends.length ? 0 : runs.get(position).weightBelow(key, pages));
+        + (position == ends.size() ? 0 : runs.get(position).weightBelow(key, pages));
   }
 
   @Override
   public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
     int position = positionOf(from);
-    if (tier == 0 || position == ends.length) {
-      return SortedKeys.between(ends, from, to);
+    if (tier == 0 || position == ends.size()) {
+      return ends.between(from, to);
     }
     Run run = runs.get(position);
     return tier == 1 ? run.rootLandmarks(from, to) : run.pageLandmarks(from, to, pages);

@@ -51,11 +51,31 @@ final class LevelEntries extends Entries {
       return nextPage();
     }
     position = wanted;
-    if (!load(holder, (int) entry)) {
+    run = holder;
+    number = (int) entry;
+    while (pages.open(holder, number, page)) {
+      try {
+        return land(target);
+      } catch (Page.EvictedException _) {
+        Thread.onSpinWait();
+      }
+    }
+    return false;
+  }
+
+  /** The upper levels seldom have a key in a list's range, and then their pages are not copied. */
+  private boolean land(byte[] target) {
+    page.openRows();
+    int found = page.search(target);
+    if (found == page.rows()) {
+      return nextPage();
+    }
+    moveTo(found);
+    if (to != null && !isBelow(to)) {
       return false;
     }
-    int found = page.search(target);
-    return found < page.rows() ? moveTo(found) : nextPage();
+    page.keepFrom(found);
+    return true;
   }
 
   @Override

@@ -2,7 +2,6 @@ package quarry.meta.listenerstore.run;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PagePool;
@@ -10,47 +9,59 @@ import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.codec.RowKey;
 
 /**
- * Looks many keys up together, on one thread. A lookup is a chain of waits for memory: a filter, an
- * index page, a page of rows. Each link is fetched for all of the keys before any goes on, so that
- * their waits overlap.
+ * Looks many keys up together, on one thread. A lookup is a chain of waits for memory: the hash
+ * index or an index page, then a page of rows. Each link is fetched for all of the keys before any
+ * goes on, so that their waits overlap.
+ *
+ * <p>It is made anew for each batch, because storing a reference in an old array costs the
+ * collector a fence.
  */
 public final class Lookups {
+  private final byte[][] keys;
+  private final Pages[] pages;
+  private final byte[] @Nullable [] values;
   private final Prefetch prefetch;
   private final long[] hashes;
   private final @Nullable Run[] runs;
+
+  /** The page that each key's lookup reads next. */
   private final int[] numbers;
 
-  /** The positions of the keys that no layer has settled, and of those still in this level. */
+  /** The positions of keys: that no layer has settled, that need an index page, and rows. */
   private final int[] unsettled;
 
-  private final int[] active;
+  private final int[] toIndex;
+  private final int[] toRows;
+  private int left;
 
   @SuppressWarnings("unused")
   private int touched;
 
-  public Lookups(PagePool pool, int capacity) {
-    this.prefetch = new Prefetch(pool, capacity);
-    this.hashes = new long[capacity];
-    this.runs = new Run[capacity];
-    this.numbers = new int[capacity];
-    this.unsettled = new int[capacity];
-    this.active = new int[capacity];
+  public Lookups(PagePool pool, byte[][] keys, Pages[] pages) {
+    this.keys = keys;
+    this.pages = pages;
+    this.left = keys.length;
+    this.values = new byte[left][];
+    this.prefetch = new Prefetch(pool, left);
+    this.hashes = new long[left];
+    this.runs = new Run[left];
+    this.numbers = new int[left];
+    this.unsettled = new int[left];
+    this.toIndex = new int[left];
+    this.toRows = new int[left];
   }
 
-  /** Sets each value as {@link Layer#get} would for the first layer that has its key. */
-  public void run(
-      List<Layer> layers, byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
-    for (int i = 0; i < count; i++) {
+  /** Returns what {@link Layer#get} would for the first layer that has each key. */
+  public byte[] @Nullable [] run(List<Layer> layers) {
+    for (int i = 0; i < left; i++) {
       hashes[i] = RowKey.hash(keys[i], keys[i].length);
-      values[i] = null;
       unsettled[i] = i;
     }
-    int left = count;
     for (Layer layer : layers) {
       if (layer instanceof Level level) {
-        find(keys, pages, values, locate(keys, pages, filter(level, keys, pages, left)));
+        search(level);
       } else {
-        touched = layer.prefetch(hashes, count);
+        touched = layer.prefetch(hashes, hashes.length);
         for (int n = 0; n < left; n++) {
           int i = unsettled[n];
           values[i] = layer.get(keys[i], hashes[i], pages[i]);
@@ -65,55 +76,79 @@ public final class Lookups {
       }
       left = kept;
     }
-    Arrays.fill(runs, 0, count, null);
+    return values;
   }
 
-  /** Each step returns how many keys go on to the next. */
-  private int filter(Level level, byte[][] keys, Pages[] pages, int count) {
-    for (int n = 0; n < count; n++) {
+  private void search(Level level) {
+    for (int n = 0; n < left; n++) {
       int i = unsettled[n];
       Run run = level.runOf(keys[i]);
       runs[i] = run;
-      if (run != null && run.hasFilter()) {
-        prefetch.add(run.table(), run.filterPageOf(hashes[i]), Filter.lineOf(hashes[i]));
+      if (run != null && run.hasHashIndex()) {
+        prefetch.add(run.table(), run.hashPageOf(hashes[i]), HashIndex.offsetOf(hashes[i]));
       }
     }
-    prefetch.lines(1);
-    int kept = 0;
-    for (int n = 0; n < count; n++) {
+    prefetch.lines(2);
+    int guessed = 0;
+    int unknown = 0;
+    for (int n = 0; n < left; n++) {
       int i = unsettled[n];
       Run run = runs[i];
-      if (run != null
-          && run.mayHold(hashes[i], pages[i])
-          && (numbers[i] = run.indexPageOf(keys[i])) >= 0) {
-        prefetch.add(run.table(), numbers[i], 0);
-        active[kept++] = i;
+      numbers[i] = run == null ? HashIndex.ABSENT : run.guessPage(hashes[i], pages[i]);
+      if (numbers[i] >= 0) {
+        toRows[guessed++] = i;
+      } else if (numbers[i] == Run.NO_GUESS) {
+        toIndex[unknown++] = i;
       }
     }
-    return kept;
+    prefetchPages(toRows, guessed);
+    for (int n = 0; n < guessed; n++) {
+      int i = toRows[n];
+      values[i] = runOf(i).find(numbers[i], keys[i], pages[i]);
+      if (values[i] == null && !pages[i].isIncomplete()) {
+        toIndex[unknown++] = i;
+      }
+    }
+    searchIndexes(unknown);
   }
 
-  private int locate(byte[][] keys, Pages[] pages, int count) {
-    prefetch.rows(keys, active);
-    int kept = 0;
+  private void searchIndexes(int count) {
+    int inside = 0;
     for (int n = 0; n < count; n++) {
-      int i = active[n];
-      Run run = requireNonNull(runs[i]);
-      long entry = run.locate(numbers[i], keys[i], pages[i]);
+      int i = toIndex[n];
+      numbers[i] = runOf(i).indexPageOf(keys[i]);
+      if (numbers[i] >= 0) {
+        toIndex[inside++] = i;
+      }
+    }
+    prefetchPages(toIndex, inside);
+    int located = 0;
+    for (int n = 0; n < inside; n++) {
+      int i = toIndex[n];
+      long entry = runOf(i).locate(numbers[i], keys[i], pages[i]);
       if (entry != Run.NOWHERE) {
         numbers[i] = (int) entry;
-        prefetch.add(run.table(), numbers[i], 0);
-        active[kept++] = i;
+        toRows[located++] = i;
       }
     }
-    return kept;
+    prefetchPages(toRows, located);
+    for (int n = 0; n < located; n++) {
+      int i = toRows[n];
+      values[i] = runOf(i).find(numbers[i], keys[i], pages[i]);
+      if (pages[i].isIncomplete() && runOf(i).summary().isBase()) {
+        pages[i].resumeAt(keys[i], runOf(i), numbers[i]);
+      }
+    }
   }
 
-  private void find(byte[][] keys, Pages[] pages, byte[] @Nullable [] values, int count) {
-    prefetch.rows(keys, active);
+  private void prefetchPages(int[] positions, int count) {
     for (int n = 0; n < count; n++) {
-      int i = active[n];
-      values[i] = requireNonNull(runs[i]).find(numbers[i], keys[i], pages[i]);
+      prefetch.add(runOf(positions[n]).table(), numbers[positions[n]], 0);
     }
+    prefetch.rows(keys, positions);
+  }
+
+  private Run runOf(int position) {
+    return requireNonNull(runs[position]);
   }
 }

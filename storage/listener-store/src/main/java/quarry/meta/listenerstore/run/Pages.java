@@ -17,6 +17,12 @@ public interface Pages {
    */
   boolean read(Run run, int number, int count, Page into);
 
+  /** Whether a page is probably in memory. */
+  boolean holds(Run run, int number);
+
+  /** Notes that only this page can answer a lookup that was left incomplete. */
+  default void resumeAt(byte[] key, Run run, int number) {}
+
   boolean isIncomplete();
 
   SparePages spare();

@@ -20,10 +20,13 @@ public final class Run {
   /** What {@link #locate} returns for a key outside the run, or if the read is incomplete. */
   static final long NOWHERE = -1;
 
+  /** What {@link #guessPage} returns if only the ordered index can tell. */
+  static final int NO_GUESS = -2;
+
   private final RunSummary summary;
   private final Folder.Reader file;
   private final PagePool.Table table;
-  private final byte[][] root;
+  private final SortedKeys root;
   private final AtomicInteger references = new AtomicInteger();
 
   private Run(RunSummary summary, Folder.Reader file, PagePool.Table table) throws IOException {
@@ -31,7 +34,7 @@ public final class Run {
     this.file = file;
     this.table = table;
     this.root = readRoot();
-    if (root.length != summary.filterAt() - summary.indexAt() + 1) {
+    if (root.size() != summary.hashAt() - summary.indexAt() + 1) {
       throw Failures.damaged(summary.name() + " has a root that does not fit its index");
     }
   }
@@ -66,17 +69,17 @@ public final class Run {
   }
 
   public byte[] firstKey() {
-    return root[0];
+    return root.get(0);
   }
 
   /** Returns the lowest key above all of its own. */
   public byte[] end() {
-    return root[root.length - 1];
+    return root.get(root.size() - 1);
   }
 
   /** Returns keys that cut it into parts of about a hundred pages, from its first to its end. */
   public List<byte[]> rootKeys() {
-    return Arrays.asList(root);
+    return root.asList();
   }
 
   public void retain() {
@@ -106,7 +109,12 @@ public final class Run {
 
   /** See {@link Layer#get}. */
   byte @Nullable [] get(byte[] key, long hash, Pages pages) {
-    long entry = mayHold(hash, pages) ? locate(key, pages) : NOWHERE;
+    int guess = guessPage(hash, pages);
+    byte[] value = guess < 0 ? null : find(guess, key, pages);
+    if (value != null || guess == HashIndex.ABSENT || pages.isIncomplete()) {
+      return value;
+    }
+    long entry = locate(key, pages);
     return entry == NOWHERE ? null : find((int) entry, key, pages);
   }
 
@@ -153,14 +161,14 @@ public final class Run {
 
   /** See {@link Layer#landmarks}. */
   List<byte[]> rootLandmarks(byte[] from, byte[] to) {
-    return SortedKeys.between(root, from, to);
+    return root.between(from, to);
   }
 
   List<byte[]> pageLandmarks(byte[] from, byte[] to, Pages pages) {
     int indexPage = indexPageOf(from);
     Page index = pages.spare().scratch;
     return indexPage >= 0 && pages.read(this, indexPage, 1, index)
-        ? SortedKeys.between(keysOf(index).toArray(byte[][]::new), from, to)
+        ? new SortedKeys(keysOf(index)).between(from, to)
         : List.of();
   }
 
@@ -189,34 +197,42 @@ public final class Run {
     return page.overflowLength();
   }
 
-  /** Returns -1 for a key outside the run. */
+  /** For a key below {@link #end}. Returns -1 if it is below the run. */
   int indexPageOf(byte[] key) {
-    int count = SortedKeys.countUpTo(root, key);
-    return count == 0 || count == root.length ? -1 : summary.indexAt() + count - 1;
+    int count = root.countUpToInner(key);
+    return count == 0 ? -1 : summary.indexAt() + count - 1;
   }
 
-  boolean hasFilter() {
-    return summary.rootAt() > summary.filterAt();
+  boolean hasHashIndex() {
+    return summary.rootAt() > summary.hashAt();
   }
 
-  int filterPageOf(long hash) {
-    return summary.filterAt() + Filter.pageOf(hash, summary.rootAt() - summary.filterAt());
+  int hashPageOf(long hash) {
+    return summary.hashAt() + HashIndex.pageOf(hash, summary.rootAt() - summary.hashAt());
   }
 
-  boolean mayHold(long hash, Pages pages) {
+  /**
+   * As {@link HashIndex#find}, or {@link #NO_GUESS}. The base's hash index is too large to be worth
+   * a read of the disk, so it serves only where the pool has had room for it.
+   */
+  int guessPage(long hash, Pages pages) {
     Page page = pages.spare().scratch;
-    while (hasFilter()) {
+    while (hasHashIndex() && (!summary.isBase() || pages.holds(this, hashPageOf(hash)))) {
       try {
-        return pages.open(this, filterPageOf(hash), page) && Filter.mayHold(page, hash);
+        int found =
+            pages.open(this, hashPageOf(hash), page)
+                ? HashIndex.find(page, hash)
+                : HashIndex.ABSENT;
+        return found == HashIndex.ABSENT ? found : Objects.checkIndex(found, summary.indexAt());
       } catch (Page.EvictedException _) {
         Thread.onSpinWait();
       }
     }
-    return true;
+    return NO_GUESS;
   }
 
-  /** As {@link #get}, in the page that {@link #locate} has named. */
-  byte @Nullable [] find(int number, byte[] key, Pages pages) {
+  /** As {@link #get}, in one page. */
+  public byte @Nullable [] find(int number, byte[] key, Pages pages) {
     Page page = pages.spare().scratch;
     while (pages.open(this, number, page)) {
       try {
@@ -244,7 +260,7 @@ public final class Run {
     return Arrays.copyOf(page.value, page.readValue(row));
   }
 
-  private byte[][] readRoot() throws IOException {
+  private SortedKeys readRoot() throws IOException {
     List<byte[]> keys = new ArrayList<>();
     Page page = new Page();
     for (int number = summary.rootAt(); number < summary.pages(); number++) {
@@ -252,7 +268,7 @@ public final class Run {
       check(number, page.bytes, 0);
       keys.addAll(keysOf(page));
     }
-    return keys.toArray(byte[][]::new);
+    return new SortedKeys(keys);
   }
 
   private static List<byte[]> keysOf(Page page) {

@@ -23,12 +23,12 @@ public final class RunWriter {
 
   private final PageOutput out;
   private final PageBuilder builder;
-  private final boolean filtered;
+  private final boolean isBase;
   private final List<IndexEntry> index = new ArrayList<>();
   private final ByteWriter overflow = new ByteWriter(0);
   private final byte[] lastKey = new byte[PageFormat.MAX_KEY_BYTES];
   private int lastLength;
-  private long[] hashes = new long[16];
+  private final HashIndex hashes = new HashIndex();
   private int rows;
   private int deletes;
   private int weight;
@@ -36,14 +36,13 @@ public final class RunWriter {
   /**
    * Creates the file.
    *
-   * @param filtered whether most lookups will be for keys that it lacks
    * @param pool gets the new pages as far as it has room, so that a merge makes no read slower
    */
   public RunWriter(
-      Folder folder, long id, StoreLimits limits, boolean filtered, @Nullable PagePool pool)
+      Folder folder, long id, StoreLimits limits, boolean isBase, @Nullable PagePool pool)
       throws IOException {
     this.builder = new PageBuilder(limits.pageRows());
-    this.filtered = filtered;
+    this.isBase = isBase;
     this.out = new PageOutput(folder, id, limits.runBytes(), pool);
   }
 
@@ -86,10 +85,7 @@ public final class RunWriter {
     }
     System.arraycopy(key, shared, lastKey, shared, keyLength - shared);
     lastLength = keyLength;
-    if (filtered) {
-      hashes = rows < hashes.length ? hashes : Arrays.copyOf(hashes, 2 * rows);
-      hashes[rows] = RowKey.hash(key, keyLength);
-    }
+    hashes.add(RowKey.hash(key, keyLength), out.pages());
     rows++;
     deletes += valueLength == PageBuilder.DELETE ? 1 : 0;
     weight += Entries.weight(valueLength == PageBuilder.DELETE, prior);
@@ -100,17 +96,17 @@ public final class RunWriter {
     endPage();
     int indexAt = out.pages();
     List<IndexEntry> root = writeIndex(index);
-    int filterAt = out.pages();
-    byte[] filter = Filter.build(hashes, filtered ? rows : 0);
-    for (int at = 0; at < filter.length; at += PageFormat.SIZE) {
-      System.arraycopy(filter, at, out.buffer, out.offset(), PageFormat.SIZE);
-      out.emit(true);
+    int hashAt = out.pages();
+    byte[] hashPages = hashes.build();
+    for (int at = 0; at < hashPages.length; at += PageFormat.SIZE) {
+      System.arraycopy(hashPages, at, out.buffer, out.offset(), PageFormat.SIZE);
+      out.emit(!isBase);
     }
     int rootAt = out.pages();
     root.add(new IndexEntry(Keys.after(lastKey()), 0, 0));
     writeIndex(root);
     return new RunSummary(
-        out.id, out.finish(), indexAt, filterAt, rootAt, out.pages(), deletes, weight);
+        out.id, out.finish(), isBase, indexAt, hashAt, rootAt, out.pages(), deletes, weight);
   }
 
   public byte[] lastKey() {

@@ -1,18 +1,71 @@
 package quarry.meta.listenerstore.run;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import quarry.meta.namespace.codec.Keys;
 
-/** Binary searches of ascending keys. */
+/**
+ * Ascending keys, laid out for binary search. A key that lies between two others shares their
+ * common prefix, so each step compares the eight bytes after that as a number, and seldom visits a
+ * key.
+ */
 public final class SortedKeys {
-  private SortedKeys() {}
+  private static final VarHandle BIG_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private final byte[][] keys;
+
+  /** For each key as a search meets it: how many bytes are known to match, and its next eight. */
+  private final long[] steps;
+
+  public SortedKeys(List<byte[]> ascending) {
+    this.keys = ascending.toArray(byte[][]::new);
+    this.steps = new long[2 * keys.length];
+    prepare(1, keys.length - 1);
+  }
+
+  public int size() {
+    return keys.length;
+  }
+
+  public byte[] get(int position) {
+    return keys[position];
+  }
+
+  public List<byte[]> asList() {
+    return Arrays.asList(keys);
+  }
 
   /** Returns how many are at or below a key. */
-  public static int countUpTo(byte[][] keys, byte[] key) {
-    int low = 0;
-    for (int high = keys.length; low < high; ) {
+  public int countUpTo(byte[] key) {
+    if (keys.length == 0 || Keys.isBelow(key, keys[0])) {
+      return 0;
+    }
+    return Keys.isBelow(key, keys[keys.length - 1]) ? search(key) : keys.length;
+  }
+
+  /** As {@link #countUpTo}, for a key that is known to be below the last. */
+  int countUpToInner(byte[] key) {
+    return Keys.isBelow(key, keys[0]) ? 0 : search(key);
+  }
+
+  /** Returns those strictly between two keys. */
+  List<byte[]> between(byte[] from, byte[] to) {
+    int first = countUpTo(from);
+    int end = countUpTo(to);
+    end -= end > 0 && Arrays.equals(keys[end - 1], to) ? 1 : 0;
+    return asList().subList(first, Math.max(first, end));
+  }
+
+  private int search(byte[] key) {
+    int low = 1;
+    for (int high = keys.length - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(keys[middle], key) <= 0) {
+      int order = Long.compareUnsigned(steps[2 * middle + 1], word(key, (int) steps[2 * middle]));
+      if (order < 0 || (order == 0 && !Keys.isBelow(key, keys[middle]))) {
         low = middle + 1;
       } else {
         high = middle;
@@ -21,15 +74,26 @@ public final class SortedKeys {
     return low;
   }
 
-  /** Returns how many are below a key. */
-  public static int countBelow(byte[][] keys, byte[] key) {
-    int count = countUpTo(keys, key);
-    return count > 0 && Arrays.equals(keys[count - 1], key) ? count - 1 : count;
+  private void prepare(int low, int high) {
+    if (low < high) {
+      int middle = (low + high) >>> 1;
+      int known = Math.max(0, Arrays.mismatch(keys[low - 1], keys[high]));
+      steps[2 * middle] = known;
+      steps[2 * middle + 1] = word(keys[middle], known);
+      prepare(low, middle);
+      prepare(middle + 1, high);
+    }
   }
 
-  /** Returns those strictly between two keys. */
-  static List<byte[]> between(byte[][] keys, byte[] from, byte[] to) {
-    int first = countUpTo(keys, from);
-    return Arrays.asList(keys).subList(first, Math.max(first, countBelow(keys, to)));
+  /** Past its end, a key counts as zeros. */
+  private static long word(byte[] key, int from) {
+    if (from + Long.BYTES <= key.length) {
+      return (long) BIG_LONG.get(key, from);
+    }
+    long word = 0;
+    for (int i = from; i < from + Long.BYTES; i++) {
+      word = word << Byte.SIZE | (i < key.length ? key[i] & 0xFF : 0);
+    }
+    return word;
   }
 }
