@@ -106,10 +106,10 @@ final class Sizing {
         new SecureRandom()::nextLong);
   }
 
-  /** Most of what the JVM leaves, up to what about 170 million keys need. */
+  /** Most of what the JVM leaves, up to what holds every page of about 280 million keys. */
   static long defaultMemoryBytes() {
     long heap = Runtime.getRuntime().maxMemory();
-    long spare = (machineBytes() - heap - RUNTIME_BYTES) / 8 * 5;
+    long spare = (machineBytes() - heap - RUNTIME_BYTES) / 4 * 3;
     return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, Math.min(16L << 30, 8 * heap));
   }
 

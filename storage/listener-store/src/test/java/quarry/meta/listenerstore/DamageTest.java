@@ -41,7 +41,7 @@ class DamageTest {
   private final RandomGenerator random = new SplittableRandom(8);
 
   @Test
-  void aFlippedBitInAnyPageIsReportedOrChangesNoAnswer() throws IOException {
+  void aFlippedBitInAnyPageIsReportedBeforeAnyWrongAnswer() throws IOException {
     int flips = 0;
     int reported = 0;
     for (FileInfo file : RunStore.describe(INTACT)) {
@@ -52,7 +52,7 @@ class DamageTest {
         reported += isReported(folder, true) ? 1 : 0;
       }
     }
-    assertThat(reported).isGreaterThan(flips * 9 / 10);
+    assertThat(reported).isEqualTo(flips);
   }
 
   @Test
@@ -122,7 +122,7 @@ class DamageTest {
 
   /** Reads everything in every way, and merges. Nothing but a report of damage may be thrown. */
   private boolean isReported(MemoryFolder folder, boolean mustBeRight) {
-    PagePool pool = new PagePool(1 << 20);
+    PagePool pool = new PagePool(8 << 20);
     TestLoop loop = new TestLoop(pool, random);
     StoreLimits limits = new StoreLimits(1 << 20, 1 << 20, 100, 2, 0);
     try (RunStore store = RunStore.open(folder, pool, limits, random::nextLong);
@@ -133,6 +133,7 @@ class DamageTest {
       }
       List<String> listed = Changes.text(view);
       assertThat(!mustBeRight || listed.equals(Changes.text(CHANGES.rows))).isTrue();
+      while (store.preload()) {}
       store.write(List.of(new Row(new byte[] {1}, null)));
       store.flush();
       return false;

@@ -77,7 +77,7 @@ final class BufferEntries extends Entries {
 
   private boolean refill() {
     byte[] after = Keys.after(requireNonNull(arena.copy(KeyOrder.keyOf(batch[count - 1]))));
-    batch = batch.length < KeyOrder.LEAF_KEYS ? new int[2 * batch.length] : batch;
+    batch = batch.length < Leaf.CAPACITY ? new int[2 * batch.length] : batch;
     count = order.copyFrom(after, batch);
     position = 0;
     // Neighbours in key order lie far apart in memory.

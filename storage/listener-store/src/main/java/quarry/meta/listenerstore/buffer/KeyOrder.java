@@ -1,8 +1,12 @@
 package quarry.meta.listenerstore.buffer;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import quarry.meta.listenerstore.run.Entries;
+import quarry.meta.listenerstore.run.SortedKeys;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.buffer.RowArena;
 
@@ -14,36 +18,29 @@ import quarry.meta.namespace.store.buffer.RowArena;
  * <p>An entry is a key's address, with its prior in the two low bits.
  */
 final class KeyOrder {
-  static final int LEAF_KEYS = 128;
-
   private static final int PRIOR_MASK = 3;
   private static final List<Prior> PRIORS = List.of(Prior.values());
 
-  private final RowArena arena;
+  /** Leaves that may be added before {@link #directory} is built again, as a share of them all. */
+  private static final int NEW_LEAF_SHARE = 16;
 
-  private int[][] leaves = {new int[LEAF_KEYS]};
-  private int[] sizes = {0};
+  private final RowArena arena;
+  private final List<Leaf> leaves = new ArrayList<>();
   private int[] weights = {0};
 
-  /**
-   * Each leaf's first key, so that a search need not visit the leaves. That of leaf 0 is unused.
-   */
-  private int[] firstKeys = {0};
+  /** The starts of the leaves that there were lately, and those leaves' positions now. */
+  private SortedKeys directory = new SortedKeys(List.of(new byte[0]));
 
-  private int leafCount = 1;
-
-  /** The leaf of the last change, which keys that arrive in order mostly share. */
-  private int lastLeaf;
-
-  private boolean isRepeating;
+  private int[] positions = {0, 1};
 
   /** Every change of a weight: the key's address, plus 1 if it rose. Older views undo them. */
-  private int[] changes = new int[LEAF_KEYS];
+  private int[] changes = new int[Leaf.CAPACITY];
 
   private volatile int changeCount;
 
   KeyOrder(RowArena arena) {
     this.arena = arena;
+    leaves.add(new Leaf(arena, new byte[0]));
   }
 
   static int keyOf(int entry) {
@@ -60,153 +57,129 @@ final class KeyOrder {
 
   /** Adds a key that has just got its first version. */
   void add(byte[] key, int address, Prior prior, int weight) {
-    int leaf = leafToChange(key);
-    if (sizes[leaf] == LEAF_KEYS) {
-      split(leaf);
-      leaf = leafOf(key);
+    int position = leafOf(key);
+    if (leaves.get(position).size() == Leaf.CAPACITY) {
+      split(position);
+      position = leafOf(key);
     }
-    int at = countBelow(leaf, key);
+    Leaf leaf = leaves.get(position);
+    int at = leaf.countBelow(key);
     synchronized (this) {
-      System.arraycopy(leaves[leaf], at, leaves[leaf], at + 1, sizes[leaf]++ - at);
-      leaves[leaf][at] = address | PRIORS.indexOf(prior);
-      note(leaf, address, weight);
+      leaf.insert(at, key, address | PRIORS.indexOf(prior));
+      note(position, address, weight);
     }
   }
 
   /** Notes that a known key has been deleted (-1) or put again (1). */
   void reweigh(byte[] key, int address, int change) {
-    int leaf = leafToChange(key);
+    int position = leafOf(key);
     synchronized (this) {
-      note(leaf, address, change);
+      note(position, address, change);
     }
   }
 
   /** Copies entries at or after a key, up to the end of one leaf. Returns how many. */
   synchronized int copyFrom(byte[] key, int[] into) {
-    int leaf = leafOf(key);
-    int at = countBelow(leaf, key);
-    if (at == sizes[leaf] && leaf + 1 < leafCount) {
-      leaf++;
+    int position = leafOf(key);
+    Leaf leaf = leaves.get(position);
+    int at = leaf.countBelow(key);
+    if (at == leaf.size() && position + 1 < leaves.size()) {
+      leaf = leaves.get(position + 1);
       at = 0;
     }
-    int count = Math.min(into.length, sizes[leaf] - at);
-    System.arraycopy(leaves[leaf], at, into, 0, count);
+    int count = Math.min(into.length, leaf.size() - at);
+    for (int i = 0; i < count; i++) {
+      into[i] = leaf.entry(at + i);
+    }
     return count;
   }
 
   /** Returns the weight below a key, as it was at an {@link RowArena#end} and a change count. */
   long weightBelow(byte[] key, int end, int changesThen) {
-    long weight = 0;
-    int leaf;
-    int leafStart;
+    long weight;
+    Leaf leaf;
     int[] log;
     int changesNow;
     synchronized (this) {
-      leaf = leafOf(key);
-      for (int i = 0; i < leaf; i++) {
-        weight += weights[i];
-      }
-      weight += weigh(leaves[leaf], countBelow(leaf, key), end);
-      leafStart = firstKeys[leaf];
+      int position = leafOf(key);
+      leaf = leaves.get(position);
+      weight = Arrays.stream(weights, 0, position).sum() + weigh(leaf, leaf.countBelow(key), end);
       log = changes;
       changesNow = changeCount;
     }
-    for (int i = changesThen; leaf > 0 && i < changesNow; i++) {
-      if (arena.compare(keyOf(log[i]), leafStart) < 0) {
+    for (int i = changesThen; i < changesNow; i++) {
+      if (arena.compare(keyOf(log[i]), leaf.start) < 0) {
         weight -= (log[i] & 1) == 0 ? -1 : 1;
       }
     }
     return weight;
   }
 
-  /** Returns the addresses of the leaves' first keys that lie strictly between two keys. */
-  synchronized int[] firstKeysBetween(byte[] from, byte[] to) {
+  /** Returns the starts of the leaves that lie strictly between two keys. */
+  synchronized List<byte[]> startsBetween(byte[] from, byte[] to) {
     int first = leafOf(from) + 1;
     int last = leafOf(to);
-    boolean atEnd = last > 0 && arena.compare(firstKeys[last], to) == 0;
-    return Arrays.copyOfRange(firstKeys, first, Math.max(first, atEnd ? last : last + 1));
-  }
-
-  private int leafToChange(byte[] key) {
-    int leaf = isRepeating && covers(lastLeaf, key) ? lastLeaf : leafOf(key);
-    isRepeating = leaf == lastLeaf;
-    lastLeaf = leaf;
-    return leaf;
-  }
-
-  private boolean covers(int leaf, byte[] key) {
-    return (leaf == 0 || arena.compare(firstKeys[leaf], key) <= 0)
-        && (leaf + 1 == leafCount || arena.compare(firstKeys[leaf + 1], key) > 0);
+    int end = Arrays.equals(leaves.get(last).start, to) ? last : last + 1;
+    return leaves.subList(first, Math.max(first, end)).stream().map(leaf -> leaf.start).toList();
   }
 
   private int leafOf(byte[] key) {
-    int low = 1;
-    for (int high = leafCount; low < high; ) {
+    int known = directory.countUpTo(key);
+    int low = positions[known - 1] + 1;
+    for (int high = positions[known]; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (arena.compare(firstKeys[middle], key) <= 0) {
-        low = middle + 1;
-      } else {
+      if (Keys.isBelow(key, leaves.get(middle).start)) {
         high = middle;
+      } else {
+        low = middle + 1;
       }
     }
     return low - 1;
   }
 
-  private int countBelow(int leaf, byte[] key) {
-    int[] entries = leaves[leaf];
-    int low = 0;
-    for (int high = sizes[leaf]; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (arena.compare(keyOf(entries[middle]), key) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private void note(int leaf, int address, int change) {
+  private void note(int position, int address, int change) {
     if (change != 0) {
-      weights[leaf] += change;
+      weights[position] += change;
       int count = changeCount;
-      changes = count < changes.length ? changes : Arrays.copyOf(changes, 2 * count);
+      if (count == changes.length) {
+        changes = Arrays.copyOf(changes, 2 * count);
+      }
       changes[count] = address | (change > 0 ? 1 : 0);
       changeCount = count + 1;
     }
   }
 
-  private void split(int leaf) {
-    int half = LEAF_KEYS / 2;
-    int[] upper = Arrays.copyOfRange(leaves[leaf], half, half + LEAF_KEYS);
-    int upperWeight = weigh(upper, half, arena.end());
-    int added = leaf + 1;
+  private void split(int position) {
+    Leaf leaf = leaves.get(position);
+    int lowerWeight = weigh(leaf, Leaf.CAPACITY / 2, arena.end());
+    int added = position + 1;
+    int count = leaves.size();
     synchronized (this) {
-      if (leafCount == leaves.length) {
-        leaves = Arrays.copyOf(leaves, 2 * leafCount);
-        sizes = Arrays.copyOf(sizes, 2 * leafCount);
-        weights = Arrays.copyOf(weights, 2 * leafCount);
-        firstKeys = Arrays.copyOf(firstKeys, 2 * leafCount);
+      leaves.add(added, leaf.split(added == count ? null : leaves.get(added).start));
+      weights = count < weights.length ? weights : Arrays.copyOf(weights, 2 * count);
+      System.arraycopy(weights, position, weights, added, count - position);
+      weights[position] = lowerWeight;
+      weights[added] -= lowerWeight;
+      for (int i = directory.countUpTo(leaf.start); i < positions.length; i++) {
+        positions[i]++;
       }
-      for (Object array : List.<Object>of(leaves, sizes, weights, firstKeys)) {
-        System.arraycopy(array, added, array, added + 1, leafCount - added);
+    }
+    if (leaves.size() - directory.size() > leaves.size() / NEW_LEAF_SHARE) {
+      SortedKeys all = new SortedKeys(leaves.stream().map(each -> each.start).toList());
+      int[] inPlace = IntStream.rangeClosed(0, all.size()).toArray();
+      synchronized (this) {
+        directory = all;
+        positions = inPlace;
       }
-      leafCount++;
-      leaves[added] = upper;
-      firstKeys[added] = keyOf(upper[0]);
-      sizes[leaf] = half;
-      sizes[added] = half;
-      weights[leaf] -= upperWeight;
-      weights[added] = upperWeight;
     }
   }
 
-  private int weigh(int[] entries, int count, int end) {
+  private int weigh(Leaf leaf, int count, int end) {
     int weight = 0;
     for (int i = 0; i < count; i++) {
-      int version = arena.versionBelow(keyOf(entries[i]), end);
+      int version = arena.versionBelow(keyOf(leaf.entry(i)), end);
       if (version != RowArena.NONE) {
-        weight += Entries.weight(arena.isDelete(version), priorOf(entries[i]));
+        weight += Entries.weight(arena.isDelete(version), priorOf(leaf.entry(i)));
       }
     }
     return weight;

@@ -1,8 +1,5 @@
 package quarry.meta.listenerstore.buffer;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -135,18 +132,7 @@ public final class WriteBuffer {
 
     @Override
     public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
-      int[] addresses = tier == TIERS - 1 ? order.firstKeysBetween(from, to) : new int[0];
-      return new AbstractList<>() {
-        @Override
-        public byte[] get(int position) {
-          return requireNonNull(arena.copy(addresses[position]));
-        }
-
-        @Override
-        public int size() {
-          return addresses.length;
-        }
-      };
+      return tier == TIERS - 1 ? order.startsBetween(from, to) : List.of();
     }
 
     @Override

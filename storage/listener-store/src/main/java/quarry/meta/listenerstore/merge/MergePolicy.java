@@ -26,7 +26,7 @@ import quarry.meta.namespace.codec.Keys;
  */
 public final class MergePolicy {
   /** A level is added before a change would be rewritten this often in each. */
-  private static final double MAX_REWRITES = 6;
+  private static final double MAX_REWRITES = 8;
 
   /** The level above the base holds second copies, so this bounds the disk that they waste. */
   private static final double MAX_SHARE_OF_BASE = 0.125;

@@ -64,7 +64,9 @@ public final class SortedKeys {
     int low = 1;
     for (int high = keys.length - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = Long.compareUnsigned(steps[2 * middle + 1], word(key, (int) steps[2 * middle]));
+      int order =
+          Long.compareUnsigned(
+              steps[2 * middle + 1], word(key, (int) steps[2 * middle], key.length));
       if (order < 0 || (order == 0 && !Keys.isBelow(key, keys[middle]))) {
         low = middle + 1;
       } else {
@@ -79,20 +81,20 @@ public final class SortedKeys {
       int middle = (low + high) >>> 1;
       int known = Math.max(0, Arrays.mismatch(keys[low - 1], keys[high]));
       steps[2 * middle] = known;
-      steps[2 * middle + 1] = word(keys[middle], known);
+      steps[2 * middle + 1] = word(keys[middle], known, keys[middle].length);
       prepare(low, middle);
       prepare(middle + 1, high);
     }
   }
 
-  /** Past its end, a key counts as zeros. */
-  private static long word(byte[] key, int from) {
-    if (from + Long.BYTES <= key.length) {
+  /** Returns eight bytes of a key as a number. Past its end, a key counts as zeros. */
+  public static long word(byte[] key, int from, int end) {
+    if (from + Long.BYTES <= end) {
       return (long) BIG_LONG.get(key, from);
     }
     long word = 0;
     for (int i = from; i < from + Long.BYTES; i++) {
-      word = word << Byte.SIZE | (i < key.length ? key[i] & 0xFF : 0);
+      word = word << Byte.SIZE | (i < end ? key[i] & 0xFF : 0);
     }
     return word;
   }
