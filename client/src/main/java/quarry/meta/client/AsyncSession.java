@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -58,7 +59,9 @@ public final class AsyncSession {
 
   /** See {@link Session#list}. */
   public CompletableFuture<ListPage> list(ListQuery query) {
-    return scope.read(scope.newRead().setListObjects(query.wire), (reply, from) -> page(reply));
+    return scope.read(
+        scope.newRead().setListObjects(query.wire).setPackedPage(true),
+        (reply, from) -> page(reply));
   }
 
   /** See {@link Session#statBucket}. */
@@ -209,7 +212,7 @@ public final class AsyncSession {
   }
 
   private static ListPage page(Reply reply) throws InvalidProtocolBufferException {
-    ObjectPage page = ObjectPage.parseFrom(reply.getBody());
+    ObjectPage page = ObjectPages.parse(reply.getBody());
     List<ObjectInfo> objects = new ArrayList<>(page.getObjectsCount());
     page.getObjectsList().forEach(record -> objects.add(ObjectInfo.of(record)));
     List<String> prefixes = new ArrayList<>(page.getPrefixesCount());

@@ -1,23 +1,28 @@
 package quarry.meta.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static quarry.meta.namespace.Requests.delete;
 import static quarry.meta.namespace.Requests.list;
 import static quarry.meta.namespace.Requests.listOf;
 import static quarry.meta.namespace.Requests.names;
 import static quarry.meta.namespace.Requests.utf8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
+import quarry.meta.protocol.wire.PackedEntry;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -27,6 +32,35 @@ class ListingTest {
   void aCommonPrefixDoesNotRepeatAcrossPages() {
     assertThat(pages(TestNode.with("a", "b_1", "b_2", "c"), listOf("", "_").setMaxKeys(2)))
         .containsExactly("a [b_]", "c");
+  }
+
+  @Test
+  void aPackedPageRepeatsNoPartOfAName() throws InvalidProtocolBufferException {
+    TestNode node = TestNode.with();
+    node.write(Requests.put("logs/cafè", "00ff"));
+    node.write(Requests.put("logs/café", "00FF"));
+    node.write(Requests.put("logs/café/1", ""));
+    Request request = list(listOf("logs/", "/")).toBuilder().setPackedPage(true).build();
+
+    assertThat(ObjectPage.parseFrom(node.read(request).getBody()).getPackedList())
+        .extracting(
+            PackedEntry::getSharedBytes,
+            entry -> entry.getTail().size(),
+            entry -> entry.getHexEtag().size(),
+            PackedEntry::getEtag,
+            PackedEntry::getIsPrefix)
+        .containsExactly(
+            tuple(0, 10, 2, "", false), tuple(9, 1, 0, "00FF", false), tuple(10, 1, 0, "", true));
+    assertThat(pages(node, listOf("logs/", "/")))
+        .containsExactly("logs/cafè logs/café [logs/café/]");
+  }
+
+  @Test
+  void aPackedNameCannotShareWhatWasNotSent() {
+    ObjectPage page =
+        ObjectPage.newBuilder().addPacked(PackedEntry.newBuilder().setSharedBytes(1)).build();
+    assertThatThrownBy(() -> ObjectPages.parse(page.toByteString()))
+        .isInstanceOf(InvalidProtocolBufferException.class);
   }
 
   @Test

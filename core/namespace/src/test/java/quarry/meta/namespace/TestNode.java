@@ -2,6 +2,7 @@ package quarry.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -116,8 +118,12 @@ final class TestNode implements PipelineHost {
     return Requests.body(read(Requests.stat(key)), ObjectRecord.parser());
   }
 
+  /** Also checks that the packed form says the same. */
   ObjectPage list(ListObjects.Builder list) {
-    return Requests.body(read(Requests.list(list)), ObjectPage.parser());
+    ObjectPage page = Requests.body(read(Requests.list(list)), ObjectPage.parser());
+    Reply packed = read(Requests.list(list).toBuilder().setPackedPage(true).build());
+    assertThat(assertDoesNotThrow(() -> ObjectPages.parse(packed.getBody()))).isEqualTo(page);
+    return page;
   }
 
   void settle() {

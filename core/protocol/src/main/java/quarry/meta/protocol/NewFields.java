@@ -58,6 +58,7 @@ public final class NewFields {
           "Request.caller",
           "Request.caller_key_id",
           "Request.caller_secret",
+          "Request.packed_page",
           "Request.sender",
           "Request.decide_by");
 

@@ -125,6 +125,12 @@ public final class ByteWriter {
     size += length;
   }
 
+  /** Returns how many bytes this and {@code other[0..length)} have in common at their start. */
+  public int commonPrefix(byte[] other, int length) {
+    int mismatch = Arrays.mismatch(bytes, 0, size, other, 0, length);
+    return mismatch < 0 ? length : mismatch;
+  }
+
   public byte[] toArray() {
     return Arrays.copyOf(bytes, size);
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.PackedEntry;
 
 /**
  * The stored form of records. An object's is:
@@ -86,6 +87,16 @@ public final class Records {
    * @param full whether to include the location, content type, user metadata and body
    */
   public static void writeFields(byte[] stored, int length, boolean full, ByteWriter out) {
+    writeFields(stored, length, full, false, out);
+  }
+
+  /** Writes the fields of a {@link PackedEntry}, except its name. */
+  public static void writePackedFields(byte[] stored, int length, ByteWriter out) {
+    writeFields(stored, length, false, true, out);
+  }
+
+  private static void writeFields(
+      byte[] stored, int length, boolean full, boolean packed, ByteWriter out) {
     ByteReader in = new ByteReader(stored, length);
     int flags = in.u8();
     in.copyVarint(out.varintTag(ObjectRecord.VERSION_FIELD_NUMBER));
@@ -94,6 +105,8 @@ public final class Records {
     int etagLength = etagLength(flags, in);
     if ((flags & (ETAG_MD5 | ETAG_HEX)) == 0) {
       out.bytesField(ObjectRecord.ETAG_FIELD_NUMBER, stored, in.skip(etagLength), etagLength);
+    } else if (packed) {
+      out.bytesField(PackedEntry.HEX_ETAG_FIELD_NUMBER, stored, in.skip(etagLength), etagLength);
     } else {
       out.fieldHeader(ObjectRecord.ETAG_FIELD_NUMBER, 2 * etagLength);
       Hex.unpack(stored, in.skip(etagLength), etagLength, out);

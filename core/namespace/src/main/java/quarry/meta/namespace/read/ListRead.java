@@ -34,7 +34,7 @@ final class ListRead extends LoopRead {
 
   @Override
   @Nullable Reply attempt() {
-    Listing listing = Listing.of(request.getListObjects(), tokens());
+    Listing listing = Listing.of(request, tokens());
     return listing == null ? Listing.BAD_TOKEN : advance(listing, newFetch());
   }
 

@@ -18,7 +18,9 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.PackedEntry;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Builds one page of objects and common prefixes, by the rules of S3's ListObjectsV2. It can stop
@@ -42,6 +44,7 @@ final class Listing {
       ThreadLocal.withInitial(() -> new Scratch(new ByteWriter(0), new ByteWriter(0)));
 
   private final ListObjects request;
+  private final boolean packed;
   private final Tokens tokens;
   private final byte[] prefix;
   private final byte[] delimiter;
@@ -60,8 +63,9 @@ final class Listing {
   /** The entries so far, if it has stopped with some. */
   private @Nullable ByteWriter held;
 
-  private Listing(ListObjects request, Tokens tokens, ByteString startAfter) {
-    this.request = request;
+  private Listing(Request asked, Tokens tokens, ByteString startAfter) {
+    this.request = asked.getListObjects();
+    this.packed = asked.getPackedPage() && !request.getFullRecords();
     this.tokens = tokens;
     this.prefix = Keys.object(request.getBucketBytes(), request.getPrefix());
     this.delimiter = request.getDelimiter().toByteArray();
@@ -75,8 +79,8 @@ final class Listing {
   }
 
   /** Returns null if the answer is {@link #BAD_TOKEN}. */
-  static @Nullable Listing of(ListObjects request, Tokens tokens) {
-    ByteString startAfter = tokens.startAfter(request);
+  static @Nullable Listing of(Request request, Tokens tokens) {
+    ByteString startAfter = tokens.startAfter(request.getListObjects());
     return startAfter == null ? null : new Listing(request, tokens, startAfter);
   }
 
@@ -107,6 +111,8 @@ final class Listing {
     }
     Scratch scratch = SCRATCH.get();
     ByteWriter out = held == null ? scratch.page.clear() : held;
+    // Other listings have used the scratch since the last turn, so this turn's first name is whole.
+    scratch.lastKey.clear();
     int before = count;
     boolean more;
     try (Cursor cursor = rows.cursor(from, to)) {
@@ -138,16 +144,32 @@ final class Listing {
     int groupEnd = groupEnd(key, cursor.keyLength());
     int end = groupEnd < 0 ? cursor.keyLength() : groupEnd;
     boolean full = request.getFullRecords();
+    int shared = packed ? Math.max(nameOffset, lastKey.commonPrefix(key, end)) : nameOffset;
     lastKey.clear().raw(key, 0, end);
     if (++count == maxKeys || (full && out.size() > Limits.FULL_PAGE_BYTES)) {
       last = ByteString.copyFrom(key, nameOffset, end - nameOffset);
     }
-    if (groupEnd < 0) {
+    if (packed) {
+      writePacked(cursor, shared, end, groupEnd >= 0, out);
+    } else if (groupEnd < 0) {
       writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
-      return cursor.next();
+    } else {
+      out.bytesField(ObjectPage.PREFIXES_FIELD_NUMBER, key, nameOffset, end - nameOffset);
     }
-    out.bytesField(ObjectPage.PREFIXES_FIELD_NUMBER, key, nameOffset, end - nameOffset);
-    return cursor.seek(Keys.afterPrefix(key, groupEnd));
+    return groupEnd < 0 ? cursor.next() : cursor.seek(Keys.afterPrefix(key, groupEnd));
+  }
+
+  /** {@code shared} and {@code end} are offsets in the cursor's stored key. */
+  private void writePacked(Cursor cursor, int shared, int end, boolean isPrefix, ByteWriter out) {
+    int start = out.beginMessage(ObjectPage.PACKED_FIELD_NUMBER);
+    out.varintField(PackedEntry.SHARED_BYTES_FIELD_NUMBER, shared - nameOffset);
+    out.bytesField(PackedEntry.TAIL_FIELD_NUMBER, cursor.keyBuffer(), shared, end - shared);
+    if (isPrefix) {
+      out.varintField(PackedEntry.IS_PREFIX_FIELD_NUMBER, 1);
+    } else {
+      Records.writePackedFields(cursor.valueBuffer(), cursor.valueLength(), out);
+    }
+    out.endMessage(start);
   }
 
   /** Writes the cursor's row as an {@link ObjectRecord} field. */

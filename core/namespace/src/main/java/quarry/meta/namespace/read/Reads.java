@@ -10,7 +10,6 @@ import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.View;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
@@ -66,7 +65,7 @@ public final class Reads {
       case STAT_MANY -> statMany(view, request.getStatMany());
       case STAT_BUCKET ->
           ReadReplies.bucket(index, request.getStatBucket().getBucketBytes(), cached(view));
-      case LIST_OBJECTS -> list(view, request.getListObjects());
+      case LIST_OBJECTS -> list(view, request);
       case LIST_BUCKETS ->
           Replies.ok(
               index,
@@ -95,11 +94,12 @@ public final class Reads {
             i -> rows.get(Keys.object(bucket, request.getKeys(i))));
   }
 
-  private Reply list(View view, ListObjects request) {
+  private Reply list(View view, Request request) {
     Listing listing = Listing.of(request, tokens);
     return listing == null
         ? Listing.BAD_TOKEN
-        : ReadReplies.page(view.index(), listing.page(view.rows()), request, cached(view));
+        : ReadReplies.page(
+            view.index(), listing.page(view.rows()), request.getListObjects(), cached(view));
   }
 
   private Reply openPin(View view, OpenPin request, boolean limited) {

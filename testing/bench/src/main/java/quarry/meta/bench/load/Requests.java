@@ -28,6 +28,7 @@ final class Requests {
   static Request list(
       String bucket, String prefix, String delimiter, String startAfter, int maxKeys) {
     return Request.newBuilder()
+        .setPackedPage(true)
         .setListObjects(
             ListObjects.newBuilder()
                 .setBucket(bucket)

@@ -11,6 +11,7 @@ import quarry.meta.bench.data.Directory;
 import quarry.meta.bench.data.Text;
 import quarry.meta.bench.report.Op;
 import quarry.meta.bench.report.Recorder;
+import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -86,6 +87,6 @@ final class Traffic {
   }
 
   static ObjectPage page(Reply list) throws InvalidProtocolBufferException {
-    return ObjectPage.parseFrom(list.getBody());
+    return ObjectPages.parse(list.getBody());
   }
 }
