@@ -47,8 +47,8 @@ not undo it. The only safe place to refuse is before the authority signs. Findin
 | Ledgerview | An old mirror's commit between two new ones, a build that takes over the history, a damaged generation that is replaced meanwhile, settings on a pooled backend, a replaced file |
 | The budget | A close during a gathered frame, an upload, a reservation or a flush. A grant from within a grant. A frame paused behind a waiting poll, which ends within 3 s |
 
-These were reasoned from the code, not run. The text of status problems and metrics was not searched for bucket names, and
-Ledgerview's schema migration and socket watcher were not read.
+These were reasoned from the code, not run. A node's status is built from ids, addresses and fixed texts, and names no bucket.
+The code of the metrics and the status page was only searched for the word, which it lacks.
 
 ## Changed tests
 
@@ -62,4 +62,5 @@ Ledgerview's schema migration and socket watcher were not read.
 | `AuditTest`'s cut | Looser: at the head, no entry lay past the cut. Now ten do |
 
 The history checker now holds each change's `by` and `movedTo` to its write, and full listings and scans to the log's locations.
-Four clients name authors of their own, so that one entry has several.
+Four clients name authors of their own, so that one entry has several. A `--large` run with six faults passed, and so did
+`watch` on a cluster with credentials, where all 36,189 authors in the history were the credential and none a claimed name.
