@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has nearly as many keys as its memory can index. Give it more."
 
+      - alert: QuarryMetaOutOfMemory
+        expr: quarry_meta_memory_ratio > 0.95
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is close to its memory limit. Raise it, or lower --memory."
+
       - alert: QuarryMetaRefusingCallers
         expr: rate(quarry_meta_budget_refusals_total[5m]) + rate(quarry_meta_budget_evictions_total[5m]) > 0
         for: 15m

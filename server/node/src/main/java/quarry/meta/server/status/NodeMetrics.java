@@ -1,5 +1,11 @@
 package quarry.meta.server.status;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -36,6 +42,7 @@ public final class NodeMetrics {
     registerTraffic();
     counter("cpu_seconds", "CPU time used by the process", NodeMetrics::cpuSeconds);
     gauge("heap_bytes", "Heap in use", NodeMetrics::heapBytes);
+    gauge("memory_ratio", "Resident memory against its limit", NodeMetrics::memoryRatio);
   }
 
   public PrometheusRegistry registry() {
@@ -67,7 +74,7 @@ public final class NodeMetrics {
   public void register(ReplicaStorage storage) {
     gauge(
         "index_memory_ratio",
-        "Indexes and filters against their room",
+        "Indexes and filters against their cache",
         () -> storage.store().indexShare());
     PagePool pool = storage.pool();
     if (pool == null) {
@@ -134,6 +141,21 @@ public final class NodeMetrics {
         .totalCpuDuration()
         .map(t -> t.toNanos() / 1e9)
         .orElse(0.0);
+  }
+
+  /** Leaves out files, whose pages the kernel can take back. 0 where there is no Linux to ask. */
+  private static double memoryRatio() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
+      long kibibytes =
+          lines
+              .filter(line -> line.startsWith("RssAnon:"))
+              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+              .sum();
+      return 1024.0 * kibibytes
+          / ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    } catch (IOException notLinux) {
+      return 0;
+    }
   }
 
   private static double heapBytes() {
