@@ -1,19 +1,20 @@
 package quarry.meta.server.status;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.listenerstore.RunStore;
@@ -151,7 +152,8 @@ public final class NodeMetrics {
               .filter(line -> line.startsWith("RssAnon:"))
               .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
               .sum();
-      return 1024.0 * kibibytes
+      return 1024.0
+          * kibibytes
           / ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     } catch (IOException notLinux) {
       return 0;

@@ -44,7 +44,7 @@ final class CompactionPace implements AutoCloseable {
   record Debt(long levelZeroFiles, long bytes) {
     long bytesPerSecond() {
       long steady = Math.max(MIN_BYTES_PER_SECOND, bytes / SECONDS_TO_CATCH_UP);
-      double urgency = Math.pow(2, Math.max(0, levelZeroFiles - COMPACT_AT_FILES));
+      double urgency = Math.pow(2, (double) Math.max(0, levelZeroFiles - COMPACT_AT_FILES));
       return (long) Math.min(MAX_BYTES_PER_SECOND, steady * urgency);
     }
 
