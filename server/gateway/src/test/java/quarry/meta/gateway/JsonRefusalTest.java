@@ -83,6 +83,7 @@ delete?ifMatch=e | {'bucket':'b','key':'k'} | not in the URL
         \r
         """;
     assertThat(raw(endpoint, head)).startsWith("HTTP/1.1 413").contains("RequestTooLarge");
+    assertThat(raw(endpoint, head.replace("Content-Type", "Accept"))).startsWith("HTTP/1.1 415");
   }
 
   @Test

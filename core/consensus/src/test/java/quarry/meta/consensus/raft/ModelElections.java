@@ -12,9 +12,11 @@ record ModelElections(
     ModelBounds bounds, ModelRules rules, ModelProtocol protocol, Consumer<ModelState> next) {
   void explore(ModelState state, int n) {
     ModelNode node = state.nodes[n];
-    if (state.may(Event.CAMPAIGN)
-        && !bounds.isCalm(state)
-        && rules.mayCampaign(node.log.membership, id(n))) {
+    if (bounds.isCalm(state)) {
+      if (state.may(Event.HANDOVER) && node.log.isVoter(n) && !node.log.isVoter(0)) {
+        campaign(state.then("%d takes over", n).spend(Event.HANDOVER), n, node.term + 1);
+      }
+    } else if (state.may(Event.CAMPAIGN) && rules.mayCampaign(node.log.membership, id(n))) {
       for (int term = node.term + 1; term <= bounds.terms(); term++) {
         campaign(state, n, term);
       }
@@ -33,7 +35,7 @@ record ModelElections(
     do {
       ModelState after =
           state.then(bounds.late() ? "%d campaigns in term %d" : "%d wins term %d", c, term, 0);
-      if (bounds.limitsCampaigns()) {
+      if (bounds.limitsCampaigns() && !bounds.isCalm(state)) {
         after.spend(Event.CAMPAIGN);
       }
       ModelNode candidate = after.nodes[c];

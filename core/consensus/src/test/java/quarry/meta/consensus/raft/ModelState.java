@@ -33,6 +33,8 @@ final class ModelState {
     RECORD,
     /** A leader reports its commit to a read check, whose replies then come one by one. */
     READ,
+    /** A campaign to succeed the first leader once it is leaving, while the cluster still grows. */
+    HANDOVER,
     CAMPAIGN;
 
     /** Where its budget is kept. Nothing stores it, so the order of events is free. */

@@ -24,6 +24,9 @@ class QuorumModelTest {
       "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=7";
   private static final String THREE_TO_FIVE =
       "voters=3 spares=2 add=2 grown=2 harm=2 terms=2 log=7 campaign=1";
+  private static final String FOUNDER_RETURNS =
+      "voters=1 spares=2 add=3 remove=1 handover=1 grown=3 record=3 harm=1 terms=3 log=15"
+          + " campaign=1";
   private static final String MOVE_AND_REBOOT = "voters=3 swap=1 reboot=1 terms=3 log=6";
   private static final String HARM_IN_TURN = "voters=5 harm=3 terms=2 log=4";
   private static final String LATE_VOTES = "voters=5 harm=3 terms=2 log=3 campaign=2 late";
@@ -61,6 +64,7 @@ class QuorumModelTest {
   @ValueSource(
       strings = {
         THREE_TO_FIVE,
+        FOUNDER_RETURNS,
         MOVE_AND_REBOOT,
         HARM_IN_TURN,
         "voters=1 spares=2 add=2 record=3 harm=1 terms=2 log=8",
@@ -83,6 +87,7 @@ class QuorumModelTest {
     "ACKS_FROM_ANY_RUN, " + HARM_IN_TURN + " visible, " + FORK,
     "VOTES_FROM_ANY_RUN, " + LATE_VOTES + ", a term is led twice",
     "MOST_OF_THE_ROLL_COMMITS, " + MOVE_AND_REBOOT + " visible, " + FORK,
+    "ASKS_NO_RECORD_OF_A_NEWCOMER, " + FOUNDER_RETURNS + " visible, " + FORK,
     "TAKES_EVERY_VOTER_FOR_A_WITNESS, " + THREE_TO_FIVE + " visible, " + FORK
   })
   void weakerRulesBreakOneInALongerSchedule(ModelRules rules, String bounds, String promise) {
