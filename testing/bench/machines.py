@@ -234,9 +234,12 @@ def run(machine, args, options):
     print(f"timed from {args.start_at + args.warm_up}")
 
 
-def wait(machine, *_):
+def wait(machine, args, _):
     if machine.role == "generator":
+        end = time.time() + args.seconds
         while machine.pid("bench"):
+            if time.time() > end:
+                sys.exit("it is still running:\n" + machine.tail("bench"))
             time.sleep(0.5)
         print(machine.tail("bench"))
 
@@ -285,7 +288,7 @@ def parser():
     one.add_argument("name")
     one.add_argument("--start-at", type=int, required=True, metavar="EPOCH_SECONDS")
     one.add_argument("--warm-up", type=int, default=40, help="the rate climbs through its first half")
-    step(wait, "wait for the run to end, and print its figures")
+    step(wait, "wait for the run's end, and print its figures").add_argument("--seconds", type=int, default=60)
     step(ask, "run a quarry-meta command, such as 'status', from the first generator")
     one = step(stop, "stop the node")
     one.add_argument("--kill", action="store_true", help="as in a crash")

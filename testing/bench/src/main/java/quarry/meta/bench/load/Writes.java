@@ -1,5 +1,10 @@
 package quarry.meta.bench.load;
 
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.bench.check.TrackedKey;
@@ -19,6 +24,9 @@ import quarry.meta.protocol.wire.Request;
  * Cold writes are all plain overwrites.
  */
 final class Writes {
+  /** A fault can leave a hundred thousand writes in doubt, which one by one take ten minutes. */
+  private static final int LOOK_UPS_AT_ONCE = 256;
+
   private final Traffic traffic;
   private final KeyPicker picker;
   private final IdleTasks idle = new IdleTasks();
@@ -46,16 +54,38 @@ final class Writes {
   /** How this run changed the totals. Call once every write has ended. */
   Totals totals() throws IOException {
     Totals totals = new Totals();
+    List<TrackedKey> doubtful = new ArrayList<>();
     for (int id = 1; id <= traffic.history.lastId(); id++) {
       TrackedKey task = traffic.history.key(id);
-      long stamp =
-          !task.isTask() ? TrackedKey.ABSENT : task.inDoubt() ? lookUp(task) : task.stamp();
-      if (stamp != TrackedKey.ABSENT) {
-        String storageClass = Records.storageClass(task.owner(), stamp);
-        totals.add(task.directory().bucket(), storageClass, 1, Records.size(task.owner(), stamp));
+      if (task.isTask() && task.inDoubt()) {
+        doubtful.add(task);
+      } else if (task.isTask()) {
+        add(totals, task, task.stamp());
       }
     }
+    try {
+      doubtful.stream()
+          .gather(Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, this::withStamp))
+          .forEach(found -> add(totals, found.getKey(), found.getValue()));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     return totals;
+  }
+
+  private static void add(Totals totals, TrackedKey task, long stamp) {
+    if (stamp != TrackedKey.ABSENT) {
+      String storageClass = Records.storageClass(task.owner(), stamp);
+      totals.add(task.directory().bucket(), storageClass, 1, Records.size(task.owner(), stamp));
+    }
+  }
+
+  private Map.Entry<TrackedKey, Long> withStamp(TrackedKey task) {
+    try {
+      return Map.entry(task, lookUp(task));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private long lookUp(TrackedKey task) throws IOException {
