@@ -79,7 +79,8 @@ final class Balancer {
       link = remote == null ? null : remote.nextLink();
       burstLink = link;
       burstAt = now;
-      burstLeft = BURST - 1;
+      // A node that has been slow is tried with one read, or trials alone would set the p99.
+      burstLeft = remote != null && isSlow(remote) ? 0 : BURST - 1;
     }
     return link;
   }
@@ -143,7 +144,7 @@ final class Balancer {
   }
 
   /**
-   * Compares the first few nodes making progress, from a random start; else takes a stalled one.
+   * Compares the first few nodes that make progress and are not slow, from a random start; else takes a stalled one.
    */
   private @Nullable Remote bestOf(
       List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
@@ -162,10 +163,15 @@ final class Balancer {
         stalled = stalled == null || node.load() < stalled.load() ? node : stalled;
       } else {
         best = best == null || cost(node, now) < cost(best, now) ? node : best;
-        toCompare--;
+        toCompare -= isSlow(node) ? 0 : 1;
       }
     }
     return best != null ? best : stalled;
+  }
+
+  /** Whether its reads as a rule take nearly as long as makes one slow, where its mean is capped. */
+  private boolean isSlow(Remote node) {
+    return node.latency.meanNanosOr(0) > hedging.delayNanos() * 2 / 3;
   }
 
   /** In proportion to how long a read would take. Nothing, for a node that is due to be tried. */

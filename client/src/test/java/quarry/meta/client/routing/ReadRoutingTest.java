@@ -1,5 +1,6 @@
 package quarry.meta.client.routing;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
@@ -49,6 +50,18 @@ class ReadRoutingTest {
     slower.forEach(node -> node.reads.clear());
     uneven.stream(STAT, 3000, 20);
     assertThat(slower).allMatch(node -> node.reads.size() > 6000);
+  }
+
+  @Test
+  void aFarSiteGetsTooFewReadsToSetThePercentile() {
+    ScriptedCluster sites = new ScriptedCluster(20, DEFAULTS);
+    List<Node> far = Stream.of(1, 2, 3, 4, 5, 6, 7).map(i -> sites.node("l" + i)).toList();
+    far.forEach(node -> node.answersEveryMs = 60);
+    sites.stream(STAT, 3000, 20);
+    far.forEach(node -> node.reads.clear());
+    sites.stream(STAT, 5000, 20);
+
+    assertThat(far.stream().mapToInt(node -> node.reads.size()).sum()).isBetween(7, 100);
   }
 
   @Test
