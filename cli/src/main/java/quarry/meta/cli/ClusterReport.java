@@ -34,6 +34,11 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     return leadersView(voter).getJoining();
   }
 
+  /** What a voter takes clearly longer over than most; empty if nothing. */
+  String slowParts(Survey.Node voter) {
+    return leadersView(voter).getSlow();
+  }
+
   /** How many more voters may fail; negative if too many have. */
   int failureTolerance() {
     long members = voters().stream().filter(voter -> !isJoining(voter)).count();
@@ -64,6 +69,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         advice.add(node.id() + ": " + node.problem());
       } else if (node.voter() && !isHeardByLeader(node)) {
         advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
+      } else if (!slowParts(node).isEmpty()) {
+        advice.add(node.id() + " is slow: it takes " + slowParts(node) + ".");
       }
     }
     if (isAvailable() && FormatLevel.of(authority.getFormatLevel()) < FormatLevel.NEWEST) {

@@ -61,7 +61,9 @@ final class StatusCommand extends ClientCommand {
         .put("lag", report.lag(status))
         .put("stalenessMs", status.getStalenessMs());
     if (node.voter()) {
-      json.put("verified", status.getVerified()).put("joining", report.isJoining(node));
+      json.put("verified", status.getVerified())
+          .put("joining", report.isJoining(node))
+          .put("slow", report.slowParts(node));
     } else {
       json.put("parent", status.getParent());
     }

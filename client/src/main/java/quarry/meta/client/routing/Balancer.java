@@ -144,7 +144,8 @@ final class Balancer {
   }
 
   /**
-   * Compares the first few nodes that make progress and are not slow, from a random start; else takes a stalled one.
+   * Compares the first few nodes that make progress and are not slow, from a random start; else
+   * takes a stalled one.
    */
   private @Nullable Remote bestOf(
       List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
@@ -169,7 +170,9 @@ final class Balancer {
     return best != null ? best : stalled;
   }
 
-  /** Whether its reads as a rule take nearly as long as makes one slow, where its mean is capped. */
+  /**
+   * Whether its reads as a rule take nearly as long as makes one slow, where its mean is capped.
+   */
   private boolean isSlow(Remote node) {
     return node.latency.meanNanosOr(0) > hedging.delayNanos() * 2 / 3;
   }

@@ -1,6 +1,5 @@
 package quarry.meta.client.routing;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
@@ -8,6 +7,7 @@ import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;

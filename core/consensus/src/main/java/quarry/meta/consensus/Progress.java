@@ -14,6 +14,11 @@ public interface Progress {
   /** Whether the log starts after the state ends, so that only a checkpoint can join the two. */
   boolean needsSnapshot();
 
+  /** For a voter, its usual round trip to a majority. */
+  default long distanceNanos() {
+    return 0;
+  }
+
   /** Whether the replica has a voter's credentials, even if it takes no part in Raft just now. */
   default boolean isVoter() {
     return role() != NodeInfo.Role.LISTENER;

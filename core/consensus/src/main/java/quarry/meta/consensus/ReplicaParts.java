@@ -9,6 +9,7 @@ import quarry.meta.consensus.catchup.SnapshotSource;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
+import quarry.meta.consensus.service.SpareRate;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -28,6 +29,7 @@ final class ReplicaParts {
   private final KnownVoters voters;
   private final Applier applier;
   private final ReadChecks checks;
+  private final SpareRate spare;
   private final RelayTree tree;
   private final SnapshotSource source;
 
@@ -51,8 +53,9 @@ final class ReplicaParts {
     this.voters = voters;
     this.progress = progress;
     this.checks = new ReadChecks(settings, host, voters, target);
-    this.source = new SnapshotSource(settings, host, progress, voters);
-    this.tree = new RelayTree(settings, host, progress, voters, new TreeOwner());
+    this.spare = new SpareRate(host.clock().nanos());
+    this.source = new SnapshotSource(settings, host, progress, voters, spare);
+    this.tree = new RelayTree(settings, host, progress, voters, spare, new TreeOwner());
   }
 
   KnownVoters voters() {
@@ -72,6 +75,10 @@ final class ReplicaParts {
     return checks;
   }
 
+  SpareRate spare() {
+    return spare;
+  }
+
   RelayTree tree() {
     return tree;
   }
@@ -82,7 +89,7 @@ final class ReplicaParts {
       case CHECK -> checks.onMessage(from, fromVoter, message.getCheck());
       case RELAY -> tree.onMessage(from, fromVoter, message.getRelay());
       case CATCH_UP -> onCatchUp(from, fromVoter, message.getCatchUp());
-      case RAFT, KIND_NOT_SET -> {}
+      case RAFT, PING, PONG, KIND_NOT_SET -> {}
     }
   }
 

@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,10 @@ import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.raft.StallWatch;
 import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.service.Service;
+import quarry.meta.consensus.service.ServiceWatch;
+import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -39,9 +42,10 @@ public final class VoterReplica extends AbstractReplica {
   private final KnownVoters voters = new KnownVoters();
   private final Proposals proposals;
   private final ReplicaParts parts;
-  private final StallWatch stalls;
+  private final ServiceWatch service;
   private final VoterClocks clocks;
   private BooleanSupplier writesWaiting = () -> false;
+  private WriteReads writeReads = new WriteReads();
 
   /** Present while the voter takes part in Raft. */
   private @Nullable Raft raft;
@@ -60,11 +64,11 @@ public final class VoterReplica extends AbstractReplica {
     this.store = store;
     this.options = options;
     this.applier = new Applier(settings, host);
-    this.stalls = new StallWatch(options, host.clock());
     this.clocks = new VoterClocks(options.self().id(), host.clock());
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::probeState);
+    this.service = new ServiceWatch(options, host.clock(), parts.fence(), parts.spare());
     voters.learn(0, "", options.startupMembership(), 0);
   }
 
@@ -82,8 +86,14 @@ public final class VoterReplica extends AbstractReplica {
     return clocks;
   }
 
+  /** How well this voter serves, and those that it hears, by id. */
+  public Map<String, Service> service() {
+    return service.voters();
+  }
+
   /** Says how to tell that the proposer holds writes that it has not been able to propose yet. */
-  public void watchWrites(BooleanSupplier waiting) {
+  public void watchWrites(BooleanSupplier waiting, WriteReads reads) {
+    writeReads = reads;
     writesWaiting = waiting;
   }
 
@@ -134,6 +144,10 @@ public final class VoterReplica extends AbstractReplica {
       if (message.hasRaft()) {
         clocks.onMessage(from, message);
         raft.onMessage(from, message.getRaft());
+      } else if (message.hasPing()) {
+        service.onPing(from, message.getPing());
+      } else if (message.hasPong()) {
+        service.onPong(from, message.getPong());
       } else if (message.getCatchUp().hasRequest()) {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.
         learnCommitted(raft, message.getCatchUp().getRequest().getAtLeast());
@@ -158,6 +172,11 @@ public final class VoterReplica extends AbstractReplica {
     parts.checks().setBusy(busy);
   }
 
+  /** Says what share of its packets this machine loses. It affects only who leads and relays. */
+  public void setLoss(double share) {
+    service.setLoss(share);
+  }
+
   @Override
   public long poll() {
     long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);
@@ -180,8 +199,14 @@ public final class VoterReplica extends AbstractReplica {
   }
 
   private long pollRaft(Raft active) {
-    giveWayIfStalled(active);
     long deadline = active.poll();
+    long lookAt =
+        service.poll(
+            active,
+            host.log().last().getIndex(),
+            applier.applied().getPosition().getIndex(),
+            active.isLeader() && writesWaiting.getAsBoolean(),
+            writeReads);
     proposals.poll(active, applier.applied().getPosition().equals(host.log().last()));
     publish(
         new RaftView(
@@ -195,19 +220,7 @@ public final class VoterReplica extends AbstractReplica {
         raft = null;
       }
     }
-    return deadline;
-  }
-
-  /** Entries that await their commit are no sign of a stall here: the followers may be slow. */
-  private void giveWayIfStalled(Raft active) {
-    long applied = applier.applied().getPosition().getIndex();
-    boolean hasWork =
-        active.isLeader()
-            && (applied < active.commitIndex()
-                || (applied == host.log().last().getIndex() && writesWaiting.getAsBoolean()));
-    if (stalls.hasStalled(hasWork, applied)) {
-      LOG.warn("Writes have stalled on this disk: {}", active.transferLeadership(null).message());
-    }
+    return Math.min(deadline, lookAt);
   }
 
   private void publish(RaftView view) {
@@ -278,6 +291,11 @@ public final class VoterReplica extends AbstractReplica {
     @Override
     public long appliedIndex() {
       return applier.applied().getPosition().getIndex();
+    }
+
+    @Override
+    public long distanceNanos() {
+      return service.distanceNanos();
     }
 
     @Override

@@ -13,6 +13,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
@@ -39,6 +40,7 @@ final class ReplicaHost {
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final WriteReads writeReads;
   private Runnable onReadsAdvanced = () -> {};
 
   ReplicaHost(NodeConfig config, Access access, boolean trustDisk, Lifetime lifetime)
@@ -56,10 +58,10 @@ final class ReplicaHost {
       throw e;
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
-    writes =
-        lifetime
-            .keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail))
-            .path();
+    WriteThreads writeThreads =
+        lifetime.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));
+    writes = writeThreads.path();
+    writeReads = writeThreads.reads();
     if (sizing.isVoter()) {
       lifetime.keep(new Rehearsal(state, writes));
     }
@@ -94,13 +96,15 @@ final class ReplicaHost {
                     config.self(), config.voters(), config.votersAdded(), trustDisk))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
-    lifetime.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
+    lifetime.keep(
+        new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
   }
 
-  private void onLoad(double load, boolean busy) {
+  private void onLoad(double load, boolean busy, double loss) {
     replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
+      watched.setLoss(loss);
     }
   }
 
@@ -157,7 +161,7 @@ final class ReplicaHost {
   private final class Events implements ReplicaEvents {
     @Override
     public void leading(long epoch) {
-      Objects.requireNonNull(voter).watchWrites(writes::isBusy);
+      Objects.requireNonNull(voter).watchWrites(writes::isBusy, writeReads);
       writes.lead(epoch, Leadership.of(voter));
     }
 

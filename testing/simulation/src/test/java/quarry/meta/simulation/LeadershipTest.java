@@ -92,7 +92,7 @@ class LeadershipTest {
     Machine old = story.leader();
     story.followers().forEach(follower -> story.cut(follower, old));
 
-    assertThat(story.write()).isLessThan(2 * SECONDS);
+    assertThat(story.write()).isLessThan(500 * MILLIS);
     assertThat(story.leader()).isNotEqualTo(old);
   }
 

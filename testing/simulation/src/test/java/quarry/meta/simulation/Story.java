@@ -142,6 +142,12 @@ final class Story {
     cluster.network().setCut(from.host(), to.host(), true);
   }
 
+  /** Runs an action now, and again and again. */
+  void every(long nanos, Runnable action) {
+    action.run();
+    world.after(nanos, () -> every(nanos, action));
+  }
+
   void heal() {
     cluster.network().heal();
   }

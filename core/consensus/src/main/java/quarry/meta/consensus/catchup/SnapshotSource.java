@@ -14,6 +14,7 @@ import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.service.SpareRate;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.ChunkRequest;
@@ -61,6 +62,7 @@ public final class SnapshotSource {
   private final Host host;
   private final Progress progress;
   private final KnownVoters voters;
+  private final SpareRate spare;
   private final BulkLane lane;
   private final Checkpoints checkpoints;
 
@@ -71,7 +73,8 @@ public final class SnapshotSource {
   private long bytesSent;
 
   public SnapshotSource(
-      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters) {
+      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, SpareRate spare) {
+    this.spare = spare;
     this.settings = settings;
     this.host = host;
     this.progress = progress;
@@ -155,6 +158,9 @@ public final class SnapshotSource {
       if (now < nextChunkNanos) {
         return nextChunkNanos;
       }
+      if (!spare.allows(now)) {
+        return spare.freeAtNanos();
+      }
       sendChunk(place, now);
     }
     return Long.MAX_VALUE;
@@ -225,6 +231,7 @@ public final class SnapshotSource {
     nextChunkNanos =
         Math.max(nextChunkNanos, now - BURST_NANOS)
             + SECONDS.toNanos(range.getLength()) / settings.snapshotBytesPerSecond();
+    spare.spend(range.getLength(), now);
     place.reading++;
     host.snapshots()
         .read(

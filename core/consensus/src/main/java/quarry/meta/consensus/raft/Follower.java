@@ -55,9 +55,11 @@ final class Follower implements Role {
   void onLeaderMessage(Peer from, RaftMessage message) {
     leader = from;
     leaderStartId = message.getSender().getStartId();
-    loyalUntil = voter.now() + voter.options().loyaltyNanos();
-    campaignAt = loyalUntil + voter.options().heartbeatNanos();
-    gaveWay = false;
+    if (!message.getUnheard()) {
+      loyalUntil = voter.now() + voter.options().loyaltyNanos();
+      campaignAt = loyalUntil + voter.options().heartbeatNanos();
+      gaveWay = false;
+    }
     if (message.hasAppend()) {
       onAppend(message.getAppend());
     } else if (message.hasHeartbeat()) {

@@ -96,7 +96,11 @@ final class Followers {
         .map(
             link ->
                 new RaftStatus.FollowerStatus(
-                    link.peer().id(), link.durableIndex(), isVerified(link), isReachable(link)))
+                    link.peer().id(),
+                    link.durableIndex(),
+                    isVerified(link),
+                    isReachable(link),
+                    link.transitNanos()))
         .toList();
   }
 

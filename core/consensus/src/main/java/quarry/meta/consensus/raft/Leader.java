@@ -26,6 +26,7 @@ final class Leader implements Role {
    */
   private @Nullable Replicator successor;
 
+  private long successorIndex;
   private long handoverEndsAt;
   private long takeOverDueAt;
 
@@ -84,6 +85,7 @@ final class Leader implements Role {
     }
     if (successor == null) {
       successor = bestSuccessor(id);
+      successorIndex = 0;
       handoverEndsAt = voter.now() + voter.options().patienceNanos();
     }
     if (successor == null) {
@@ -112,8 +114,8 @@ final class Leader implements Role {
         LOG.warn("Stepping down in term {}: no quorum is answering", voter.record().term());
         return new Follower(voter);
       }
-      followers.all().forEach(Replicator::heartbeat);
-      giveWayIfStalled();
+      boolean unheard = isUnheard();
+      followers.all().forEach(link -> link.heartbeat(unheard));
     }
     followers.all().forEach(Replicator::send);
     if (!isVoter()) {
@@ -138,18 +140,20 @@ final class Leader implements Role {
         && !followers.isQuorum(link -> link.answeredWithin(patience));
   }
 
-  /** A disk that is merely as slow as everyone else's is no reason for an election. */
-  private void giveWayIfStalled() {
-    Replicator best = successor == null ? bestSuccessor(null) : null;
-    if (best != null
-        && voter.log().isStalled(voter.options().patienceNanos(), best.durableIndex())) {
-      LOG.warn("The disk has stalled: {}", handOver(best.peer().id()).message());
-    }
+  /** A leader that can send and not hear would otherwise keep its followers from replacing it. */
+  private boolean isUnheard() {
+    long silence = voter.options().unheardNanos();
+    return hasCommittedInTerm() && !followers.isQuorum(link -> link.answeredWithin(silence));
   }
 
   private void continueHandover() {
     if (successor == null) {
       return;
+    }
+    // Over a full link the rest of the log can take long, and giving up would only add to it.
+    if (successor.durableIndex() > successorIndex && successor.isCaughtUp()) {
+      successorIndex = successor.durableIndex();
+      handoverEndsAt = voter.now() + voter.options().patienceNanos();
     }
     if (voter.now() >= handoverEndsAt) {
       LOG.warn("{} did not take over; still leading", successor.peer().id());

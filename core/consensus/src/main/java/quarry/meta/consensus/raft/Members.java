@@ -21,7 +21,7 @@ public final class Members {
     return Member.newBuilder().setId(peer.id()).setAddress(peer.address());
   }
 
-  static Peer peer(Member member) {
+  public static Peer peer(Member member) {
     return new Peer(member.getId(), member.getAddress());
   }
 
@@ -34,7 +34,7 @@ public final class Members {
     return null;
   }
 
-  static boolean isVoter(Membership membership, String id) {
+  public static boolean isVoter(Membership membership, String id) {
     Member member = find(membership, id);
     return member != null && isVoter(member);
   }

@@ -48,7 +48,7 @@ public final class Raft {
       VoterStore store,
       Basis basis) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    log = new RaftLog(entries, basis, Members.of(options.startupVoters()), awake);
+    log = new RaftLog(entries, basis, Members.of(options.startupVoters()));
     record = new VoterRecord(store, options, log.membership(), random);
     voter = new Voter(options, awake, random, transport, record, log);
     role = new Follower(voter);
@@ -112,6 +112,11 @@ public final class Raft {
   /** It may be ahead of this voter's own disk, but not of its log. */
   public long commitIndex() {
     return log.commitIndex();
+  }
+
+  /** How much of the log is on this voter's disk. */
+  public long durableIndex() {
+    return log.durableIndex();
   }
 
   /** Whether this voter leads, and its commit index covers all that earlier leaders committed. */

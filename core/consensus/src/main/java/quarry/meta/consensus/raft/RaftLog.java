@@ -14,7 +14,6 @@ import quarry.meta.consensus.wire.Position;
 /** The log with what Raft tracks beside it: how much is durable and committed, and who votes. */
 final class RaftLog {
   private final Log log;
-  private final AwakeClock clock;
   private final Membership startupMembership;
 
   /** By the index from which each holds. The first is the newest that is committed and durable. */
@@ -26,11 +25,8 @@ final class RaftLog {
   /** What the running sync will make durable, or -1 if none is running. */
   private long syncingIndex = -1;
 
-  private long syncStartedAt;
-
-  RaftLog(Log log, Basis basis, Membership startupMembership, AwakeClock clock) {
+  RaftLog(Log log, Basis basis, Membership startupMembership) {
     this.log = log;
-    this.clock = clock;
     this.startupMembership = startupMembership;
     rebase(basis);
   }
@@ -144,20 +140,12 @@ final class RaftLog {
   void sync() {
     if (syncingIndex < 0 && durableIndex < lastIndex()) {
       syncingIndex = lastIndex();
-      syncStartedAt = clock.now();
       log.sync(this::synced);
     }
   }
 
   boolean isSynced() {
     return durableIndex == lastIndex();
-  }
-
-  /** Whether the running sync has taken this long, although another disk holds all it covers. */
-  boolean isStalled(long nanos, long durableElsewhere) {
-    return syncingIndex >= 0
-        && clock.now() - syncStartedAt >= nanos
-        && durableElsewhere >= syncingIndex;
   }
 
   private void synced() {

@@ -69,14 +69,19 @@ public record RaftOptions(
     return electionNanos() - heartbeatNanos;
   }
 
+  /** The silence after which a leader tells its followers that it hears no quorum. */
+  long unheardNanos() {
+    return heartbeatNanos * 3 / 2;
+  }
+
   /** The head start each follower has on the next, so that votes are seldom split. */
   long staggerNanos() {
     return heartbeatNanos / 2;
   }
 
   /**
-   * How long a leader waits for a quorum, for its own disk or for a handover. It is generous, since
-   * followers that lose a leader do not wait for it to notice.
+   * How long a leader waits for a quorum or for a handover. It is generous, since followers that
+   * lose a leader do not wait for it to notice.
    */
   long patienceNanos() {
     return 20 * heartbeatNanos;

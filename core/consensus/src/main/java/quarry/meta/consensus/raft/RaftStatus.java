@@ -28,6 +28,11 @@ public record RaftStatus(
     List<String> waitingFor,
     String obstacle) {
 
-  /** A follower as its leader sees it. */
-  public record FollowerStatus(String id, long durableIndex, boolean verified, boolean reachable) {}
+  /**
+   * A follower as its leader sees it.
+   *
+   * @param transitNanos how long an entry that was sent to it has been on its way
+   */
+  public record FollowerStatus(
+      String id, long durableIndex, boolean verified, boolean reachable, long transitNanos) {}
 }

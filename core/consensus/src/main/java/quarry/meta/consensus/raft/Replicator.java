@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.service.Lag;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
@@ -27,10 +28,12 @@ final class Replicator {
   private final Peer peer;
   private final Deque<InFlight> window = new ArrayDeque<>();
   private long windowBytes;
+  private final Lag transit = new Lag();
 
   private @Nullable Incarnation incarnation;
   private long heardAt;
   private long serial;
+  private boolean unheard;
 
   /** Messages up to this serial may have been answered by an earlier run of the member. */
   private long runSerial;
@@ -41,6 +44,7 @@ final class Replicator {
   /** Never falls while the member's run stays the same. */
   private long durableIndex;
 
+  private long matchedIndex;
   private long sentIndex;
   private long sentCommit;
   private long reportedCommit;
@@ -78,6 +82,11 @@ final class Replicator {
     return voter.now() - heardAt;
   }
 
+  /** How long an entry that was sent has been on its way, whatever the member's disk does. */
+  long transitNanos() {
+    return transit.waitingNanos(voter.now());
+  }
+
   /** Whether it is at most one window behind. */
   boolean isCaughtUp() {
     return streaming && sentIndex == voter.log().lastIndex();
@@ -89,6 +98,7 @@ final class Replicator {
     }
     heardAt = voter.now();
     reportedCommit = ack.getCommit();
+    matchedIndex = ack.getMatched();
     durableIndex = Math.max(durableIndex, ack.getDurable());
     while (!window.isEmpty() && window.getFirst().lastIndex() <= durableIndex) {
       windowBytes -= window.removeFirst().bytes();
@@ -104,10 +114,14 @@ final class Replicator {
     }
   }
 
-  /** Shows that the leader is alive, and finds out whether an append was lost. */
-  void heartbeat() {
-    voter.send(
-        peer, RaftMessage.newBuilder().setHeartbeat(Heartbeat.newBuilder().setSerial(++serial)));
+  /**
+   * Shows that the leader is alive, and finds out whether an append was lost.
+   *
+   * @param leaderUnheard whether the leader has stopped hearing a quorum
+   */
+  void heartbeat(boolean leaderUnheard) {
+    unheard = leaderUnheard;
+    voter.send(peer, message().setHeartbeat(Heartbeat.newBuilder().setSerial(++serial)));
     probeDue |=
         !streaming || durableIndex < sentIndex || reportedCommit < voter.log().commitIndex();
   }
@@ -129,6 +143,11 @@ final class Replicator {
         || (streaming && sentCommit < sentIndex && sentIndex <= voter.log().commitIndex())) {
       append(List.of());
     }
+    transit.observe(streaming ? sentIndex : 0, matchedIndex, voter.now());
+  }
+
+  private RaftMessage.Builder message() {
+    return RaftMessage.newBuilder().setUnheard(unheard);
   }
 
   /**
@@ -207,7 +226,7 @@ final class Replicator {
       builder.setCatchUpTo(log.positionAt(builder.getCommit()));
     }
     Append append = builder.build();
-    voter.send(peer, RaftMessage.newBuilder().setAppend(append));
+    voter.send(peer, message().setAppend(append));
     if (!entries.isEmpty()) {
       sentIndex = entries.getLast().getIndex();
       window.addLast(new InFlight(sentIndex, append.getSerializedSize()));

@@ -18,7 +18,8 @@ import quarry.meta.consensus.wire.NodeInfo;
 
 /**
  * The nodes still to be asked in one round of a search for a parent, best first: those that seem to
- * have a place, shallowest first, then a few others for their fresher news, then the seeds.
+ * have a place, shallowest first unless they get entries clearly later, then a few others for their
+ * fresher news, then the seeds.
  */
 final class Candidates {
   /** After this many refusals at one depth, what is known of that depth is probably out of date. */
@@ -29,6 +30,7 @@ final class Candidates {
   private final TreeNode node;
   private final Follow demand;
   private final Predicate<String> avoided;
+  private final Predicate<NodeInfo> suits;
 
   /** When there is no leader every node is dissatisfied, and only the top few may ask the seeds. */
   private final boolean maySeed;
@@ -37,6 +39,7 @@ final class Candidates {
   private final Set<String> triedAddresses = new HashSet<>();
   private final Map<Integer, Integer> triesByDepth = new HashMap<>();
   private int triesWithoutPlace;
+  private long leastDelayNanos;
 
   /**
    * Starts a round.
@@ -44,7 +47,13 @@ final class Candidates {
    * @param demand what the asker will send to each candidate
    * @param avoided tells the addresses that are not to be asked
    */
-  Candidates(TreeNode node, Follow demand, Predicate<String> avoided, @Nullable ParentLink parent) {
+  Candidates(
+      TreeNode node,
+      Follow demand,
+      Predicate<String> avoided,
+      Predicate<NodeInfo> suits,
+      @Nullable ParentLink parent) {
+    this.suits = suits;
     this.node = node;
     this.demand = demand;
     this.avoided = avoided;
@@ -65,6 +74,8 @@ final class Candidates {
       known.putIfAbsent(voter.id(), presumedFollower(voter));
     }
     List<NodeInfo> eligible = known.values().stream().filter(this::isEligible).toList();
+    leastDelayNanos =
+        eligible.stream().filter(this::hasPlace).mapToLong(NodeInfo::getDelayNanos).min().orElse(0);
     int bestRank = eligible.stream().mapToInt(this::rank).min().orElse(0);
     List<NodeInfo> best = eligible.stream().filter(info -> rank(info) == bestRank).toList();
     if (best.isEmpty()) {
@@ -105,6 +116,7 @@ final class Candidates {
     boolean voter = info.getRole() != NodeInfo.Role.LISTENER;
     return !triedAddresses.contains(info.getAddress())
         && !avoided.test(info.getAddress())
+        && suits.test(info)
         && (info.getServing() || !demand.getOnlyIfServing())
         && (voter || (!node.progress().isVoter() && !info.getParentId().isEmpty()))
         && (voter || triesByDepth.getOrDefault(info.getDepth(), 0) < TRIES_PER_DEPTH)
@@ -132,7 +144,11 @@ final class Candidates {
       return Integer.MAX_VALUE;
     }
     int byDepth = 2 * info.getDepth() + (info.getVacancies() > 0 ? 0 : 1);
-    return hasPlace(info) ? byDepth : Integer.MAX_VALUE / 2 + byDepth;
+    if (!hasPlace(info)) {
+      return Integer.MAX_VALUE / 2 + byDepth;
+    }
+    boolean late = node.isClearlyLater(info.getDelayNanos(), leastDelayNanos);
+    return late ? Integer.MAX_VALUE / 4 + byDepth : byDepth;
   }
 
   /** Walks up no further than the node's depth, since stale news may contain a loop. */

@@ -48,6 +48,15 @@ final class ChildFeed {
   private long receivedBytes;
   private boolean fetching;
 
+  /**
+   * A child may always have as many bytes as the log grows by, so it never falls further behind.
+   * Working off a backlog takes what the link has to spare.
+   */
+  private long creditBytes;
+
+  private long creditedIndex;
+  private boolean heldBack;
+
   ChildFeed(TreeNode node, Peer child, long subscription, Follow first, LongConsumer onSent) {
     this.node = node;
     this.child = child;
@@ -59,6 +68,8 @@ final class ChildFeed {
     this.sent = anchor;
     this.sentBytes = first.getReceivedBytes();
     this.receivedBytes = sentBytes;
+    this.creditBytes = node.settings().batchBytes();
+    this.creditedIndex = node.log().last().getIndex();
   }
 
   /** Why entries after a position cannot be sent, or null if they can, now or once they arrive. */
@@ -91,7 +102,8 @@ final class ChildFeed {
 
   /** When entries that are being held back are due. */
   long deadline() {
-    return pacer == null ? Long.MAX_VALUE : pacer.deadline(node.progress().commitIndex());
+    long due = pacer == null ? Long.MAX_VALUE : pacer.deadline(node.progress().commitIndex());
+    return heldBack ? Math.min(due, node.spare().freeAtNanos()) : due;
   }
 
   /** Sends what the window allows. Returns why the feed cannot go on, or null. */
@@ -109,7 +121,13 @@ final class ChildFeed {
       }
     }
     int batchBytes = node.settings().batchBytes();
+    heldBack = false;
     while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
+      earn(limit);
+      if (creditBytes <= 0 && hasBacklog(limit) && !node.spare().allows(now)) {
+        heldBack = true;
+        break;
+      }
       List<Entry> entries = log.recent(sent.getIndex() + 1, limit, batchBytes);
       if (entries != null) {
         send(entries);
@@ -125,6 +143,29 @@ final class ChildFeed {
       send(List.of());
     }
     return null;
+  }
+
+  private void earn(long limit) {
+    if (creditBytes <= 0 && limit > creditedIndex) {
+      Log log = node.log();
+      long grown = log.bytesUpTo(limit) - log.bytesUpTo(creditedIndex);
+      long most = (long) LIVE_WINDOW_BATCHES * node.settings().batchBytes();
+      creditBytes = Math.min(most, creditBytes + grown);
+      creditedIndex = limit;
+    }
+  }
+
+  private boolean hasBacklog(long limit) {
+    Log log = node.log();
+    return log.bytesUpTo(limit) - log.bytesUpTo(sent.getIndex()) > node.settings().batchBytes();
+  }
+
+  private void pay(long bytes) {
+    if (creditBytes > 0) {
+      creditBytes -= bytes;
+    } else {
+      node.spare().spend(bytes, node.now());
+    }
   }
 
   private boolean hasRoom(int batches) {
@@ -148,6 +189,7 @@ final class ChildFeed {
     }
     if (!entries.isEmpty()) {
       sent = Chain.positionOf(entries.getLast());
+      pay(bytes - MESSAGE_OVERHEAD_BYTES);
     }
     Feed.Builder feed =
         Feed.newBuilder()

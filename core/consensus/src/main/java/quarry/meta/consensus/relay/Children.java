@@ -47,6 +47,7 @@ final class Children {
   private List<String> path = List.of();
 
   private long rank;
+  private long delayNanos;
   private boolean handingOver;
   private long relayedBytes;
 
@@ -152,12 +153,13 @@ final class Children {
    * Feeds every child, and tells them at once when the way to the voters or the role changes.
    * Returns when entries that are being held back are due.
    */
-  long poll(long now, List<String> currentPath, long currentRank) {
+  long poll(long now, List<String> currentPath, long currentRank, long currentDelayNanos) {
     long deadline = Long.MAX_VALUE;
     boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
     restartPoint.poll(now);
     path = currentPath;
     rank = currentRank;
+    delayNanos = currentDelayNanos;
     handingOver = node.isSparedLeader();
     for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
       Child child = all.next();
@@ -291,6 +293,7 @@ final class Children {
             .setSentBytes(child.feed.sentBytes())
             .addAllPath(path)
             .setRank(rank)
+            .setDelayNanos(delayNanos)
             .setCommitIndex(node.progress().commitIndex())
             .setMergesChecks(mergesChecks(probeGapMicros))
             .setProbeGapMicros((int) Math.min(probeGapMicros, MAX_PROBE_GAP_MICROS))

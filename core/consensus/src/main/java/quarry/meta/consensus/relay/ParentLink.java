@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.service.Samples;
 import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.Feeding;
 import quarry.meta.consensus.wire.Follow;
@@ -28,6 +29,8 @@ final class ParentLink {
   /** When each unanswered ping was sent. Bounded, since a long silence ends the link. */
   private final Deque<Long> pings = new ArrayDeque<>();
 
+  private final Samples trips = new Samples();
+  private long tripNanos;
   private final long openedNanos;
   private long subscription;
   private long receivedBytes;
@@ -66,6 +69,11 @@ final class ParentLink {
 
   long commitIndex() {
     return newest.getCommitIndex();
+  }
+
+  /** How late this node gets entries. */
+  long delayNanos() {
+    return newest.getDelayNanos() + tripNanos;
   }
 
   long rank() {
@@ -117,7 +125,8 @@ final class ParentLink {
 
   void onFeeding(Feeding feeding) {
     while (!pings.isEmpty() && pings.getFirst() <= feeding.getFollowSentNanos()) {
-      pings.removeFirst();
+      trips.add(node.now() - pings.removeFirst());
+      tripNanos = trips.typical();
     }
     if (!feeding.getPathList().equals(newest.getPathList())) {
       rootedNanos = node.now();

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
@@ -45,6 +46,7 @@ final class ParentSearch {
 
   private final TreeNode node;
   private final Supplier<List<NodeInfo>> directory;
+  private final Predicate<NodeInfo> suits;
   private final Consumer<Position> restartLog;
 
   /** The candidates that have not answered, by subscription. */
@@ -68,7 +70,12 @@ final class ParentSearch {
    *
    * @param restartLog is given a committed position when no candidate can continue this log
    */
-  ParentSearch(TreeNode node, Supplier<List<NodeInfo>> directory, Consumer<Position> restartLog) {
+  ParentSearch(
+      TreeNode node,
+      Supplier<List<NodeInfo>> directory,
+      Predicate<NodeInfo> suits,
+      Consumer<Position> restartLog) {
+    this.suits = suits;
     this.node = node;
     this.directory = directory;
     this.restartLog = restartLog;
@@ -165,7 +172,8 @@ final class ParentSearch {
 
   private Candidates startRound(Follow follow, @Nullable ParentLink parent, long now) {
     avoidedUntilNanos.values().removeIf(until -> now >= until);
-    Candidates candidates = new Candidates(node, follow, avoidedUntilNanos::containsKey, parent);
+    Candidates candidates =
+        new Candidates(node, follow, avoidedUntilNanos::containsKey, suits, parent);
     candidates.learn(directory.get());
     candidates.learn(hints.values());
     hints.clear();

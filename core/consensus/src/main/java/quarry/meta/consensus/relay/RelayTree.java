@@ -9,6 +9,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.check.CheckRoute;
+import quarry.meta.consensus.service.SpareRate;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RelayMessage;
@@ -47,8 +48,14 @@ public final class RelayTree {
   private final List<String> rootPath;
 
   public RelayTree(
-      ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Owner owner) {
-    this.node = new TreeNode(settings, host, progress, voters, new Pace(settings.pace().toNanos()));
+      ReplicaSettings settings,
+      Host host,
+      Progress progress,
+      KnownVoters voters,
+      SpareRate spare,
+      Owner owner) {
+    this.node =
+        new TreeNode(settings, host, progress, voters, new Pace(settings.pace().toNanos()), spare);
     this.owner = owner;
     this.rootPath = List.of(node.id());
     this.children = new Children(node, this::self, owner::isLeaderBusy);
@@ -112,6 +119,7 @@ public final class RelayTree {
       info.setParentId(parent.id()).setDepth(Math.max(1, path().size() - 1));
     }
     return info.setVacancies(children.vacancies())
+        .setDelayNanos(delayNanos())
         .setSmallestSubtree(children.smallestSubtree())
         .build();
   }
@@ -174,7 +182,7 @@ public final class RelayTree {
   public long poll(long now) {
     long rank = node.progress().isVoter() ? Rank.OF_VOTER : uplink.raiseRank(children.neededRank());
     long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
-    long childrenAt = children.poll(now, path(), rank);
+    long childrenAt = children.poll(now, path(), rank, delayNanos());
     return Math.min(Math.min(uplinkAt, childrenAt), directory.poll(now, parent()));
   }
 
@@ -197,6 +205,11 @@ public final class RelayTree {
       }
       default -> {}
     }
+  }
+
+  private long delayNanos() {
+    ParentLink link = uplink.parent();
+    return link == null ? node.progress().distanceNanos() : link.delayNanos();
   }
 
   private boolean needsParent() {

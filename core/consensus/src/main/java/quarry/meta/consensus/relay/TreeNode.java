@@ -7,13 +7,20 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.service.Service;
+import quarry.meta.consensus.service.SpareRate;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.RelayMessage;
 
 /** What every part of the tree knows about the local node, and its way of sending. */
 record TreeNode(
-    ReplicaSettings settings, Host host, Progress progress, KnownVoters voters, Pace pace) {
+    ReplicaSettings settings,
+    Host host,
+    Progress progress,
+    KnownVoters voters,
+    Pace pace,
+    SpareRate spare) {
   String id() {
     return settings.self().id();
   }
@@ -29,6 +36,11 @@ record TreeNode(
   /** What a paced node adds to its time limits. */
   long slackNanos() {
     return settings.slackNanos();
+  }
+
+  /** Compares two delays of entries. A paced node's vary by about twice its pace. */
+  boolean isClearlyLater(long delayNanos, long otherNanos) {
+    return Service.isClearlyLonger(delayNanos, otherNanos + settings.pace().toNanos());
   }
 
   /** A leader feeds others only when no follower can. */

@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -46,7 +47,8 @@ final class Uplink {
     SLOW,
     /** Checks go unanswered, as they do below a voter that has been removed. */
     UNANSWERED,
-    SHALLOWER
+    /** The {@link Rebalancer} has seen a better place. */
+    BETTER
   }
 
   private final TreeNode node;
@@ -59,6 +61,7 @@ final class Uplink {
   private final Rank rank = new Rank();
   private @Nullable ParentLink parent;
   private Motive motive = Motive.NONE;
+  private Rebalancer.@Nullable Wish wish;
   private long lastPollNanos;
   private long parentChanges;
 
@@ -73,9 +76,8 @@ final class Uplink {
     this.subtreeSize = subtreeSize;
     this.lastPollNanos = node.now();
     this.intake = new Intake(node);
-    this.rebalancer = new Rebalancer(node.host().random(), directory, lastPollNanos);
-    this.search =
-        new ParentSearch(node, () -> withoutShunned(directory.get()), owner::restartLogAt);
+    this.rebalancer = new Rebalancer(node, directory);
+    this.search = new ParentSearch(node, directory, this::suits, owner::restartLogAt);
   }
 
   @Nullable ParentLink parent() {
@@ -119,7 +121,7 @@ final class Uplink {
 
   void onFeeding(Peer from, boolean fromVoter, long subscription, Feeding feeding) {
     boolean outranks = feeding.getRank() > rank.own();
-    if (search.isTrial(subscription) && outranks) {
+    if (search.isTrial(subscription) && outranks && keepsPromise(feeding)) {
       adopt(new ParentLink(node, from, fromVoter, subscription));
     }
     ParentLink link = parent;
@@ -186,7 +188,7 @@ final class Uplink {
     // While the disk is backed up, the parent's window closes, and no other is opened.
     boolean backedUp = node.log().isBackedUp();
     long pingAt = link == null ? Long.MAX_VALUE : link.poll(now, !backedUp, this::follow);
-    boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.SHALLOWER;
+    boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.BETTER;
     return motive == Motive.NONE || backedUp
         ? pingAt
         : Math.min(pingAt, search.poll(now, this::demand, link, unfed));
@@ -216,9 +218,11 @@ final class Uplink {
     if (link.isAskedToMove()) {
       return Motive.ASKED_TO_MOVE;
     }
-    boolean climbing =
-        motive == Motive.SHALLOWER ? search.failedRounds() == 0 : rebalancer.shouldTry(depth, now);
-    return climbing ? Motive.SHALLOWER : Motive.NONE;
+    if (motive == Motive.BETTER) {
+      return search.failedRounds() == 0 ? Motive.BETTER : Motive.NONE;
+    }
+    wish = rebalancer.look(link, depth, now);
+    return wish == null ? Motive.NONE : Motive.BETTER;
   }
 
   private Follow.Builder follow() {
@@ -243,23 +247,25 @@ final class Uplink {
         follow.setLeavingId(link.peer().id());
       } else if (motive == Motive.UNANSWERED) {
         follow.setOnlyIfServing(true);
-      } else if (motive == Motive.SHALLOWER) {
-        follow.setBelowDepth(Math.max(1, link.ownPath().size() - 1));
+      } else if (motive == Motive.BETTER) {
+        follow.setBelowDepth(requireNonNull(wish).belowDepth());
       }
     }
     return follow;
   }
 
-  private List<NodeInfo> withoutShunned(List<NodeInfo> nodes) {
-    return motive != Motive.SHALLOWER
-        ? nodes
-        : nodes.stream()
-            .map(
-                n ->
-                    rebalancer.isShunned(n.getId())
-                        ? n.toBuilder().clearVacancies().clearSmallestSubtree().build()
-                        : n)
-            .toList();
+  private boolean suits(NodeInfo candidate) {
+    return motive != Motive.BETTER || requireNonNull(wish).suits().test(candidate);
+  }
+
+  /** The directory tells how late a candidate gets entries, and only its answer how far it is. */
+  private boolean keepsPromise(Feeding offer) {
+    long delay = offer.getDelayNanos() + node.now() - offer.getFollowSentNanos();
+    return !wantsNearer() || parent == null || node.isClearlyLater(parent.delayNanos(), delay);
+  }
+
+  private boolean wantsNearer() {
+    return motive == Motive.BETTER && requireNonNull(wish).nearer();
   }
 
   private @Nullable ParentLink linkFor(Peer from, long subscription) {
@@ -273,6 +279,8 @@ final class Uplink {
     long now = node.now();
     if (parent != null && motive == Motive.SLOW) {
       judge.leftSlowParent(now);
+    }
+    if (parent != null && (motive == Motive.SLOW || wantsNearer())) {
       rebalancer.shun(parent.peer(), now);
     }
     LOG.info("{} is now fed by {} ({})", node.id(), link.peer().id(), motive);

@@ -36,6 +36,9 @@ final class StatusGauges {
     boolean leader = status.getRole().equals("leader");
     flag("is_leader", "1 if the voter leads", leader);
     flag("verified", "1 if the voter counts toward a quorum", status.getVerified());
+    status.getVotersList().stream()
+        .filter(voter -> voter.getId().equals(status.getId()))
+        .forEach(this::addService);
     if (leader) {
       List<VoterStatus> members =
           status.getVotersList().stream().filter(voter -> !voter.getJoining()).toList();
@@ -45,6 +48,13 @@ final class StatusGauges {
       boolean badClock = !status.getClockProblem().isEmpty();
       flag("clock_problem", "1 if a voter's clock or the log's time is wrong", badClock);
     }
+  }
+
+  private void addService(VoterStatus self) {
+    flag("voter_slow", "1 if it is clearly slower than most voters", !self.getSlow().isEmpty());
+    gauge("voter_network_seconds", "Its round trip to a majority", self.getNetworkMicros() / 1e6);
+    gauge("voter_sync_seconds", "How long it takes to sync an entry", self.getSyncMicros() / 1e6);
+    gauge("voter_apply_seconds", "How long it takes to apply one", self.getApplyMicros() / 1e6);
   }
 
   private void flag(String name, String help, boolean value) {

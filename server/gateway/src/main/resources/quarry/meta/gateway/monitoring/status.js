@@ -65,6 +65,7 @@ function findings(status, listeners) {
   for (const voter of status.voters) {
     const {tone, label} = judgeVoter(status, voter);
     if (tone === "bad" || tone === "warn") found.push(["warn", `${voter.id} is ${label}.`]);
+    if (voter.slow) found.push(["warn", `${voter.id} is slow: it takes ${voter.slow}.`]);
   }
   if (!listeners.some(listener => listener.ready)) {
     found.push([listeners.length > 0 ? "bad" : "warn", "No listener is serving, so the voters answer every read."]);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Log;
+import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.PolledLoop;
@@ -34,6 +35,7 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   private final ReaderPool bulkReaders = new ReaderPool("read-for-bulk", BULK_READERS);
   private final ExecutorService encoder =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
+  private final WriteReads reads = new WriteReads();
   private final WritePath path;
   private final LongSupplier poll;
 
@@ -53,6 +55,10 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
     this.poll = path::poll;
   }
 
+  public WriteReads reads() {
+    return reads;
+  }
+
   public WritePath path() {
     return path;
   }
@@ -64,7 +70,13 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
 
   @Override
   public void read(Runnable task) {
-    runOn(readers, task);
+    runOn(
+        readers,
+        () -> {
+          reads.begin();
+          task.run();
+          reads.end();
+        });
   }
 
   @Override

@@ -2,6 +2,7 @@ package quarry.meta.server.status;
 
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
@@ -9,6 +10,7 @@ import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.Members;
 import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.service.Service;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
@@ -67,7 +69,10 @@ public final class StatusReporter {
     RaftStatus raft = replica instanceof VoterReplica voter ? voter.raftStatus() : null;
     if (raft != null) {
       node.setVerified(raft.verified());
-      raft.membership().getMembersList().forEach(m -> node.addVoters(voterStatus(m, raft, self)));
+      Map<String, Service> service = ((VoterReplica) replica).service();
+      for (Member member : raft.membership().getMembersList()) {
+        node.addVoters(withService(voterStatus(member, raft, self), service));
+      }
       problem = voterProblem(raft, self, problem);
     } else {
       status.voters().forEach(v -> node.addVotersBuilder().setId(v.id()).setAddress(v.address()));
@@ -119,7 +124,7 @@ public final class StatusReporter {
             .build();
   }
 
-  private static VoterStatus voterStatus(Member member, RaftStatus raft, NodeInfo self) {
+  private static VoterStatus.Builder voterStatus(Member member, RaftStatus raft, NodeInfo self) {
     VoterStatus.Builder voter =
         VoterStatus.newBuilder()
             .setId(member.getId())
@@ -135,6 +140,18 @@ public final class StatusReporter {
             .setReachable(follower.reachable())
             .setMatchIndex(follower.durableIndex());
       }
+    }
+    return voter;
+  }
+
+  private static VoterStatus withService(VoterStatus.Builder voter, Map<String, Service> all) {
+    Service service = all.get(voter.getId());
+    if (service != null) {
+      voter
+          .setNetworkMicros(TimeUnit.NANOSECONDS.toMicros(service.network()))
+          .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(service.sync()))
+          .setApplyMicros(TimeUnit.NANOSECONDS.toMicros(service.apply()))
+          .setSlow(service.slowParts(all.values()));
     }
     return voter.build();
   }

@@ -1,11 +1,11 @@
 package quarry.meta.bench.load;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.bench.check.TrackedKey;
 import quarry.meta.bench.data.Directory;

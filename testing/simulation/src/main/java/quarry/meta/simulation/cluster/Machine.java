@@ -20,6 +20,7 @@ public final class Machine {
   private int moves;
   private final List<Peer> otherSeeds = new ArrayList<>();
   private Configuration configuration;
+  private boolean knowsPings = true;
   private @Nullable Node node;
   private boolean powered = true;
 
@@ -42,6 +43,15 @@ public final class Machine {
   }
 
   /** Whether it runs as a voter, whatever the membership says. */
+  /** Has it neither send nor answer pings, like a voter of release 0.1.0. */
+  public void forgetPings() {
+    knowsPings = false;
+  }
+
+  boolean knowsPings() {
+    return knowsPings;
+  }
+
   public boolean isVoter() {
     return voter;
   }

@@ -25,6 +25,9 @@ final class PeerTransport implements Transport {
 
   @Override
   public void send(Peer to, Lane lane, PeerMessage message) {
+    if (!self.knowsPings() && (message.hasPing() || message.hasPong())) {
+      return;
+    }
     if (message.hasRaft()) {
       Violation.unless(self.isVoter(), "P1 durable writes", () -> "a listener takes part in Raft");
       cluster.checkers().onSent(self.id(), message.getRaft(), self.disk());
@@ -43,7 +46,11 @@ final class PeerTransport implements Transport {
     cluster
         .network()
         .carry(
-            self.host(), target.host(), LANES.indexOf(lane), () -> deliver(target, meant, message));
+            self.host(),
+            target.host(),
+            LANES.indexOf(lane),
+            message.getSerializedSize(),
+            () -> deliver(target, meant, message));
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.VoterClocks;
+import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.namespace.write.Displaced;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -25,6 +26,7 @@ final class WritePort implements WritePath.Threads, Leadership {
   private final WorkQueue encoder;
   private final WorkQueue core;
   private final WritePath path;
+  private final WriteReads reads = new WriteReads();
   private final long readNanos;
   private long readsStalledUntil;
   private boolean isReading;
@@ -57,7 +59,7 @@ final class WritePort implements WritePath.Threads, Leadership {
   }
 
   void lead(long epoch) {
-    node.voter().watchWrites(path::isBusy);
+    node.voter().watchWrites(path::isBusy, reads);
     path.lead(epoch, this);
   }
 
@@ -117,6 +119,7 @@ final class WritePort implements WritePath.Threads, Leadership {
 
   @Override
   public void read(Runnable task) {
+    reads.begin();
     node.process()
         .after(
             Math.max(0, readsStalledUntil - world.now()) + readDelay(),
@@ -124,6 +127,7 @@ final class WritePort implements WritePath.Threads, Leadership {
               isReading = true;
               task.run();
               isReading = false;
+              reads.end();
             });
   }
 

@@ -46,7 +46,12 @@ final class NetworkFaults {
   }
 
   void slowDown(Machine machine) {
-    network.setExtraDelay(machine.host(), dice.scale(5 * World.MILLIS, 500 * World.MILLIS));
+    switch (dice.between(0, 3)) {
+      case 0 -> network.setLinkSpeed(machine.host(), dice.scale(20_000, 2_000_000));
+      case 1 -> network.setRetransmissions(machine.host(), 0.05);
+      default ->
+          network.setExtraDelay(machine.host(), dice.scale(5 * World.MILLIS, 500 * World.MILLIS));
+    }
   }
 
   void changeWeather() {

@@ -9,10 +9,18 @@ import java.util.Objects;
  */
 public final class Network {
   private static final int LANES = 4;
+  private static final long RETRANSMISSION_NANOS = 200 * World.MILLIS;
 
   /** The chance of each mishap, per delivery. */
   public record Weather(double loss, double duplication, double reordering, double replay) {
     public static final Weather CALM = new Weather(0, 0, 0, 0);
+  }
+
+  /** What a host's messages to other nodes pass first. It is a plain queue. */
+  private static final class Uplink {
+    long bytesPerSecond = Long.MAX_VALUE;
+    long freeAt;
+    double retransmissions;
   }
 
   private final World world;
@@ -20,6 +28,7 @@ public final class Network {
   private final int maxHosts;
   private final boolean[] cut;
   private final long[] extraNanos;
+  private final Uplink[] uplinks;
   private final long[] lastArrival;
   private Weather weather = Weather.CALM;
   private int hosts;
@@ -30,6 +39,8 @@ public final class Network {
     this.maxHosts = maxHosts;
     this.cut = new boolean[maxHosts * maxHosts];
     this.extraNanos = new long[maxHosts];
+    this.uplinks = new Uplink[maxHosts];
+    Arrays.setAll(uplinks, _ -> new Uplink());
     this.lastArrival = new long[maxHosts * maxHosts * LANES];
   }
 
@@ -56,32 +67,57 @@ public final class Network {
     extraNanos[host] = nanos;
   }
 
+  /** Caps what a host sends to other nodes. */
+  public void setLinkSpeed(int host, long bytesPerSecond) {
+    uplinks[host].bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Has a share of a host's messages lose a packet, and so hold up their lane, as TCP does. */
+  public void setRetransmissions(int host, double share) {
+    uplinks[host].retransmissions = share;
+  }
+
   public void heal() {
+    Arrays.setAll(uplinks, _ -> new Uplink());
     Arrays.fill(cut, false);
     Arrays.fill(extraNanos, 0);
   }
 
   /** Carries a message between nodes, which may meet any mishap. */
-  public void carry(int from, int to, int lane, Runnable delivery) {
+  public void carry(int from, int to, int lane, int bytes, Runnable delivery) {
     Dice dice = world.dice();
+    Uplink uplink = uplinks[from];
+    uplink.freeAt =
+        Math.max(uplink.freeAt, world.now()) + bytes * World.SECONDS / uplink.bytesPerSecond;
+    boolean resent = uplink.retransmissions > 0 && dice.chance(uplink.retransmissions);
+    long heldNanos = uplink.freeAt - world.now() + (resent ? RETRANSMISSION_NANOS : 0);
     if (dice.chance(weather.replay())) {
       world.after(dice.scale(50 * World.MILLIS, 30 * World.SECONDS), delivery);
     }
     if (dice.chance(weather.duplication())) {
       world.hit(Probe.MESSAGE_DUPLICATED, "network");
-      carryOnce(from, to, lane, delivery);
+      carryAfter(heldNanos, from, to, lane, delivery);
     }
-    carryOnce(from, to, lane, delivery);
+    carryAfter(heldNanos, from, to, lane, delivery);
   }
 
   /** Carries something that may be lost or late, but is never repeated. */
   public void carryOnce(int from, int to, int lane, Runnable delivery) {
+    carryAfter(0, from, to, lane, delivery);
+  }
+
+  private void carryAfter(long heldNanos, int from, int to, int lane, Runnable delivery) {
     Dice dice = world.dice();
     int link = from * maxHosts + to;
     if (cut[link]) {
       return;
     }
-    long delay = latencyNanos + dice.around(latencyNanos / 2) + extraNanos[from] + extraNanos[to];
+    long delay =
+        heldNanos
+            + latencyNanos
+            + dice.around(latencyNanos / 2)
+            + extraNanos[from]
+            + extraNanos[to];
     if (dice.chance(weather.loss())) {
       world.hit(Probe.MESSAGE_LOST, "network");
     } else if (dice.chance(weather.reordering())) {

@@ -1,0 +1,50 @@
+package quarry.meta.consensus.service;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+/** The round trips to one other voter, from one core thread to the other and back. */
+final class RoundTrips {
+  /** How fast the shortest trip is forgotten, so that a longer route stops looking like a queue. */
+  private static final long FORGET_NANOS_PER_TRIP = MICROSECONDS.toNanos(20);
+
+  private final Samples trips = new Samples();
+  private long shortestNanos = Long.MAX_VALUE / 2;
+  private boolean waiting;
+  private long waitingSinceNanos;
+
+  void onPing(long now) {
+    if (!waiting) {
+      waiting = true;
+      waitingSinceNanos = now;
+    }
+  }
+
+  /** The pings that were held up together count once, so that one hiccup is one bad sample. */
+  void onPong(long pingNanos, long now) {
+    if (waiting && pingNanos >= waitingSinceNanos && pingNanos <= now) {
+      waiting = false;
+      long trip = now - waitingSinceNanos;
+      trips.add(trip);
+      shortestNanos = Math.min(trip, shortestNanos + FORGET_NANOS_PER_TRIP);
+    }
+  }
+
+  /** What a trip takes as a rule. */
+  long typicalNanos(long now) {
+    return Math.max(trips.typical(), waitingNanos(now));
+  }
+
+  /** The same, unless the link often loses packets or stutters. */
+  long nanos(long now) {
+    return Math.max(typicalNanos(now), trips.tail() / 2);
+  }
+
+  /** How much longer than the shortest the latest trip took. */
+  long queuedNanos(long now) {
+    return Math.max(trips.latest(), waitingNanos(now)) - shortestNanos;
+  }
+
+  private long waitingNanos(long now) {
+    return waiting ? now - waitingSinceNanos : 0;
+  }
+}

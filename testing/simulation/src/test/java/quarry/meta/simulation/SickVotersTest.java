@@ -1,0 +1,192 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import quarry.meta.consensus.service.Service;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+
+/** When a slow leader gives way, and when it must not. All times are simulated. */
+class SickVotersTest {
+  @ParameterizedTest
+  @EnumSource
+  void aSickLeaderGivesWayOnce(Sickness sickness) {
+    for (long seed = 1; seed <= 3; seed++) {
+      Story story = busy(new Story(seed, 5, 0));
+      Machine sick = story.leader();
+      long term = story.term();
+      sickness.strike(story, sick);
+      story.world.runFor(sickness == Sickness.LOSSY ? 5 * SECONDS : 2500 * MILLIS);
+
+      assertThat(story.leader()).isNotEqualTo(sick);
+      story.world.runFor(8 * SECONDS);
+      assertThat(story.term()).isEqualTo(term + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sickFollowersMoveNothing(Sickness sickness) {
+    Story story = busy(new Story(1, 5, 0));
+    long term = story.term();
+    story.followers().subList(0, 2).forEach(follower -> sickness.strike(story, follower));
+    story.world.runFor(10 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  /** Losses reach some voters first, and only a leader reads rows, so those may move it once. */
+  @ParameterizedTest
+  @CsvSource({
+    "NEARLY_FAR,0",
+    "FAR,0",
+    "LOSSY,1",
+    "SLOW_SYNC,0",
+    "SLOW_APPLY,0",
+    "STARVED,0",
+    "SLOW_READS,1"
+  })
+  void votersThatAreEquallySickKeepTheirLeader(Sickness sickness, int moves) {
+    Story story = busy(new Story(1, 5, 0));
+    long term = story.term();
+    story.cluster.voters().forEach(voter -> sickness.strike(story, voter));
+    story.world.runFor(15 * SECONDS);
+
+    assertThat(story.term()).isLessThanOrEqualTo(term + moves);
+  }
+
+  @Test
+  void slownessThatFollowsTheLeadMovesItOnce() {
+    Story story = busy(new Story(1, 5, 0));
+    long term = story.term();
+    story.every(
+        50 * MILLIS,
+        () -> {
+          story.heal();
+          story.cluster.leaders().forEach(leader -> Sickness.FAR.strike(story, leader.machine()));
+        });
+    story.world.runFor(30 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void aSuccessorThatHasServedWellGivesWayInTurn() {
+    Story story = busy(new Story(1, 5, 0));
+    long term = story.term();
+    Sickness.FAR.strike(story, story.leader());
+    story.world.runFor(8 * SECONDS);
+    Sickness.FAR.strike(story, story.leader());
+    story.world.runFor(2 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term + 2);
+  }
+
+  @Test
+  void hiccupsMoveNothing() {
+    Story story = busy(new Story(1, 5, 0));
+    Machine leader = story.leader();
+    long term = story.term();
+    story.every(6 * SECONDS, () -> node(leader).stallDisk(500 * MILLIS));
+    story.every(4 * SECONDS, () -> node(leader).process().work(200 * MILLIS));
+    story.world.runFor(20 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  @Test
+  void amongVotersThatAnswerNoPingsOnlyAHungLeaderGivesWay() {
+    Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
+    Machine leader = story.leader();
+    story.followers().forEach(Machine::forgetPings);
+    busy(story).world.runFor(5 * SECONDS);
+    assertThat(story.leader()).isEqualTo(leader);
+
+    node(leader).stallDisk(100 * SECONDS);
+    story.world.runFor(1500 * MILLIS);
+    assertThat(story.leader()).isNotEqualTo(leader);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAR,reach a majority", "SLOW_SYNC,sync its log", "SLOW_APPLY,apply an entry"})
+  void theLeaderNamesTheSlowVoterAndWhatIsSlow(Sickness sickness, String work) {
+    Story story = busy(new Story(1, 5, 0));
+    Machine sick = story.followers().getFirst();
+    sickness.strike(story, sick);
+    story.world.runFor(2 * SECONDS);
+    Map<String, Service> all = node(story.leader()).voter().service();
+
+    assertThat(all.keySet().stream().filter(id -> !slowParts(all, id).isEmpty()))
+        .containsExactly(sick.id());
+    assertThat(slowParts(all, sick.id())).matches("\\d+ ms to " + work + " \\([a-z ]+\\)");
+  }
+
+  @OnManySeeds
+  void listenersLeaveAFarFollower(long seed) {
+    Story story = new Story(seed, 5, 8);
+    Tree tree = new Tree(story);
+    Machine far = tree.parentOf(tree.listeners().getFirst());
+    Sickness.NEARLY_FAR.strike(story, far);
+    story.world.runFor(2 * SECONDS);
+
+    assertThat(tree.childrenOf(far)).isEmpty();
+    story.world.runFor(8 * SECONDS);
+    assertThat(tree.childrenOf(far)).isEmpty();
+  }
+
+  @OnManySeeds
+  void followersEndUpWithEqualShares(long seed) {
+    Story story = new Story(seed, 5, 8);
+    Machine next = story.followers().getFirst();
+    story.ask(story.leader(), voter -> voter.transferLeadership(next.id()));
+    story.world.runFor(30 * SECONDS);
+
+    assertThat(story.followers()).allMatch(voter -> new Tree(story).childrenOf(voter).size() == 2);
+  }
+
+  @OnManySeeds
+  void listenersAnswerSoonAfterTwoFollowersAreCutFromTheLeader(long seed) {
+    Story story = busy(new Story(seed, 5, 12));
+    Machine leader = story.leader();
+    story.followers().subList(0, 2).forEach(follower -> story.cutBothWays(leader, follower));
+    story.world.runFor(20 * MILLIS);
+    Tree tree = new Tree(story);
+
+    // A listener may first move from one of the two to the other.
+    for (long end = story.world.now() + SECONDS; story.world.now() < end; ) {
+      assertThat(tree.timeUntilAllAnswer(tree.listeners())).isLessThan(600 * MILLIS);
+    }
+    for (long end = story.world.now() + 3 * SECONDS; story.world.now() < end; ) {
+      assertThat(tree.timeUntilAllAnswer(tree.listeners())).isLessThan(100 * MILLIS);
+    }
+  }
+
+  private static String slowParts(Map<String, Service> all, String id) {
+    return Objects.requireNonNull(all.get(id)).slowParts(all.values());
+  }
+
+  /** Starts 200 writes a second, and lets the leader settle. */
+  private static Story busy(Story story) {
+    story.every(
+        5 * MILLIS,
+        () ->
+            story.cluster.leaders().stream()
+                .filter(leader -> leader.process().isAlive())
+                .forEach(
+                    leader ->
+                        story.workload.writeAt(
+                            leader, story.workload.putOrCreateBucket(), _ -> {})));
+    story.world.runFor(2500 * MILLIS);
+    return story;
+  }
+}
