@@ -17,6 +17,7 @@
   <modules>
     <module>storage/files</module>
     <module>core/protocol</module>
+    <module>core/client</module>
     <module>client</module>
     <module>core/consensus</module>
     <module>core/namespace</module>

@@ -12,6 +12,8 @@
 
   <properties>
     <native.artifacts>rocksdbjni,lz4-java,sqlite-jdbc</native.artifacts>
+    <!-- These have the same class names as the users' client, so they stay out of lib/*. -->
+    <internal.artifacts>quarry-meta-client-core,quarry-meta-protocol</internal.artifacts>
     <native.directory>${project.build.directory}/lib/native</native.directory>
   </properties>
 
@@ -54,6 +56,13 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <!-- Only to be copied. This scope keeps it off the class path of other modules. -->
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -68,6 +77,29 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${internal.artifacts}</excludeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>internal</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${internal.artifacts}</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/internal</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>client</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>quarry-meta-client</includeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>

@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
-      <artifactId>quarry-meta-client</artifactId>
+      <artifactId>quarry-meta-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

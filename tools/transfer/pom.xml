@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
-      <artifactId>quarry-meta-client</artifactId>
+      <artifactId>quarry-meta-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

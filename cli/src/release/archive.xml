@@ -30,16 +30,22 @@
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>${native.directory}</directory>
-      <outputDirectory>lib/native</outputDirectory>
+      <directory>${project.build.directory}/lib</directory>
+      <outputDirectory>lib</outputDirectory>
       <includes>
-        <include>*/*.so</include>
+        <include>native/*/*.so</include>
+        <include>internal/*-${project.version}.jar</include>
+        <include>quarry-meta-client-${project.version}.jar</include>
       </includes>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>*:quarry-meta-client-core</exclude>
+        <exclude>*:quarry-meta-protocol</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,25 +29,25 @@ final class Blobs {
     this.folder = folder;
   }
 
-  static ByteString newLocation() {
-    return ByteString.copyFromUtf8(OWN_PREFIX + UUID.randomUUID());
+  static String newLocation() {
+    return OWN_PREFIX + UUID.randomUUID();
   }
 
-  static boolean isLocation(ByteString location) {
-    return NAME.matcher(location.toStringUtf8()).matches();
+  static boolean isLocation(String location) {
+    return NAME.matcher(location).matches();
   }
 
-  void write(ByteString location, byte[] data) throws IOException {
+  void write(String location, byte[] data) throws IOException {
     Files.write(fileOf(location), data, CREATE_NEW, WRITE, SYNC);
     sync();
   }
 
-  byte[] read(ByteString location) throws IOException {
+  byte[] read(String location) throws IOException {
     return Files.readAllBytes(fileOf(location));
   }
 
   /** Lasts through a power cut only after {@link #sync}. */
-  void delete(ByteString location) throws IOException {
+  void delete(String location) throws IOException {
     Files.deleteIfExists(fileOf(location));
   }
 
@@ -59,18 +58,18 @@ final class Blobs {
   }
 
   /** Leaves out the files of a store that is moving in, whose records may be yet to come. */
-  Set<ByteString> listOwn() throws IOException {
-    Set<ByteString> locations = new HashSet<>();
+  Set<String> listOwn() throws IOException {
+    Set<String> locations = new HashSet<>();
     try (var files = Files.newDirectoryStream(folder, OWN_PREFIX + "*")) {
-      files.forEach(file -> locations.add(ByteString.copyFromUtf8(file.getFileName().toString())));
+      files.forEach(file -> locations.add(file.getFileName().toString()));
     }
     return locations;
   }
 
-  private Path fileOf(ByteString location) throws IOException {
+  private Path fileOf(String location) throws IOException {
     if (!isLocation(location)) {
       throw new IOException("the record's location is not a blob's name");
     }
-    return folder.resolve(location.toStringUtf8());
+    return folder.resolve(location);
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +86,7 @@ public final class Collector {
       for (ChangeEntry entry : stream.next(WAIT)) {
         for (Change change : entry.getChangesList()) {
           if (change.getBucket().equals(bucket) && endsABlob(change)) {
-            blobs.delete(change.getBefore().getLocation());
+            blobs.delete(change.getBefore().getLocation().toStringUtf8());
           }
         }
       }
@@ -100,10 +99,10 @@ public final class Collector {
 
   /** A rename moves its blob to another key, and an update of metadata keeps it. */
   private static boolean endsABlob(Change change) {
-    ByteString location = change.getBefore().getLocation();
+    String location = change.getBefore().getLocation().toStringUtf8();
     return Blobs.isLocation(location)
         && change.getMovedTo().isEmpty()
-        && !location.equals(change.getAfter().getLocation());
+        && !location.equals(change.getAfter().getLocation().toStringUtf8());
   }
 
   /**
@@ -127,14 +126,14 @@ public final class Collector {
   private Cursor sweep() throws IOException {
     metadata.readIndex();
     Cursor start = metadata.cursor();
-    Set<ByteString> dead = blobs.listOwn();
+    Set<String> dead = blobs.listOwn();
     try (Snapshot snapshot = metadata.snapshot()) {
       snapshot
           .listAll(ListQuery.of(bucket).fullRecords())
           .objects()
-          .forEach(object -> dead.remove(object.location()));
+          .forEach(object -> dead.remove(object.location().toStringUtf8()));
     }
-    for (ByteString location : dead) {
+    for (String location : dead) {
       blobs.delete(location);
     }
     save(start);

@@ -1,6 +1,7 @@
 package example.store;
 
-import com.google.protobuf.ByteString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,9 +29,9 @@ public final class ObjectStore {
   static final String UPLOADS = ".uploads/";
 
   /** A blob that is on disk, and that no reader can see yet. */
-  public record Upload(ByteString location) {
+  public record Upload(String location) {
     String key() {
-      return UPLOADS + location.toStringUtf8();
+      return UPLOADS + location;
     }
   }
 
@@ -53,7 +54,9 @@ public final class ObjectStore {
     CRC32C checksum = new CRC32C();
     checksum.update(data);
     String etag = Long.toHexString(checksum.getValue());
-    metadata.put(bucket, PutOp.of(upload.key(), data.length, etag).location(upload.location()));
+    metadata.put(
+        bucket,
+        PutOp.of(upload.key(), data.length, etag).location(upload.location().getBytes(UTF_8)));
     boolean recorded = false;
     try {
       blobs.write(upload.location(), data);
@@ -81,7 +84,7 @@ public final class ObjectStore {
     Optional<ObjectInfo> object = metadata.stat(bucket, checked(key)).object();
     while (object.isPresent()) {
       try {
-        return Optional.of(blobs.read(object.get().location()));
+        return Optional.of(blobs.read(object.get().location().toStringUtf8()));
       } catch (NoSuchFileException missing) {
         // The object may have been replaced, and its blob collected, since the stat.
         long version = object.get().version();

@@ -48,6 +48,10 @@ public final class PutOp implements Op {
     return with(record -> record.setLocation(location));
   }
 
+  public PutOp location(byte[] location) {
+    return location(ByteString.copyFrom(location));
+  }
+
   /** The media type, as in HTTP's Content-Type. */
   public PutOp contentType(String contentType) {
     return with(record -> record.setContentType(Utf8.checked(contentType)));
@@ -63,6 +67,10 @@ public final class PutOp implements Op {
   /** Stores the object's data inline: up to 4 KiB, and as long as its size says. */
   public PutOp body(ByteString body) {
     return with(record -> record.setBody(body));
+  }
+
+  public PutOp body(byte[] body) {
+    return body(ByteString.copyFrom(body));
   }
 
   /** Keeps this time instead of the present one, for an object that comes from elsewhere. */
