@@ -16,14 +16,14 @@ final class IndexMemory {
   }
 
   /**
-   * Returns the cache that the tables of release 0.1.0 need. Their indexes and filters are not
-   * partitioned, so each miss would read megabytes. Compaction replaces such tables in time.
+   * Returns the cache that holds everything that is not partitioned, since each miss of that would
+   * read a megabyte: the filters, and the indexes of tables that release 0.1.0 wrote.
    */
-  static long cacheForWholeIndexes(RocksDB db) throws RocksDBException {
+  static long leastCacheBytes(RocksDB db) throws RocksDBException {
     long bytes =
         db.getPropertiesOfAllTables().values().stream()
-            .filter(table -> table.getIndexPartitions() == 0)
-            .mapToLong(IndexMemory::bytes)
+            .mapToLong(
+                table -> table.getIndexPartitions() == 0 ? bytes(table) : table.getFilterSize())
             .sum();
     // Large entries fill the cache's shards unevenly.
     return bytes + bytes / 4;

@@ -30,10 +30,8 @@ final class RocksSettings {
   /** Each shard of the cache has a lock of its own, and up to 144 threads read at once. */
   private static final int MAX_SHARDS = 64;
 
-  private static final long MIN_SHARD_BYTES = MIB;
-
-  /** Unpartitioned indexes take megabytes each, and a shard must hold many. */
-  private static final long MIN_SHARD_BYTES_FOR_WHOLE_INDEXES = 32 * MIB;
+  /** A whole filter or index takes a megabyte or so, and a shard must hold many. */
+  private static final long MIN_SHARD_BYTES = 16 * MIB;
 
   /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
   private static final int FEW_OPEN_FILES = 20;
@@ -47,12 +45,11 @@ final class RocksSettings {
   private RocksSettings() {}
 
   /**
-   * @param wholeIndexBytes see {@link IndexMemory#cacheForWholeIndexes}
+   * @param leastCacheBytes see {@link IndexMemory#leastCacheBytes}
    */
-  static Options options(StoreOptions store, long wholeIndexBytes) {
-    long cacheBytes = Math.max(store.cacheBytes(), wholeIndexBytes);
-    long shardBytes = wholeIndexBytes > 0 ? MIN_SHARD_BYTES_FOR_WHOLE_INDEXES : MIN_SHARD_BYTES;
-    long shards = Math.clamp(cacheBytes / shardBytes, 1, MAX_SHARDS);
+  static Options options(StoreOptions store, long leastCacheBytes) {
+    long cacheBytes = Math.max(store.cacheBytes(), leastCacheBytes);
+    long shards = Math.clamp(cacheBytes / MIN_SHARD_BYTES, 1, MAX_SHARDS);
     int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(shards));
     // The options keep the cache alive.
     try (Cache cache = new LRUCache(cacheBytes, shardBits, false, INDEX_SHARE_OF_CACHE)) {
@@ -95,9 +92,10 @@ final class RocksSettings {
 
   private static BlockBasedTableConfig tables() {
     return new BlockBasedTableConfig()
-        // In parts of 4 KiB, none pinned, so that the cache bounds them whatever the keys are.
+        // Indexes are in parts of 4 KiB, none pinned, so that the cache bounds them however long
+        // the
+        // keys are. Filters do not grow with that, and in parts would cost every write far more.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
-        .setPartitionFilters(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
         .setPinTopLevelIndexAndFilter(false)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
