@@ -30,6 +30,7 @@ import quarry.meta.server.NodeConfig;
       CredentialsCommand.Revoke.class,
       CredentialsCommand.Rotate.class,
       AdoptCommand.class,
+      ReplaceAuthorityCommand.class,
       CredentialsCommand.ListAll.class
     })
 final class CredentialsCommand {

@@ -15,7 +15,10 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -32,12 +35,23 @@ public record CredentialFolder(Path path) {
 
   private static final Pattern KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
 
+  /** The oldest of {@link #authorities}. */
   public X509Certificate authority() throws IOException {
-    return readCertificate(path.resolve(AUTHORITY_FILE));
+    return authorities().get(0);
+  }
+
+  /** Those that are trusted: one, or two while it is being replaced. */
+  public List<X509Certificate> authorities() throws IOException {
+    return readCertificates(path.resolve(AUTHORITY_FILE));
+  }
+
+  /** The certificate, and after it those that lead to a company's root. */
+  public List<X509Certificate> chain() throws IOException {
+    return readCertificates(path.resolve(CERTIFICATE_FILE));
   }
 
   public X509Certificate certificate() throws IOException {
-    return readCertificate(path.resolve(CERTIFICATE_FILE));
+    return chain().get(0);
   }
 
   public PrivateKey key() throws IOException {
@@ -74,19 +88,45 @@ public record CredentialFolder(Path path) {
                 .endpointIdentificationAlgorithm(null));
   }
 
-  /** Returns a context that trusts only the authority, and is rebuilt after a renewal. */
+  /**
+   * Returns a context that trusts only the authorities, and is rebuilt when either file changes.
+   */
   public Supplier<SslContext> tls(
       BiFunction<PrivateKey, X509Certificate, SslContextBuilder> builder) throws IOException {
     return new RenewingTls(this, builder);
   }
 
-  FileTime renewedAt() throws IOException {
-    return Files.getLastModifiedTime(path.resolve(CERTIFICATE_FILE));
+  /** Whether one of the authorities signed a certificate. */
+  public static boolean isSignedBy(List<X509Certificate> authorities, X509Certificate certificate) {
+    return authorities.stream()
+        .anyMatch(
+            authority -> {
+              try {
+                certificate.verify(authority.getPublicKey());
+                return true;
+              } catch (GeneralSecurityException e) {
+                return false;
+              }
+            });
   }
 
-  private static X509Certificate readCertificate(Path file) throws IOException {
+  List<FileTime> renewedAt() throws IOException {
+    return Arrays.asList(
+        Files.getLastModifiedTime(path.resolve(CERTIFICATE_FILE)),
+        Files.getLastModifiedTime(path.resolve(AUTHORITY_FILE)));
+  }
+
+  /** Reads a PEM file that holds at least one. */
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      List<X509Certificate> all = new ArrayList<>();
+      CertificateFactory.getInstance("X.509")
+          .generateCertificates(in)
+          .forEach(each -> all.add((X509Certificate) each));
+      if (all.isEmpty()) {
+        throw new GeneralSecurityException("the file is empty");
+      }
+      return all;
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " does not hold a certificate", e);
     }

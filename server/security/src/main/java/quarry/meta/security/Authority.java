@@ -46,7 +46,7 @@ public final class Authority {
 
   private final Path root;
   private final CredentialFolder own;
-  private final X509Certificate certificate;
+
   private final String clusterId;
 
   /** Makes a new authority in a folder that is missing or empty. */
@@ -75,7 +75,7 @@ public final class Authority {
     if (!Files.isDirectory(own.path())) {
       throw new IOException(root + " was not made by 'quarry-meta init'");
     }
-    this.certificate = own.authority();
+
     this.clusterId = Files.readString(own.path().resolve(CLUSTER_FILE)).strip();
   }
 
@@ -228,7 +228,7 @@ public final class Authority {
     }
     Set<String> keyIds = new HashSet<>(revocations().keyIds());
     named.forEach(credential -> keyIds.add(credential.holder().keyId()));
-    Revocations list = Revocations.sign(keyIds, own.key());
+    Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
     for (Path folder : list(root)) {
       if (Files.exists(folder.resolve(Revocations.FILE))) {
         PrivateFiles.write(folder, Revocations.FILE, list.text());
@@ -251,8 +251,8 @@ public final class Authority {
     return issued;
   }
 
-  private Revocations revocations() throws IOException {
-    return Revocations.read(own.path(), certificate.getPublicKey());
+  Revocations revocations() throws IOException {
+    return Revocations.read(own.path());
   }
 
   private List<Holder> valid(String name) throws IOException {
@@ -271,7 +271,7 @@ public final class Authority {
   /** The authority's copy comes first, so that whatever is handed out can be revoked. */
   private Path certify(Holder holder, PublicKey key, List<String> hosts, Duration lifetime)
       throws IOException {
-    String pem = Certificates.issue(holder, key, hosts, lifetime, certificate, own.key());
+    String pem = Signer.of(own).issue(holder, key, hosts, lifetime);
     Path folder = root.resolve(holder.name());
     for (Path target : List.of(record(holder.keyId()).path(), folder)) {
       PrivateFiles.createFolder(target);
@@ -280,11 +280,19 @@ public final class Authority {
     return folder;
   }
 
-  private CredentialFolder record(String keyId) {
+  CredentialFolder own() {
+    return own;
+  }
+
+  Path folderOf(Holder holder) {
+    return root.resolve(holder.name());
+  }
+
+  CredentialFolder record(String keyId) {
     return new CredentialFolder(own.path().resolve("issued").resolve(keyId));
   }
 
-  private void copy(String name, Path folder) throws IOException {
+  void copy(String name, Path folder) throws IOException {
     PrivateFiles.write(folder, name, Files.readString(own.path().resolve(name)));
   }
 

@@ -2,7 +2,9 @@ package quarry.meta.security;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -29,15 +32,19 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import quarry.meta.client.CredentialFolder;
 
 /** Makes P-256 keys and X.509 certificates, as PEM text. Nodes never load this class. */
 final class Certificates {
-  static final String SIGNATURE = "SHA256withECDSA";
 
   /** In every node's certificate, so that an HTTPS client can check a node whose host is not. */
   static final String ANY_NODE = "node.quarry-meta.internal";
@@ -71,8 +78,42 @@ final class Certificates {
     return pem("PRIVATE KEY", key.getEncoded());
   }
 
+  static String pem(List<X509Certificate> certificates) throws IOException {
+    StringBuilder text = new StringBuilder();
+    try {
+      for (X509Certificate certificate : certificates) {
+        text.append(pem("CERTIFICATE", certificate.getEncoded()));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot write a certificate", e);
+    }
+    return text.toString();
+  }
+
+  /** Reads an RSA or EC key as OpenSSL and others save it, unless it is encrypted. */
+  static PrivateKey readKey(Path file) throws IOException {
+    CredentialFolder folder =
+        new CredentialFolder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    JcaPEMKeyConverter converter =
+        new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
+    try (PEMParser parser =
+        new PEMParser(new StringReader(folder.readSecret(file.getFileName().toString())))) {
+      for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
+        if (block instanceof PrivateKeyInfo key) {
+          return converter.getPrivateKey(key);
+        } else if (block instanceof PEMKeyPair pair) {
+          return converter.getPrivateKey(pair.getPrivateKeyInfo());
+        }
+      }
+    }
+    throw new IOException(file + " does not hold an unencrypted private key in PEM");
+  }
+
   static String authority(String clusterId, KeyPair key) throws IOException {
-    var name = new X500Principal("CN=quarry-meta authority,O=" + Rdn.escapeValue(clusterId));
+    var name =
+        new X500Principal(
+            // HTTPS clients that trust two authorities tell them apart by name.
+            "CN=quarry-meta authority %s,O=%s".formatted(randomHex(4), Rdn.escapeValue(clusterId)));
     X509v3CertificateBuilder certificate =
         builder(name, key.getPublic(), name, key.getPublic(), AUTHORITY_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -162,7 +203,7 @@ final class Certificates {
   private static String sign(X509v3CertificateBuilder certificate, PrivateKey key)
       throws IOException {
     try {
-      var signer = new JcaContentSignerBuilder(SIGNATURE).build(key);
+      var signer = new JcaContentSignerBuilder(Revocations.signatureFor(key)).build(key);
       return pem("CERTIFICATE", certificate.build(signer).getEncoded());
     } catch (OperatorCreationException e) {
       throw new IOException("cannot sign with the authority's key", e);

@@ -61,7 +61,7 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
       }
       return write.build();
     }
-    return isLimited() && spansBuckets(request)
+    return isLimited() && (spansBuckets(request) || request.hasGetStatus())
         ? request.toBuilder().clearCallerBuckets().addAllCallerBuckets(buckets).build()
         : request;
   }

@@ -7,7 +7,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,10 +17,12 @@ import quarry.meta.client.CredentialFolder;
 public final class NodeSecurity {
   private final CredentialFolder folder;
   private final Holder self;
-  private final PublicKey authority;
+
   private final Supplier<SslContext> outgoingTls;
   private final Supplier<SslContext> nativeTls;
   private final Supplier<SslContext> httpTls;
+  private volatile List<X509Certificate> authorities;
+  private volatile Instant expires = Instant.EPOCH;
   private volatile AccessKeys accessKeys;
   private volatile AdoptedKeys adoptedKeys;
   private volatile Revocations revocations;
@@ -32,10 +34,10 @@ public final class NodeSecurity {
     if (!self.role().isNode()) {
       throw new IOException(path + " holds a client's credentials, not a node's");
     }
-    this.authority = folder.authority().getPublicKey();
+    this.authorities = folder.authorities();
     this.accessKeys = new AccessKeys(folder.readSecret(AccessKeys.FILE));
     this.adoptedKeys = AdoptedKeys.read(folder);
-    this.revocations = Revocations.read(path, authority);
+    this.revocations = Revocations.read(path);
     this.outgoingTls = folder.clientTls();
     this.nativeTls = serverTls(ClientAuth.REQUIRE, "TLSv1.3");
     this.httpTls = serverTls(ClientAuth.NONE, "TLSv1.3", "TLSv1.2");
@@ -46,11 +48,46 @@ public final class NodeSecurity {
     return folder.tls(
         (key, certificate) -> {
           hosts = Certificates.hosts(certificate);
-          return SslContextBuilder.forServer(key, certificate)
+          expires = certificate.getNotAfter().toInstant();
+          return SslContextBuilder.forServer(key, chainOf(certificate))
               .sslProvider(SslProvider.OPENSSL)
               .protocols(protocols)
               .clientAuth(clientAuth);
         });
+  }
+
+  /** With the rest of its file, an HTTPS client that trusts a company's root needs no ca.pem. */
+  private List<X509Certificate> chainOf(X509Certificate certificate) {
+    try {
+      List<X509Certificate> chain = folder.chain();
+      return chain.getFirst().equals(certificate) ? chain : List.of(certificate);
+    } catch (IOException e) {
+      // The file is being replaced again, and will be read once it is whole.
+      return List.of(certificate);
+    }
+  }
+
+  /**
+   * Takes up a new certificate or new authorities, and returns whether those trusted have changed.
+   * Files that would shut this node itself out are not taken up.
+   */
+  public synchronized boolean reloadAuthorities() throws IOException {
+    nativeTls.get();
+    List<X509Certificate> found = folder.authorities();
+    boolean changed =
+        !found.equals(authorities) && CredentialFolder.isSignedBy(found, folder.certificate());
+    if (changed) {
+      // Peers would refuse the list under a retired authority's signature, and so would a restart.
+      Revocations stored = Revocations.read(folder.path());
+      authorities = found;
+      revocations = stored.includes(revocations) ? stored : revocations;
+    }
+    return changed;
+  }
+
+  /** Whether a certificate is from an authority that is trusted now. */
+  public boolean trusts(X509Certificate certificate) {
+    return CredentialFolder.isSignedBy(authorities, certificate);
   }
 
   /** The names and addresses in the certificate that callers were last shown. */
@@ -62,9 +99,9 @@ public final class NodeSecurity {
     return self;
   }
 
-  /** When the certificate now on disk expires. */
-  public Instant expires() throws IOException {
-    return folder.certificate().getNotAfter().toInstant();
+  /** When the certificate in use expires. */
+  public Instant expires() {
+    return expires;
   }
 
   /** For calling other nodes. Ask for each connection, so that a renewal takes effect. */
@@ -123,7 +160,7 @@ public final class NodeSecurity {
     if (signedList.equals(held.text())) {
       return held;
     }
-    Revocations offered = Revocations.parse(signedList, authority);
+    Revocations offered = Revocations.parse(signedList, authorities);
     if (!held.includes(offered) && !offered.includes(held)) {
       throw new GeneralSecurityException(
           "the list lacks earlier revocations. If the authority's folder is an old copy, put a"

@@ -6,14 +6,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import quarry.meta.client.CredentialFolder;
 
 /**
  * The key ids that are no longer valid, signed by the authority, so that any node may pass the list
@@ -33,7 +38,7 @@ public record Revocations(Set<String> keyIds, String text) {
         new TreeSet<>(keyIds)
             .stream().map(id -> id + "\n").collect(Collectors.joining("", HEADER, ""));
     try {
-      Signature signer = Signature.getInstance(Certificates.SIGNATURE);
+      Signature signer = Signature.getInstance(signatureFor(authority));
       signer.initSign(authority);
       signer.update(body.getBytes(UTF_8));
       String signature = Base64.getEncoder().encodeToString(signer.sign());
@@ -43,24 +48,41 @@ public record Revocations(Set<String> keyIds, String text) {
     }
   }
 
-  static Revocations read(Path folder, PublicKey authority) throws IOException {
+  static Revocations read(Path folder) throws IOException {
+    List<X509Certificate> authorities = new CredentialFolder(folder).authorities();
     try {
-      return parse(Files.readString(folder.resolve(FILE)), authority);
+      return parse(Files.readString(folder.resolve(FILE)), authorities);
     } catch (GeneralSecurityException e) {
       throw new IOException(folder.resolve(FILE) + ": " + e.getMessage(), e);
     }
   }
 
-  static Revocations parse(String text, PublicKey authority) throws GeneralSecurityException {
+  static Revocations parse(String text, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
     String body = text.substring(0, text.stripTrailing().lastIndexOf('\n') + 1);
-    Signature verifier = Signature.getInstance(Certificates.SIGNATURE);
-    verifier.initVerify(authority);
-    verifier.update(body.getBytes(UTF_8));
-    String signature = text.substring(body.length()).strip();
-    if (!body.startsWith(HEADER) || !verifier.verify(decode(signature))) {
+    byte[] signature = decode(text.substring(body.length()).strip());
+    if (!body.startsWith(HEADER)
+        || authorities.stream()
+            .noneMatch(authority -> isSigned(body, signature, authority.getPublicKey()))) {
       throw new GeneralSecurityException("not a list signed by this cluster's authority");
     }
     return new Revocations(Set.copyOf(body.substring(HEADER.length()).lines().toList()), text);
+  }
+
+  /** A company's authority may have an RSA key. */
+  static String signatureFor(Key key) {
+    return key instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA";
+  }
+
+  private static boolean isSigned(String body, byte[] signature, PublicKey authority) {
+    try {
+      Signature verifier = Signature.getInstance(signatureFor(authority));
+      verifier.initVerify(authority);
+      verifier.update(body.getBytes(UTF_8));
+      return verifier.verify(signature);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   private static byte[] decode(String signature) throws GeneralSecurityException {

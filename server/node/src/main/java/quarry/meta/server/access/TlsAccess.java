@@ -47,7 +47,7 @@ public final class TlsAccess implements Access {
       Replies.unavailable("this connection's certificate has expired");
 
   /** The certificate at the other end of a native connection. */
-  private record Shown(Holder holder, long expiresMs) {}
+  private record Shown(Holder holder, long expiresMs, X509Certificate certificate) {}
 
   private final NodeSecurity security;
   private final InstantSource clock;
@@ -107,7 +107,12 @@ public final class TlsAccess implements Access {
 
   @Nullable String admit(Channel channel, X509Certificate certificate, @Nullable String nodeId) {
     Holder holder = Holder.of(certificate);
-    Shown shown = new Shown(holder, certificate.getNotAfter().toInstant().toEpochMilli());
+    Shown shown =
+        new Shown(holder, certificate.getNotAfter().toInstant().toEpochMilli(), certificate);
+    // A company's authority may sign for several clusters.
+    if (!holder.clusterId().equals(security.self().clusterId())) {
+      return "the credential " + holder.name() + " is another cluster's";
+    }
     // Listed before the check, so that a revocation at this very moment still finds it.
     admitted.put(channel, shown);
     channel.closeFuture().addListener(closed -> admitted.remove(channel));
@@ -195,9 +200,26 @@ public final class TlsAccess implements Access {
     try {
       closeInvalid();
       reloadSecret();
+      reloadAuthorities();
       logger.poll();
     } catch (RuntimeException e) {
       LOG.error("Cannot bring the credentials up to date, and will try again", e);
+    }
+  }
+
+  private void reloadAuthorities() {
+    try {
+      if (security.reloadAuthorities()) {
+        LOG.info("Now trusting the authorities in the new ca.pem");
+        admitted.forEach(
+            (channel, shown) -> {
+              if (!security.trusts(shown.certificate())) {
+                channel.close();
+              }
+            });
+      }
+    } catch (IOException e) {
+      LOG.warn("Keeping the old authorities: {}", e.toString());
     }
   }
 
@@ -243,14 +265,9 @@ public final class TlsAccess implements Access {
   }
 
   private void warnOfExpiry() {
-    try {
-      Instant expires = security.expires();
-      if (Instant.now().plus(EXPIRY_NOTICE).isAfter(expires)) {
-        LOG.warn(
-            "This node's certificate ends at {}; see 'quarry-meta credentials renew'", expires);
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot read this node's certificate: {}", e.toString());
+    Instant expires = security.expires();
+    if (Instant.now().plus(EXPIRY_NOTICE).isAfter(expires)) {
+      LOG.warn("This node's certificate ends at {}; see 'quarry-meta credentials renew'", expires);
     }
   }
 

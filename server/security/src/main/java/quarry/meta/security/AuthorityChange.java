@@ -1,0 +1,99 @@
+package quarry.meta.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.files.DurableFiles;
+
+/**
+ * Replaces the certificate authority in three steps. After each, the operator hands out the
+ * credentials' folders. Whoever has one step's files accepts whoever has the next or the last's.
+ * Keys, tokens and revocations stay as they are. A step that was cut short can be run again.
+ */
+public final class AuthorityChange {
+  private static final String NEXT_FILE = "next-" + Signer.FILE;
+
+  private final Authority authority;
+  private final CredentialFolder own;
+  private final Path next;
+
+  public AuthorityChange(Authority authority) {
+    this.authority = authority;
+    this.own = authority.own();
+    this.next = own.path().resolve(NEXT_FILE);
+  }
+
+  /** The first step: everyone is to trust a newly made authority as well. */
+  public void trustNew() throws IOException {
+    trust(Files.exists(next) ? Signer.read(next) : Signer.generate(authority.clusterId()));
+  }
+
+  /** The first step, with a company's own authority. */
+  public void trust(Path certificate, Path key) throws IOException {
+    trust(Signer.adopt(certificate, key));
+  }
+
+  private void trust(Signer coming) throws IOException {
+    Signer present = Signer.of(own);
+    if (!own.authority().equals(present.certificate())) {
+      throw new IllegalArgumentException(
+          "the last replacement is unfinished; run its 'retire' step");
+    }
+    PrivateFiles.write(own.path(), NEXT_FILE, coming.text());
+    publish(List.of(present.certificate(), coming.certificate()));
+  }
+
+  /** The second step: the new authority signs every valid credential, and the revocations. */
+  public void issue(Duration lifetime) throws IOException {
+    if (own.authorities().size() < 2
+        || (Files.exists(next) && !own.authorities().contains(Signer.read(next).certificate()))) {
+      throw new IllegalArgumentException("no new authority is trusted yet; run the 'trust' step");
+    }
+    if (Files.exists(next)) {
+      new DurableFiles().rename(next, own.path().resolve(Signer.FILE));
+    }
+    Revocations list = Revocations.sign(authority.revocations().keyIds(), Signer.of(own).key());
+    PrivateFiles.write(own.path(), Revocations.FILE, list.text());
+    for (Holder holder : valid()) {
+      authority.renew(holder.name(), List.of(), lifetime);
+    }
+    publish(own.authorities());
+  }
+
+  /** The last step: the old authority is no longer trusted, and its key is deleted. */
+  public void retire() throws IOException {
+    List<X509Certificate> only = List.of(Signer.of(own).certificate());
+    boolean isIssued = Files.exists(own.path().resolve(Signer.FILE)) && Files.notExists(next);
+    for (Holder holder : valid()) {
+      isIssued &= CredentialFolder.isSignedBy(only, authority.record(holder.keyId()).certificate());
+    }
+    if (!isIssued) {
+      throw new IllegalArgumentException("the old authority is still in use; run the 'issue' step");
+    }
+    publish(only);
+    Files.deleteIfExists(own.path().resolve(CredentialFolder.KEY_FILE));
+  }
+
+  private void publish(List<X509Certificate> trusted) throws IOException {
+    PrivateFiles.write(own.path(), CredentialFolder.AUTHORITY_FILE, Certificates.pem(trusted));
+    for (Holder holder : valid()) {
+      Path folder = authority.folderOf(holder);
+      PrivateFiles.createFolder(folder);
+      authority.copy(CredentialFolder.AUTHORITY_FILE, folder);
+      if (holder.role().isNode()) {
+        authority.copy(Revocations.FILE, folder);
+      }
+    }
+  }
+
+  private List<Holder> valid() throws IOException {
+    return authority.issued().stream()
+        .filter(each -> !each.revoked())
+        .map(Authority.Issued::holder)
+        .toList();
+  }
+}

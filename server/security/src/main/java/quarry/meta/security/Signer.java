@@ -1,0 +1,104 @@
+package quarry.meta.security;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import quarry.meta.client.CredentialFolder;
+
+/**
+ * A key that signs certificates and revocations.
+ *
+ * @param chain its certificate, and then any that lead to a company's root
+ */
+record Signer(PrivateKey key, List<X509Certificate> chain) {
+  /** The key and chain of an authority that has replaced the first, in one file to swap at once. */
+  static final String FILE = "signer.pem";
+
+  static Signer of(CredentialFolder authority) throws IOException {
+    Path file = authority.path().resolve(FILE);
+    return Files.exists(file)
+        ? read(file)
+        : new Signer(authority.key(), List.of(authority.authority()));
+  }
+
+  static Signer read(Path file) throws IOException {
+    String text = Files.readString(file);
+    return new Signer(
+        Certificates.readKey(file), parse(text.substring(text.indexOf("-----BEGIN CERTIFICATE"))));
+  }
+
+  static Signer generate(String clusterId) throws IOException {
+    KeyPair key = Certificates.newKey();
+    return new Signer(key.getPrivate(), parse(Certificates.authority(clusterId, key)));
+  }
+
+  /** Takes a company's files, if what they sign would be accepted. */
+  static Signer adopt(Path certificate, Path key) throws IOException {
+    Signer signer =
+        new Signer(Certificates.readKey(key), CredentialFolder.readCertificates(certificate));
+    X509Certificate own = signer.certificate();
+    boolean[] usage = own.getKeyUsage();
+    int keyCertSign = 5;
+    if (own.getBasicConstraints() < 0 || (usage != null && !usage[keyCertSign])) {
+      throw new IllegalArgumentException(
+          "the first certificate in " + certificate + " may not sign others");
+    }
+    try {
+      own.checkValidity();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(certificate + " is not valid now: " + e.getMessage(), e);
+    }
+    try {
+      Revocations.parse(Revocations.sign(Set.of(), signer.key).text(), List.of(own));
+    } catch (GeneralSecurityException | IllegalStateException e) {
+      throw new IllegalArgumentException(
+          key + " is not the RSA or EC key of the first certificate in " + certificate, e);
+    }
+    return signer;
+  }
+
+  X509Certificate certificate() {
+    return chain.getFirst();
+  }
+
+  String text() throws IOException {
+    return Certificates.pem(key) + Certificates.pem(chain);
+  }
+
+  /** Returns a certificate that ends no later than this one, and what leads from it to a root. */
+  String issue(Holder holder, PublicKey holdersKey, List<String> hosts, Duration lifetime)
+      throws IOException {
+    Duration left = Duration.between(Instant.now(), certificate().getNotAfter().toInstant());
+    Duration granted = lifetime.compareTo(left) < 0 ? lifetime : left;
+    List<X509Certificate> intermediates =
+        chain.stream()
+            .filter(each -> !each.getSubjectX500Principal().equals(each.getIssuerX500Principal()))
+            .toList();
+    return Certificates.issue(holder, holdersKey, hosts, granted, certificate(), key)
+        + Certificates.pem(intermediates);
+  }
+
+  private static List<X509Certificate> parse(String pem) throws IOException {
+    try {
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificates(new ByteArrayInputStream(pem.getBytes(StandardCharsets.US_ASCII)))
+          .stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the authority's certificate is damaged", e);
+    }
+  }
+}
