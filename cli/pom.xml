@@ -11,7 +11,7 @@
   <description>The quarry-meta command</description>
 
   <properties>
-    <native.artifacts>rocksdbjni,lz4-java,sqlite-jdbc</native.artifacts>
+    <native.artifacts>rocksdbjni,lz4-java,sqlite-jdbc,netty-transport-native-epoll,netty-tcnative-boringssl-static</native.artifacts>
     <!-- These have the same class names as the users' client, so they stay out of lib/*. -->
     <internal.artifacts>quarry-meta-client-core,quarry-meta-protocol</internal.artifacts>
     <native.directory>${project.build.directory}/lib/native</native.directory>
@@ -103,7 +103,7 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
-          <!-- Left in their jars, these would be copied to /tmp at each start, and stay there after a kill. -->
+          <!-- Left in their jars, these would be copied to /tmp at each start, which may be noexec or read-only. -->
           <execution>
             <id>native-x86_64</id>
             <phase>process-resources</phase>
@@ -112,7 +112,7 @@
             </goals>
             <configuration>
               <includeArtifactIds>${native.artifacts}</includeArtifactIds>
-              <includes>*-linux64.so,**/linux/amd64/*.so,**/Linux/x86_64/*.so</includes>
+              <includes>*-linux64.so,**/linux/amd64/*.so,**/Linux/x86_64/*.so,**/libnetty_*x86_64.so</includes>
               <outputDirectory>${native.directory}/x86_64</outputDirectory>
               <markersDirectory>${native.directory}/x86_64</markersDirectory>
               <fileMappers>
@@ -128,7 +128,7 @@
             </goals>
             <configuration>
               <includeArtifactIds>${native.artifacts}</includeArtifactIds>
-              <includes>*-linux-aarch64.so,**/linux/aarch64/*.so,**/Linux/aarch64/*.so</includes>
+              <includes>*-linux-aarch64.so,**/linux/aarch64/*.so,**/Linux/aarch64/*.so,**/libnetty_*aarch_64.so</includes>
               <outputDirectory>${native.directory}/aarch64</outputDirectory>
               <markersDirectory>${native.directory}/aarch64</markersDirectory>
               <fileMappers>

@@ -1,6 +1,8 @@
 package quarry.meta.storage;
 
+import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import quarry.meta.storage.log.LogOptions;
@@ -40,7 +42,11 @@ public record StorageOptions(
 
   /** The usual place for start marks: this user's folder on tmpfs. */
   public static Path defaultMarkFolder() {
-    return Path.of("/dev/shm", "quarry-meta-" + System.getProperty("user.name"));
+    UnixSystem user = new UnixSystem();
+    // A container's user id may have no name.
+    return Path.of(
+        "/dev/shm",
+        "quarry-meta-" + Objects.requireNonNullElse(user.getUsername(), "" + user.getUid()));
   }
 
   /** The name of a voter's mark within the mark folder. */

@@ -21,12 +21,14 @@ class NativeLibrariesTest {
     Set<Path> loaded = new HashSet<>();
     for (long pid : cluster.describe().pids().values()) {
       Files.readAllLines(Path.of("/proc/" + pid + "/maps")).stream()
-          .filter(line -> line.matches(".*(librocksdbjni|liblz4-java|libsqlitejdbc).*"))
+          .filter(
+              line ->
+                  line.matches(".*(librocksdbjni|liblz4-java|libsqlitejdbc|libnetty_transport).*"))
           .forEach(line -> loaded.add(Path.of(line.substring(line.indexOf('/')))));
     }
 
     Path unpacked = Path.of("../../cli/target/lib/native").toRealPath();
-    assertThat(loaded).hasSize(3).allMatch(library -> library.startsWith(unpacked));
+    assertThat(loaded).hasSize(4).allMatch(library -> library.startsWith(unpacked));
   }
 
   /** Without epoll, a link to another node has no time-out for unacknowledged data. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import quarry.meta.consensus.wire.SnapshotManifest.Engine;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.storage.DamagedDataException;
@@ -15,14 +16,19 @@ import quarry.meta.storage.format.LivePointer;
 import quarry.meta.storage.runs.ListenerStore;
 
 /**
- * Holds numbered stores, and the one durable pointer that says which is live. Whatever the pointer
- * does not name is rubbish at start, except a download or a conversion that can be resumed.
+ * Holds numbered stores, and the one durable pointer that says which is live. Whatever of ours the
+ * pointer does not name is rubbish at start, except a download or a conversion that can be resumed.
  * Thread-safe.
  */
 public final class StateFolder {
   private static final StoredFile<LivePointer> POINTER =
       new StoredFile<>("QPTR", LivePointer.parser());
   private static final String POINTER_NAME = "live";
+
+  /** An operator's copy of a store, or a mount's lost+found, is not rubbish. */
+  private static final Pattern OURS =
+      Pattern.compile(
+          "live\\.tmp|((rocksdb|runs|staging|converting)-\\d+|checkpoint-\\p{XDigit}+)(\\.tmp)?");
 
   private final Disk disk;
   private final Path root;
@@ -124,7 +130,7 @@ public final class StateFolder {
     Path resumed = Conversion.existsIn(conversion()) ? conversion() : staging();
     Set<Path> kept = Set.of(root.resolve(POINTER_NAME), live(), resumed);
     for (Path child : Disk.list(root)) {
-      if (!kept.contains(child)) {
+      if (!kept.contains(child) && OURS.matcher(child.getFileName().toString()).matches()) {
         Disk.deleteTree(child);
       }
     }

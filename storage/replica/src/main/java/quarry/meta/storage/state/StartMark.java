@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,10 @@ public final class StartMark implements AutoCloseable {
 
   private final boolean existed;
   private final Recovery.@Nullable Stamp found;
-  private final FileChannel channel;
+
+  /** Null where no mark can be kept. */
+  private final @Nullable FileChannel channel;
+
   private final Mark.Builder current = Mark.newBuilder();
 
   /**
@@ -47,6 +51,16 @@ public final class StartMark implements AutoCloseable {
    * @param dataFolder the one that this process has opened, which the mark will speak of
    */
   public StartMark(Disk disk, Path folder, String name, Path dataFolder) throws IOException {
+    current.setPlace(Hashing.xxh3_64().hashCharsToLong(disk.bootId() + dataFolder.toRealPath()));
+    if (!canBeWritten(folder)) {
+      LOG.warn(
+          "{} cannot be written. This voter will treat every start as a restart of its machine",
+          folder);
+      this.existed = false;
+      this.found = null;
+      this.channel = null;
+      return;
+    }
     var ownerOnly = PosixFilePermissions.fromString("rwx------");
     Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(ownerOnly));
     Files.setPosixFilePermissions(folder, ownerOnly);
@@ -61,8 +75,15 @@ public final class StartMark implements AutoCloseable {
     }
     this.existed = stored != null;
     this.found = stored != null && inMemory ? stampOf(stored) : null;
-    current.setPlace(Hashing.xxh3_64().hashCharsToLong(disk.bootId() + dataFolder.toRealPath()));
     this.channel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
+  }
+
+  private static boolean canBeWritten(Path folder) {
+    Path nearest = folder.toAbsolutePath();
+    while (Files.notExists(nearest)) {
+      nearest = Objects.requireNonNull(nearest.getParent());
+    }
+    return Files.isWritable(nearest);
   }
 
   /** An unreadable mark proves nothing, like a missing one. */
@@ -110,6 +131,9 @@ public final class StartMark implements AutoCloseable {
   }
 
   private void write() {
+    if (channel == null) {
+      return;
+    }
     ByteBuffer mark = FORMAT.encode(current.build());
     ByteBuffer page = ByteBuffer.allocate(FILE_BYTES).put((byte) mark.limit()).put(mark);
     try {
@@ -121,6 +145,8 @@ public final class StartMark implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    if (channel != null) {
+      channel.close();
+    }
   }
 }
