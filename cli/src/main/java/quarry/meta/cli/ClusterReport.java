@@ -2,9 +2,14 @@ package quarry.meta.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.RequestRate;
 import quarry.meta.protocol.wire.VoterStatus;
 
 /**
@@ -50,6 +55,25 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     return leader().isPresent() && failureTolerance() >= 0;
   }
 
+  /** The ten names with the most requests a second on all nodes together, the busiest first. */
+  List<RequestRate> busiest(Function<NodeStatus, List<RequestRate>> rates) {
+    return nodes.stream()
+        .map(Survey.Node::status)
+        .filter(Objects::nonNull)
+        .flatMap(status -> rates.apply(status).stream())
+        .collect(
+            Collectors.groupingBy(
+                RequestRate::getName, Collectors.summingDouble(RequestRate::getPerSecond)))
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .limit(10)
+        .map(
+            sum ->
+                RequestRate.newBuilder().setName(sum.getKey()).setPerSecond(sum.getValue()).build())
+        .toList();
+  }
+
   /** What is wrong and what to do about it, the most pressing first. */
   List<String> advice() {
     List<String> advice = new ArrayList<>();
@@ -59,6 +83,9 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     if (!listeners().isEmpty() && listeners().stream().noneMatch(Survey.Node::isReady)) {
       advice.add("No listener is ready, so the voters may have to answer every read.");
     }
+    if (!authority.getSpaceProblem().isEmpty()) {
+      advice.add(authority.getSpaceProblem());
+    }
     if (!authority.getClockProblem().isEmpty()) {
       advice.add(authority.getClockProblem());
     }
@@ -67,6 +94,10 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         advice.add(node.id() + " does not answer (" + node.problem() + ")." + remedy(node));
       } else if (!node.problem().isEmpty()) {
         advice.add(node.id() + ": " + node.problem());
+      } else if (node.status().getDisk().getShortOfSpace()) {
+        advice.add(
+            "%s has only %,d MiB of disk free."
+                .formatted(node.id(), node.status().getDisk().getFreeBytes() >> 20));
       } else if (node.voter() && !isHeardByLeader(node)) {
         advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
       } else if (!slowParts(node).isEmpty()) {

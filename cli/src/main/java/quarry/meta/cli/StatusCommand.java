@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.RequestRate;
 
 @Command(
     description = {
@@ -39,8 +41,16 @@ final class StatusCommand extends ClientCommand {
             .put("failureTolerance", report.failureTolerance());
     ArrayNode nodes = json.putArray("nodes");
     report.nodes().forEach(node -> nodes.add(json(report, node)));
+    addRates(
+        json.putArray("busiestCredentials"), report.busiest(NodeStatus::getBusiestCredentialsList));
+    addRates(json.putArray("busiestBuckets"), report.busiest(NodeStatus::getBusiestBucketsList));
     report.advice().forEach(json.putArray("advice")::add);
     return json;
+  }
+
+  private static void addRates(ArrayNode json, List<RequestRate> rates) {
+    rates.forEach(
+        rate -> json.addObject().put("name", rate.getName()).put("perSecond", rate.getPerSecond()));
   }
 
   private static ObjectNode json(ClusterReport report, Survey.Node node) {

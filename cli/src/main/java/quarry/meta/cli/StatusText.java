@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.CatchUpStatus;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.RequestRate;
 
 /** Draws a report for a terminal, with each listener under the node that feeds it. */
 final class StatusText {
@@ -30,10 +31,22 @@ final class StatusText {
     // Voters come first, so only listeners without a living parent start a tree of their own.
     report.nodes().forEach(node -> drawTree(node, 0));
     StringBuilder text = new StringBuilder(summary()).append("\n\n").append(table);
+    text.append(busiest("credentials", report.busiest(NodeStatus::getBusiestCredentialsList)));
+    text.append(busiest("buckets", report.busiest(NodeStatus::getBusiestBucketsList)));
     List<String> advice = report.advice();
     text.append(advice.isEmpty() ? "" : "\n");
     advice.forEach(line -> text.append("\n! ").append(Texts.escape(line)));
     return text.toString();
+  }
+
+  private static String busiest(String what, List<RequestRate> rates) {
+    return rates.isEmpty()
+        ? ""
+        : rates.stream()
+            .limit(5)
+            .map(
+                rate -> "%s (%,.0f/s)".formatted(Texts.escape(rate.getName()), rate.getPerSecond()))
+            .collect(Collectors.joining(", ", "\n\nBusiest " + what + ": ", ""));
   }
 
   private String summary() {

@@ -20,6 +20,21 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public void onSpace(Space space) {
+    parts().onSpace(space);
+  }
+
+  @Override
+  public void leave() {
+    parts().leave();
+  }
+
+  @Override
+  public boolean isLeaving() {
+    return parts().isLeaving();
+  }
+
+  @Override
   public ReadGate gate() {
     return parts().checks().gate();
   }

@@ -27,6 +27,7 @@ final class Applier {
   private final Log log;
   private final StateMachine stateMachine;
   private final Snapshots snapshots;
+  private Space space;
   private Basis submitted;
   private volatile Basis applied;
   private int outstanding;
@@ -37,6 +38,7 @@ final class Applier {
 
   Applier(ReplicaSettings settings, Host host) {
     this.settings = settings;
+    this.space = Space.ample(settings.logRetentionBytes());
     this.log = host.log();
     this.stateMachine = host.stateMachine();
     this.snapshots = host.snapshots();
@@ -52,6 +54,14 @@ final class Applier {
     submitted = stateMachine.basis();
     applied = submitted;
     joinLogToState();
+  }
+
+  Space space() {
+    return space;
+  }
+
+  void onSpace(Space latest) {
+    space = latest;
   }
 
   /** What readers can see. */
@@ -148,9 +158,9 @@ final class Applier {
   private void compact(long now) {
     long upTo = Math.min(stateMachine.flushedIndex(), applied.getPosition().getIndex());
     if (upTo > log.base().getIndex()) {
-      log.compact(upTo, settings.logRetentionBytes());
+      log.compact(upTo, space.logBytes());
     }
-    if (bytesSinceFlush > settings.logRetentionBytes() && now >= nextFlushNanos) {
+    if (bytesSinceFlush > space.flushBytes() && now >= nextFlushNanos) {
       bytesSinceFlush = 0;
       nextFlushNanos = now + MIN_FLUSH_INTERVAL_NANOS;
       stateMachine.requestFlush();

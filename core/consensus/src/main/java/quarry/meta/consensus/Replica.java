@@ -24,6 +24,14 @@ public interface Replica {
   /** Takes, once a second, how busy this machine was. It paces this node and its children. */
   void onLoad(double load);
 
+  /** Takes what the disk allows. The directory tells other nodes whether it is short. */
+  void onSpace(Space space);
+
+  /** Has the directory stop offering this node, which goes on answering until it is stopped. */
+  void leave();
+
+  boolean isLeaving();
+
   /**
    * Runs timers, and sends, syncs and applies what the inputs since the last call made ready. The
    * host calls it after every batch of inputs and callbacks.

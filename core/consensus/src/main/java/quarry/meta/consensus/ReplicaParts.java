@@ -38,6 +38,7 @@ final class ReplicaParts {
 
   private long snapshotBytesReceived;
   private long snapshotsInstalled;
+  private boolean leaving;
 
   ReplicaParts(
       ReplicaSettings settings,
@@ -81,6 +82,22 @@ final class ReplicaParts {
 
   RelayTree tree() {
     return tree;
+  }
+
+  void onSpace(Space space) {
+    if (space.isShort() != applier.space().isShort()) {
+      tree.reportSoon();
+    }
+    applier.onSpace(space);
+  }
+
+  void leave() {
+    leaving = true;
+    tree.reportSoon();
+  }
+
+  boolean isLeaving() {
+    return leaving;
   }
 
   /** Takes any message but Raft's. */
@@ -178,7 +195,8 @@ final class ReplicaParts {
           .setRole(progress.role())
           .setNewestLevel(FormatLevel.NEWEST)
           .setAppliedIndex(progress.appliedIndex())
-          .setServing(checks.gate().isServing())
+          .setServing(checks.gate().isServing() && !leaving)
+          .setShortOfSpace(applier.space().isShort())
           .setCatchingUp(progress.needsSnapshot())
           .setOffersSnapshot(progress.isVoter() && source.isOffering())
           .setOffersRuns(!progress.isVoter() && source.isOffering())

@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import quarry.meta.consensus.VoterClocks;
 import quarry.meta.consensus.VoterReplica;
 
@@ -15,8 +16,22 @@ public interface Leadership {
 
   VoterClocks clocks();
 
+  /** Why writes that add data must be refused; empty while the disks have room. Any thread. */
+  default String spaceProblem() {
+    return "";
+  }
+
   static Leadership of(VoterReplica voter) {
+    return of(voter, () -> "");
+  }
+
+  static Leadership of(VoterReplica voter, Supplier<String> spaceProblem) {
     return new Leadership() {
+      @Override
+      public String spaceProblem() {
+        return spaceProblem.get();
+      }
+
       @Override
       public void propose(long epoch, ByteString payload, LongConsumer onCommitted) {
         voter.propose(epoch, payload, onCommitted);

@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.BudgetedCall;
@@ -41,9 +42,20 @@ public final class ReadPath {
 
   /** Takes a valid read. Its reply may come on any thread. */
   public void read(Request request, Consumer<Reply> done) {
+    read(request, done, null);
+  }
+
+  /** The same, with a timer that passes the reply on to {@code done}. */
+  public void read(Request request, Consumer<Reply> done, @Nullable ReadTimer timer) {
     FairShare share = done instanceof FairShare.Caller caller ? caller.share() : null;
     BudgetedCall call = done instanceof BudgetedCall budgeted ? budgeted : null;
-    parked.admit(new Read(request, done, Freshness.ticketFor(request, gate), share, call));
+    parked.admit(
+        new Read(
+            request,
+            timer == null ? done : timer,
+            Freshness.ticketFor(request, gate),
+            share,
+            call));
   }
 
   /** Called on the core thread when the gate has moved. */
@@ -53,6 +65,9 @@ public final class ReadPath {
 
   private void serve(Read admitted) {
     Request request = admitted.request();
+    if (admitted.done() instanceof ReadTimer timer) {
+      timer.onFresh();
+    }
     if (Histories.differ(request, gate)) {
       admitted.done().accept(Histories.OTHER);
       return;

@@ -285,6 +285,11 @@ public final class WritePath {
     }
 
     @Override
+    public String spaceProblem() {
+      return leadership.spaceProblem();
+    }
+
+    @Override
     public void runScan(Runnable task) {
       threads.read(task);
     }

@@ -3,8 +3,10 @@ package quarry.meta.server;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import quarry.meta.client.QuarryClient;
@@ -27,15 +29,20 @@ import quarry.meta.server.request.Dispatcher;
 import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
 import quarry.meta.server.state.Auditor;
+import quarry.meta.server.status.Busiest;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 import quarry.meta.server.status.Discovery;
 import quarry.meta.server.status.LoggedAdmin;
 import quarry.meta.server.status.NodeMetrics;
 import quarry.meta.server.status.StatusReporter;
+import quarry.meta.server.status.Usage;
 
 /** Wires the request handlers to a replica, and the native, JSON and S3 ports to the handlers. */
 final class FrontEnds {
+  /** For load balancers to probe twice, and for the directory to reach the clients. */
+  private static final Duration LEAVING_NOTICE = Duration.ofSeconds(2);
+
   private final NodeConfig config;
   private final ReplicaHost host;
   private final Lifetime lifetime;
@@ -45,8 +52,10 @@ final class FrontEnds {
   private final EventLoopGroup loops;
   private final Dispatcher dispatcher;
   private final Budget budget;
+  private final Ports ports;
 
-  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, Lifetime lifetime) {
+  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, Lifetime lifetime)
+      throws IOException {
     this.config = config;
     this.host = host;
     this.lifetime = lifetime;
@@ -59,6 +68,7 @@ final class FrontEnds {
     metrics.register(counters, auditor, host.peers::sentBytes);
     budget = new Budget(new Sizing(config).budget());
     metrics.register(budget);
+    host.latencies.register(metrics.registry());
     metrics.register(host.storage);
     changes =
         new ChangeFeed(
@@ -70,6 +80,8 @@ final class FrontEnds {
             replica.gate(),
             new Sizing(config).changePages());
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
+    ports = new Ports(config.listen(), loops, budget);
+    Busiest buckets = new Busiest(System::nanoTime);
     ClusterLevel level = new ClusterLevel(replica, host.peers);
     Dispatcher.Parts parts =
         new Dispatcher.Parts(
@@ -86,9 +98,12 @@ final class FrontEnds {
                 discovery,
                 level,
                 new LoggedAdmin(host.writes, host.state, host.voter),
+                new Usage(host.space, host.state, buckets),
                 host.voter),
             level,
-            counters);
+            counters,
+            host.latencies,
+            buckets);
     dispatcher = new Dispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.
     lifetime.keep(host.core::halt);
@@ -96,7 +111,6 @@ final class FrontEnds {
 
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
-    Ports ports = new Ports(config.listen(), loops, budget);
     QuarryClient cluster = lifetime.keep(clientOfLeader(access));
     RequestHandler requests =
         access.attach(new HostedClusterState(host, discovery, cluster), dispatcher);
@@ -117,6 +131,20 @@ final class FrontEnds {
             new S3Api(s3Node(access), forwarder, credentials, InstantSource.system())::install));
     ports.open(Ports.NATIVE, nativePort::install);
     host.start(this::afterPoll, dispatcher::wakeReads);
+  }
+
+  /**
+   * Leaves discovery and fails /readyz, serves until callers know, and finishes what it has taken.
+   */
+  void drain() {
+    if (host.replica.gate().isServing()) {
+      host.core.execute(host.replica::leave);
+      host.failure()
+          .copy()
+          .completeOnTimeout(null, LEAVING_NOTICE.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    ports.drain(Forwarder.TIMEOUT);
   }
 
   private S3Api.Node s3Node(Access access) {

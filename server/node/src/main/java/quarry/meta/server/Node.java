@@ -133,7 +133,8 @@ public final class Node {
       notice.withdraw();
       Auditor auditor =
           lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
-      new FrontEnds(config, host, auditor, lifetime).start(access);
+      FrontEnds frontEnds = new FrontEnds(config, host, auditor, lifetime);
+      frontEnds.start(access);
       if (host.voter != null && configFile != null) {
         lifetime.keep(new VoterList(configFile, config, host.core, host.voter));
       }
@@ -145,6 +146,8 @@ public final class Node {
       }
       if (host.voter != null) {
         Handover.await(host.core, host.voter);
+      } else {
+        frontEnds.drain();
       }
       return Optional.empty();
     }

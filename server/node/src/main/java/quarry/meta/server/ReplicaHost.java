@@ -24,6 +24,8 @@ import quarry.meta.server.request.Rehearsal;
 import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.LiveState;
+import quarry.meta.server.status.Latencies;
+import quarry.meta.server.status.SpaceWatch;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.ReplicaStorage;
 
@@ -37,6 +39,8 @@ final class ReplicaHost {
   final WritePath writes;
   final PeerNetwork peers;
   final Replica replica;
+  final SpaceWatch space;
+  final Latencies latencies = new Latencies();
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -50,7 +54,9 @@ final class ReplicaHost {
     storage =
         lifetime.keep(
             new ReplicaStorage(
-                sizing.storage(), new ReplicaStorage.Host(core, this::install, this::fail)));
+                sizing.storage(),
+                new ReplicaStorage.Host(core, this::install, this::fail),
+                latencies.timedDisk()));
     try {
       state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
     } catch (StoreException e) {
@@ -96,6 +102,9 @@ final class ReplicaHost {
                     config.self(), config.voters(), config.votersAdded(), trustDisk))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
+    space =
+        lifetime.keep(
+            new SpaceWatch(storage, sizing.replica().logRetentionBytes(), replica, config.self()));
     lifetime.keep(
         new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
   }
@@ -121,6 +130,7 @@ final class ReplicaHost {
           afterPoll.run();
           return deadline;
         });
+    space.start(core);
   }
 
   /** Completes with the first failure, by which time the node has stopped answering. */
@@ -162,7 +172,7 @@ final class ReplicaHost {
     @Override
     public void leading(long epoch) {
       Objects.requireNonNull(voter).watchWrites(writes::isBusy, writeReads);
-      writes.lead(epoch, Leadership.of(voter));
+      writes.lead(epoch, Leadership.of(voter, space::problem));
     }
 
     @Override

@@ -243,6 +243,11 @@ public final class RunStore implements OrderedStore {
     }
   }
 
+  /** The share of the full write buffers at which the writer must wait. Any thread. */
+  public double backlog() {
+    return (double) contents.fullBuffers() / StoreLimits.MAX_FULL_BUFFERS;
+  }
+
   /** Any thread. */
   public Usage usage() {
     long live = contents.runs().bytes();

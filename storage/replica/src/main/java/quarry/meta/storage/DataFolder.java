@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.protocol.FormatLevel;
@@ -26,6 +27,7 @@ final class DataFolder implements AutoCloseable {
   static final String STATE = "state";
   static final String VOTER = "voter";
   static final String LOCK = "lock";
+  static final String BALLAST = "quarry-meta.ballast";
   private static final String IDENTITY = "identity";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
@@ -70,17 +72,26 @@ final class DataFolder implements AutoCloseable {
    * Where no node has ever run, a {@code log} or {@code state} is somebody else's, and must not be
    * taken for damage. This precedes the lock, whose file would make the folder look like ours.
    */
-  private static void refuseForeignParts(Path root) throws UnusableFolderException {
-    if (Files.exists(root.resolve(LOCK)) || Files.exists(root.resolve(IDENTITY))) {
+  private static void refuseForeignParts(Path root) throws IOException {
+    // Other programs have locks too, but ours is always an empty file.
+    Path lock = root.resolve(LOCK);
+    if ((Files.isRegularFile(lock) && Files.size(lock) == 0)
+        || (Files.isRegularFile(root.resolve(IDENTITY)) && identityIn(root).isPresent())) {
       return;
     }
-    for (String part : PARTS) {
+    for (String part : namesThatWeReplace()) {
       if (Files.exists(root.resolve(part))) {
         throw new UnusableFolderException(
             "%s holds '%s', but is not a quarry-meta data folder. Use a new or empty folder"
                 .formatted(root, part));
       }
     }
+  }
+
+  private static List<String> namesThatWeReplace() {
+    return PARTS.stream()
+        .flatMap(part -> Stream.of(part, part + ".new", part + ".tmp", "damaged/" + part))
+        .toList();
   }
 
   private static FileChannel lock(Path root) throws IOException {

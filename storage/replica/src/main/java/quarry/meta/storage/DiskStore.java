@@ -18,6 +18,12 @@ public interface DiskStore extends OrderedStore {
     return 0;
   }
 
+  /** The size of its live files. Any thread, even once it is closed. */
+  long bytes();
+
+  /** Says that the disk is short of space, or no longer is. Any thread, even once it is closed. */
+  default void setShortOfSpace(boolean isShort) {}
+
   /** Keeps the difference between damage and any other failure. */
   static IOException asIoException(StoreException e) {
     String message = String.valueOf(e.getMessage());

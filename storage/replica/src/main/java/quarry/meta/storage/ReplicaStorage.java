@@ -18,6 +18,7 @@ import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.snapshot.FileSnapshots;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
@@ -46,6 +47,7 @@ public final class ReplicaStorage implements AutoCloseable {
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final DataFolder folder;
+  private final DiskSpace space;
   private final @Nullable FileVoterStore voterStore;
   private final LiveStore state;
   private final FileLog log;
@@ -91,10 +93,11 @@ public final class ReplicaStorage implements AutoCloseable {
     this(options, host, new Disk());
   }
 
-  ReplicaStorage(StorageOptions options, Host host, Disk disk) throws IOException {
+  public ReplicaStorage(StorageOptions options, Host host, Disk disk) throws IOException {
     try {
       this.folder = keep(new DataFolder(disk, options));
       folder.claim();
+      this.space = new DiskSpace(folder.path(DataFolder.BALLAST), folder::requiredLevel);
       this.voterStore =
           options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);
@@ -130,6 +133,10 @@ public final class ReplicaStorage implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public DiskSpace space() {
+    return space;
   }
 
   public FileLog log() {
@@ -192,9 +199,10 @@ public final class ReplicaStorage implements AutoCloseable {
         new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
     Basis converting = snapshots.unfinishedConversion();
     long stateIndex = converting == null ? state.openedAt() : converting.getPosition().getIndex();
+    LogOptions sizes = options.log().within(space.latest().maxUnflushedBytes());
     return openPart(
         DataFolder.LOG,
-        () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, options.log(), logHost),
+        () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, sizes, logHost),
         path -> {
           if (voterStore != null) {
             voterStore.recordLoss();

@@ -305,9 +305,21 @@ class ReplicaStorageTest {
   }
 
   @Test
-  void somebodyElsesLogIsRefusedEveryTimeAndLeftAlone() throws IOException {
+  void filesBesideTheStoreThatAreNotOursAreKept() throws IOException {
+    Path copy = Files.writeString(data().resolve("state/rocksdb-1.tar"), "mine");
+    Path rubbish = Files.createDirectory(data().resolve("state/rocksdb-9"));
+
+    open().close();
+
+    assertThat(copy).hasContent("mine");
+    assertThat(rubbish).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "log.new", "state.new", "damaged/log"})
+  void somebodyElsesFolderIsRefusedEveryTimeAndLeftAlone(String name) throws IOException {
     Disk.deleteTree(data());
-    Path notes = Files.createDirectories(data().resolve("log")).resolve("notes.txt");
+    Path notes = Files.createDirectories(data().resolve(name)).resolve("notes.txt");
     Files.writeString(notes, "mine");
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(this::open)

@@ -41,6 +41,7 @@ import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.security.Authority;
 import quarry.meta.security.Holder;
+import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -56,6 +57,7 @@ final class SecureCluster implements AutoCloseable {
 
   private final Map<String, Process> processes = new HashMap<>();
   private final Path temp;
+  private final Sandbox sandbox;
   private final int port;
   private final String clusterId;
 
@@ -63,7 +65,17 @@ final class SecureCluster implements AutoCloseable {
     this(temp, Build.NEW);
   }
 
+  /** Gives the words to put before the command of a node with this data folder. */
+  interface Sandbox {
+    List<String> around(Path dataFolder) throws IOException;
+  }
+
   SecureCluster(Path temp, Build build) throws IOException {
+    this(temp, build, _ -> List.of());
+  }
+
+  SecureCluster(Path temp, Build build, Sandbox sandbox) throws IOException {
+    this.sandbox = sandbox;
     this.temp = temp;
     this.port = Ports.findFree(3 * (VOTERS + 1));
     Object[] init = {"init", folder(""), "--voters", seeds(), "--host", "127.0.0.1"};
@@ -97,12 +109,37 @@ final class SecureCluster implements AutoCloseable {
           "--credentials=" + listenerCopy(),
           "--seeds=" + seeds(),
           "--listen=" + listener(),
-          "--data-dir=" + temp.resolve("listener-data"));
+          "--data-dir=" + dataOf(node));
     }
   }
 
   void kill(String node) {
     Objects.requireNonNull(processes.remove(node)).destroyForcibly().onExit().join();
+  }
+
+  Process process(String node) {
+    return Objects.requireNonNull(processes.get(node));
+  }
+
+  Path dataOf(String node) throws IOException {
+    return Holder.isVoterId(node)
+        ? Path.of(NodeConfig.read(folder(node).resolve("node.json")).dataDir())
+        : temp.resolve("listener-data");
+  }
+
+  /** Gets a page of a node's HTTP port. */
+  HttpResponse<String> get(String node, String page, String token)
+      throws IOException, InterruptedException {
+    try (HttpClient http = HttpClient.newBuilder().sslContext(jdkTls("admin")).build()) {
+      URI uri = URI.create("https://" + httpAddress(node) + page);
+      return http.send(
+          HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  String httpAddress(String node) {
+    return "127.0.0.1:" + (port + 3 * NODES.indexOf(node) + 1);
   }
 
   void awaitReady(String node) throws IOException {
@@ -182,9 +219,9 @@ final class SecureCluster implements AutoCloseable {
 
   HttpResponse<String> post(String node, String operation, String body, String token)
       throws IOException, InterruptedException {
-    int httpPort = port + 3 * NODES.indexOf(node) + 1;
+
     try (HttpClient http = HttpClient.newBuilder().sslContext(jdkTls("admin")).build()) {
-      URI uri = URI.create("https://127.0.0.1:" + httpPort + "/v1/" + operation);
+      URI uri = URI.create("https://" + httpAddress(node) + "/v1/" + operation);
       return http.send(
           HttpRequest.newBuilder(uri)
               .headers("Content-Type", "application/json", "Authorization", "Bearer " + token)
@@ -243,7 +280,7 @@ final class SecureCluster implements AutoCloseable {
     }
   }
 
-  private SSLContext jdkTls(String name) throws IOException {
+  SSLContext jdkTls(String name) throws IOException {
     var tls =
         new CredentialFolder(folder(name))
             .tls(
@@ -259,7 +296,9 @@ final class SecureCluster implements AutoCloseable {
   }
 
   private void spawn(String node, Build build, Object... arguments) throws IOException {
-    processes.put(node, launch(command(build, arguments)));
+    List<String> before = sandbox.around(dataOf(node));
+    processes.put(
+        node, launch(Stream.concat(before.stream(), command(build, arguments).stream()).toList()));
   }
 
   private void run(List<String> command) throws IOException {

@@ -1,7 +1,6 @@
 package quarry.meta.client.routing;
 
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -31,7 +30,12 @@ enum Verdict {
       return ANSWER;
     }
     return switch (reply.getError()) {
-      case UNAVAILABLE, NOT_LEADER -> reply.getCause() == Cause.TOO_LATE ? TOO_LATE : REFUSED;
+      case UNAVAILABLE, NOT_LEADER ->
+          switch (reply.getCause()) {
+            case TOO_LATE -> TOO_LATE;
+            case NO_SPACE -> unlessInDoubt(call, ANSWER);
+            default -> REFUSED;
+          };
       case OUTCOME_UNKNOWN -> DOUBTFUL;
       case SESSION_EXPIRED -> unlessInDoubt(call, call.stamped ? NEW_SESSION : ANSWER);
       case INTERNAL, UNRECOGNIZED -> call.isRead() ? ANSWER : UNKNOWABLE;

@@ -89,6 +89,11 @@ final class Decider {
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
       return TOO_LATE;
     }
+    String noSpace = host.spaceProblem();
+    if (!noSpace.isEmpty() && new Decision(attempt, pending, draft, isSecondLevel).addsData()) {
+      return WriteReplies.of(
+          Replies.unavailable(noSpace).toBuilder().setCause(Cause.NO_SPACE).build());
+    }
     Reply unknownClass = isSecondLevel ? classes.refusalOf(attempt, draft) : null;
     return unknownClass != null
         ? WriteReplies.of(unknownClass)

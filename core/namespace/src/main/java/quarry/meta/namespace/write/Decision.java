@@ -19,6 +19,9 @@ final class Decision {
   private static final int BUCKET = 0;
   private static final int FIRST_OBJECT = 1;
 
+  /** A new size, version or etag may take a few more bytes than the old one. */
+  private static final int OVERWRITE_SLACK_BYTES = 64;
+
   private final Attempt attempt;
   private final PendingRows pending;
   private final Draft draft;
@@ -46,6 +49,22 @@ final class Decision {
       case CREATE_BUCKET, OPEN_SESSION, CLOSE_SESSION, KIND_NOT_SET ->
           Outcome.refused(ErrorCode.INVALID_ARGUMENT);
     };
+  }
+
+  /** Whether the write would make a bucket or a key, or a record much longer. Changes nothing. */
+  boolean addsData() {
+    if (current(BUCKET) == null) {
+      return attempt.request.getWrite().hasCreateBucket();
+    }
+    List<BatchOp> ops = attempt.ops;
+    for (int i = 0, position = FIRST_OBJECT; i < ops.size(); position += keyCount(ops.get(i++))) {
+      byte[] old = current(position);
+      if (ops.get(i).hasPut()
+          && (old == null || attempt.record(i, 0, 0).length > old.length + OVERWRITE_SLACK_BYTES)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Outcome createBucket(CreateBucket create) {

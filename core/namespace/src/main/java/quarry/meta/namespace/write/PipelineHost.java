@@ -33,6 +33,11 @@ public interface PipelineHost {
   /** The cluster's format level, as of the last entry applied. */
   int formatLevel();
 
+  /** Why writes that add data must be refused; empty while the disks have room. */
+  default String spaceProblem() {
+    return "";
+  }
+
   /** The time for the next entry, which no one voter's clock decides. It may be below the last. */
   long logMillis(long lastMillis);
 

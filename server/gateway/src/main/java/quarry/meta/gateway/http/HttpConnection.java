@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   /** Longer than any request waits for its reply, and than SDKs keep an unused connection. */
   private static final int MAX_SECONDS_WITHOUT_REPLY = 300;
 
+  private static final long DRAIN_IDLE_MS = 250;
+
   final Channel channel;
   final ConnectionBudget budget;
   final RequestHandler handler;
@@ -54,6 +57,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
    * Closing under a caller that is still sending would reset the connection, and lose the reply.
    */
   private boolean closeAfterBody;
+
+  private boolean draining;
 
   /** What has been taken for the decoder's input. */
   private long inputBytes;
@@ -162,7 +167,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     exchange = null;
     HttpRequest request = answered.head();
     boolean bodyFollows = answered.bodyFollows;
-    boolean keepAlive = bodyFollows && HttpUtil.isKeepAlive(request);
+    boolean keepAlive = !draining && bodyFollows && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     budget.beginSending(response.content().readableBytes());
     channel
@@ -170,7 +175,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         .addListener(
             written -> {
               budget.finishSending(account, bytes);
-              if (keepAlive && written.isSuccess()) {
+              if (keepAlive && !draining && written.isSuccess()) {
                 owesReply = false;
                 decoder.resume();
               } else if (inBody && bodyFollows && written.isSuccess()) {
@@ -203,8 +208,20 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       channel.close();
+    } else if (event instanceof Drain drain) {
+      drain.join(channel);
+      draining = true;
+      // A caller may be sending just now. If so, its reply can tell it to close, and nothing is
+      // lost.
+      channel.eventLoop().schedule(this::closeIfIdle, DRAIN_IDLE_MS, TimeUnit.MILLISECONDS);
     } else {
       context.fireUserEventTriggered(event);
+    }
+  }
+
+  private void closeIfIdle() {
+    if (!owesReply && !inBody && !decoder.isAwaitingMore()) {
+      channel.close();
     }
   }
 

@@ -1,10 +1,13 @@
 package quarry.meta.gateway.monitoring;
 
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
 import quarry.meta.protocol.wire.CatchUpStatus;
+import quarry.meta.protocol.wire.DiskStatus;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.RequestRate;
 import quarry.meta.protocol.wire.VoterStatus;
 
 /** Shows a node's status as gauges, so that metrics and {@code /v1/status} cannot disagree. */
@@ -24,12 +27,46 @@ final class StatusGauges {
     gauge("first_log_index", "The oldest entry still in the log", status.getFirstLogIndex());
     gauge("staleness_seconds", "The age of the last good check", status.getStalenessMs() / 1e3);
     gauge("children", "Listeners that the node feeds", status.getChildrenCount());
+    gauge("format_level", "The cluster's format level", status.getFormatLevel());
+    addUsage(status);
     CatchUpStatus copy = status.getCatchUp();
     long remaining = copy.getTotalBytes() - copy.getCopiedBytes();
     gauge("catch_up_remaining_bytes", "What is left of a snapshot being copied", remaining);
     if (!status.getRole().equals("listener")) {
       addVoter(status);
     }
+  }
+
+  private void addUsage(NodeStatus status) {
+    DiskStatus disk = status.getDisk();
+    gauge("disk_bytes", "The size of the data folder's file system", disk.getTotalBytes());
+    gauge("disk_free_bytes", "The part of it that is free", disk.getFreeBytes());
+    gauge("disk_reserve_bytes", "With less than this free, it is short", disk.getReserveBytes());
+    flag("disk_short", "1 if the disk is short of space", disk.getShortOfSpace());
+    gauge("keys", "Objects in all buckets", status.getKeys());
+    rates("credential", status.getBusiestCredentialsList());
+    rates("bucket", status.getBusiestBucketsList());
+    if (status.getCertificateExpiresMs() != 0) {
+      gauge(
+          "certificate_expiry_timestamp_seconds",
+          "When the node's certificate expires",
+          status.getCertificateExpiresMs() / 1e3);
+    }
+  }
+
+  private void rates(String label, List<RequestRate> rates) {
+    GaugeSnapshot.Builder gauge =
+        GaugeSnapshot.builder()
+            .name("quarry_meta_" + label + "_requests_per_second")
+            .help("Of the busiest few, estimated from a sample");
+    for (RequestRate rate : rates) {
+      gauge.dataPoint(
+          GaugeSnapshot.GaugeDataPointSnapshot.builder()
+              .labels(Labels.of(label, rate.getName()))
+              .value(rate.getPerSecond())
+              .build());
+    }
+    out.metricSnapshot(gauge.build());
   }
 
   private void addVoter(NodeStatus status) {
@@ -45,6 +82,10 @@ final class StatusGauges {
       long sound = members.stream().filter(v -> v.getReachable() && v.getVerified()).count();
       long spare = Math.max(0, sound - (members.size() / 2 + 1));
       gauge("spare_voters", "How many more voters may fail before writes stop", spare);
+      flag(
+          "refusing_new_keys",
+          "1 if the cluster is short of disk space",
+          !status.getSpaceProblem().isEmpty());
       boolean badClock = !status.getClockProblem().isEmpty();
       flag("clock_problem", "1 if a voter's clock or the log's time is wrong", badClock);
     }

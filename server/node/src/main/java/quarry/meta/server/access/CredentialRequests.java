@@ -57,7 +57,7 @@ final class CredentialRequests implements RequestHandler {
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (request.hasGetStatus()) {
-      others.handle(request, reply -> done.accept(withCredentials(reply)));
+      others.handle(request, reply -> done.accept(withCredentials(request, reply)));
     } else if (request.getAdmin().hasRevocations() || request.getAdmin().hasRotateSecret()) {
       administer(request, done);
     } else {
@@ -133,13 +133,17 @@ final class CredentialRequests implements RequestHandler {
     }
   }
 
-  private Reply withCredentials(Reply reply) {
+  private Reply withCredentials(Request request, Reply reply) {
     if (reply.getError() != ErrorCode.OK) {
       return reply;
     }
     try {
       NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
       status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
+      status.setCertificateExpiresMs(security.expires().toEpochMilli());
+      if (request.getCallerBucketsCount() == 0) {
+        status.addAllBusiestCredentials(gatekeeper.busiestCredentials());
+      }
       if (status.getRole().equals("leader")) {
         status.setUnloggedRevocations(gatekeeper.unloggedRevocations());
       }

@@ -1,6 +1,7 @@
 package quarry.meta.server.access;
 
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,10 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.RequestRate;
 import quarry.meta.security.Grant;
 import quarry.meta.security.NodeSecurity;
+import quarry.meta.server.status.Busiest;
 
 /**
  * Judges each request of an authenticated caller, on every port, by the credential's grant and by
@@ -41,6 +44,7 @@ final class Gatekeeper {
   private final NodeSecurity security;
   private final ClusterState cluster;
   private final InstantSource clock;
+  private final Busiest callers = new Busiest(System::nanoTime);
   private volatile Logged logged;
 
   Gatekeeper(NodeSecurity security, ClusterState cluster, InstantSource clock) {
@@ -59,6 +63,7 @@ final class Gatekeeper {
     if (!grant.permits(request)) {
       return FORBIDDEN;
     }
+    count(request, grant, forwards);
     // Looked at before the revocations, which are then at least as new as what it vouches for.
     boolean caughtUp = cluster.hasCaughtUp();
     if (!isValid(grant) || (request.hasWrite() && !isValidCaller(request))) {
@@ -70,6 +75,19 @@ final class Gatekeeper {
       case WRITE -> forwards && !caughtUp ? NOT_CURRENT : objectionToLimit(grant, caughtUp);
       default -> caughtUp ? objectionToLimit(grant, true) : NOT_CURRENT;
     };
+  }
+
+  /** A forwarded write counts once: at the leader, under its first caller's name. */
+  private void count(Request request, Grant grant, boolean forwards) {
+    if (grant.role().isNode()) {
+      callers.count(request, Request::getCaller);
+    } else if (!forwards || !request.hasWrite()) {
+      callers.count(grant, Grant::name);
+    }
+  }
+
+  List<RequestRate> busiestCredentials() {
+    return callers.top();
   }
 
   private @Nullable Reply objectionToLimit(Grant grant, boolean caughtUp) {

@@ -2,14 +2,18 @@ package quarry.meta.server.net;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.gateway.http.Drain;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.BudgetedCall;
@@ -30,6 +34,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   private static final int MAX_IN_FLIGHT = 8192;
+  private static final long DRAIN_POLL_MS = 10;
+  private static final Reply STOPPING = Replies.unavailable("this node is stopping");
 
   private static final WriteBufferWaterMark UNREAD_REPLIES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -43,6 +49,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   private int inFlight;
   private boolean paused;
   private boolean broken;
+  private boolean draining;
 
   ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests) {
     this.channel = channel;
@@ -69,7 +76,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void onRequest(Request request, long cost) {
     inFlight++;
-    requests.handle(request, new Call(request, cost));
+    Call call = new Call(request, cost);
+    if (draining) {
+      call.accept(STOPPING);
+    } else {
+      requests.handle(request, call);
+    }
   }
 
   @Override
@@ -82,6 +94,26 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     throttle();
     if (channel.isWritable()) {
       channel.eventLoop().execute(share::resume);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Drain drain) {
+      drain.join(channel);
+      draining = true;
+      closeOnceAnswered();
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  private void closeOnceAnswered() {
+    if (inFlight > 0) {
+      channel.eventLoop().schedule(this::closeOnceAnswered, DRAIN_POLL_MS, TimeUnit.MILLISECONDS);
+    } else {
+      replies.flush();
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
 

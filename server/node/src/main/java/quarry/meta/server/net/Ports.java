@@ -7,10 +7,18 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import quarry.meta.gateway.http.Drain;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.budget.Budget;
@@ -28,6 +36,8 @@ public final class Ports {
   private final int firstPort;
   private final EventLoopGroup loops;
   private final Budget budget;
+  private final ChannelGroup open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final List<Channel> listening = new ArrayList<>();
 
   public Ports(String listen, EventLoopGroup loops, Budget budget) throws IOException {
     InetSocketAddress address = Addresses.parse(listen);
@@ -52,6 +62,7 @@ public final class Ports {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    open.add(channel);
                     installer.accept(channel.pipeline(), ChannelBudgets.open(budget, channel));
                   }
                 })
@@ -62,6 +73,23 @@ public final class Ports {
           "cannot listen on %s:%d: %s"
               .formatted(host.getHostAddress(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
+    }
+    listening.add(bound.channel());
+  }
+
+  /** Takes no more connections, and waits for callers' to answer what they have taken and close. */
+  public void drain(Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    listening.forEach(port -> port.close().awaitUninterruptibly());
+    Drain drain = new Drain();
+    for (Channel channel : open) {
+      channel
+          .eventLoop()
+          .submit(() -> channel.pipeline().fireUserEventTriggered(drain))
+          .awaitUninterruptibly(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+    for (Channel caller : drain.callers()) {
+      caller.closeFuture().awaitUninterruptibly(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -23,8 +23,11 @@ import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.NettyLoop;
 import quarry.meta.server.state.LiveState;
+import quarry.meta.server.status.Busiest;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
+import quarry.meta.server.status.Latencies;
+import quarry.meta.server.status.Usage;
 
 /** Validates each request, from whichever front end, and sends it down its path. */
 public final class Dispatcher implements RequestHandler {
@@ -44,7 +47,9 @@ public final class Dispatcher implements RequestHandler {
       WritePath writes,
       ControlRequests control,
       ClusterLevel level,
-      RequestCounters counters) {}
+      RequestCounters counters,
+      Latencies latencies,
+      Busiest buckets) {}
 
   private final String clusterId;
   private final Parts parts;
@@ -85,10 +90,12 @@ public final class Dispatcher implements RequestHandler {
     } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
       done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
     } else {
+      parts.buckets().count(request, Usage::bucketOf);
       switch (request.getOperationCase()) {
         case WRITE, ADMIN -> change(request, done);
         case GET_STATUS, DISCOVER -> parts.control().handle(request, done);
-        default -> localReadPath.get().read(request, done);
+        default ->
+            localReadPath.get().read(request, done, parts.latencies().sampleRead(request, done));
       }
     }
   }
@@ -108,17 +115,21 @@ public final class Dispatcher implements RequestHandler {
       parts.control().handle(request, done);
     } else {
       Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
-      parts.writes().write(request, reply -> telling.accept(finishWrite(reply)));
+      long start = System.nanoTime();
+      parts.writes().write(request, reply -> telling.accept(finishWrite(reply, start)));
     }
   }
 
-  private Reply finishWrite(Reply reply) {
+  private Reply finishWrite(Reply reply, long startNanos) {
     switch (reply.getError()) {
       case NOT_LEADER -> {
         return parts.control().notLeader();
       }
       case UNAVAILABLE -> parts.counters().refusedWrites.increment();
-      default -> parts.counters().writes.increment();
+      default -> {
+        parts.counters().writes.increment();
+        parts.latencies().onWritten(startNanos);
+      }
     }
     return reply;
   }

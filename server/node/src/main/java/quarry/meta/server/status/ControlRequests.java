@@ -38,6 +38,7 @@ public final class ControlRequests implements RequestHandler {
   private final Discovery discovery;
   private final ClusterLevel level;
   private final LoggedAdmin logged;
+  private final Usage usage;
   private final @Nullable VoterReplica voter;
   private final AtomicInteger queued = new AtomicInteger();
 
@@ -47,7 +48,9 @@ public final class ControlRequests implements RequestHandler {
       Discovery discovery,
       ClusterLevel level,
       LoggedAdmin logged,
+      Usage usage,
       @Nullable VoterReplica voter) {
+    this.usage = usage;
     this.level = level;
     this.logged = logged;
     this.core = core;
@@ -90,7 +93,8 @@ public final class ControlRequests implements RequestHandler {
   private void answer(Request request, Consumer<Reply> done) {
     long index = reporter.appliedIndex();
     if (request.hasGetStatus()) {
-      done.accept(Replies.ok(index, status(request.getGetStatus().getTree())));
+      done.accept(
+          Replies.ok(index, usage.describe(status(request.getGetStatus().getTree()), request)));
     } else if (request.hasDiscover()) {
       done.accept(Replies.ok(index, discovery.directory()));
     } else if (voter == null) {

@@ -77,15 +77,18 @@ public final class NodeMetrics {
         "index_memory_ratio",
         "Indexes and filters against their cache",
         () -> storage.store().indexShare());
+    gauge("store_bytes", "The store's live files", () -> storage.store().bytes());
+    gauge("merge_backlog_ratio", "At 1, writes wait for merges", () -> storage.store().backlog());
     PagePool pool = storage.pool();
     if (pool == null) {
+
       return;
     }
     Supplier<RunStore.Usage> usage = () -> ((ListenerStore) storage.store()).usage();
     gauge("pool_bytes", "Memory for the store's pages", pool::capacityBytes);
     gauge("pool_used_bytes", "The part of it in use", pool::usedBytes);
     counter("pages_read", "Pages read from the disk, by merges too", pool.pagesRead()::sum);
-    gauge("store_bytes", "The store's files", () -> usage.get().liveBytes());
+
     gauge(
         "store_dead_bytes",
         "Other files, which pins or merges hold",

@@ -80,6 +80,9 @@ public final class StatusReporter {
     if (replica.holdsOtherHistory()) {
       problem = OTHER_HISTORY;
     }
+    if (replica.isLeaving()) {
+      problem = "It is stopping.";
+    }
     if (withTree) {
       replica.directory().stream()
           .filter(other -> other.getRole() == NodeInfo.Role.LISTENER)

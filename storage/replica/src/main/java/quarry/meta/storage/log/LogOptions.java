@@ -23,6 +23,12 @@ public record LogOptions(int segmentBytes, int tailBytes, boolean preallocate) {
     }
   }
 
+  /** With smaller segments if need be, for a log that may have to shrink to this size. */
+  public LogOptions within(long bytes) {
+    int most = forRetention(bytes, tailBytes, preallocate).segmentBytes();
+    return new LogOptions(Math.min(segmentBytes, most), tailBytes, preallocate);
+  }
+
   /** Chooses a segment size to suit a retention. */
   public static LogOptions forRetention(long retentionBytes, int tailBytes, boolean voter) {
     int segmentBytes =

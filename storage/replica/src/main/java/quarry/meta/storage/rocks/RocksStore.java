@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -63,6 +64,9 @@ public final class RocksStore implements DiskStore {
    */
   private boolean closed;
 
+  /** Guarded by {@link #measuring}. */
+  private boolean compactsAtOnce;
+
   private RocksStore(StoreFolder.Opened opened, StoreOptions store) {
     this.opened = opened;
     this.db = opened.db();
@@ -108,6 +112,36 @@ public final class RocksStore implements DiskStore {
         return closed ? 0 : IndexMemory.shareOfCache(db);
       } catch (RocksDBException e) {
         throw failure("measure its indexes", e);
+      }
+    }
+  }
+
+  @Override
+  public long bytes() {
+    synchronized (measuring) {
+      try {
+        return closed ? 0 : db.getLongProperty("rocksdb.live-sst-files-size");
+      } catch (RocksDBException e) {
+        throw failure("measure its files", e);
+      }
+    }
+  }
+
+  /** Deletes free nothing in the first level, and no new keys will come to push them down. */
+  @Override
+  public void setShortOfSpace(boolean isShort) {
+    synchronized (measuring) {
+      try {
+        if (!closed && isShort != compactsAtOnce) {
+          int files = isShort ? 1 : CompactionPace.COMPACT_AT_FILES;
+          db.setOptions(
+              MutableColumnFamilyOptions.builder()
+                  .setLevel0FileNumCompactionTrigger(files)
+                  .build());
+          compactsAtOnce = isShort;
+        }
+      } catch (RocksDBException e) {
+        throw failure("change when it compacts", e);
       }
     }
   }

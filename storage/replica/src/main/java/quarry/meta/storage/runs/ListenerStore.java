@@ -72,6 +72,16 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
+  public double backlog() {
+    return runs.backlog();
+  }
+
+  @Override
+  public long bytes() {
+    return usage().liveBytes();
+  }
+
+  @Override
   public void flush() {
     runs.flush();
   }

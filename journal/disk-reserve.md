@@ -1,0 +1,38 @@
+# Keeping a reserve of disk
+
+Replicas hold the same data, so equal disks fill together. The log is trimmed only behind a flush, and a flush needs room, so a
+full cluster could not free its own log. `DiskSpace` now holds every rule about free space, and hands the replica a `Space`: how much
+log to keep, when to flush, and whether the node is short. The leader learns who else is short from the relay directory, so nothing is
+logged, and it works at format level 1.
+
+## The size of the reserve
+
+The first reserve was a quarter of the disk, up to 1 GiB. `SmallDiskTest` (96 MiB disks, bodies of 4,000 random bytes) refuted it twice:
+
+- A voter went from not short to 0 MiB free between two measurements, 100 ms apart, and stopped. The likely cause is a compaction,
+  which rewrites all of a small store before it frees anything.
+- A listener was short at 34 MB of data. Its merges also rewrite a small store whole, so its free space dips with each flush.
+
+So the reserve is a floor plus the store's size, up to 2 GiB, and a dip of under a second is overlooked. A small disk therefore holds
+well under half its size. The test's bound on what must fit went from two fifths of the disk to a third, which is still more than the
+26 MiB that fit by the same sum if the log is never trimmed. The 2 GiB is reasoned from RocksDB's first level (eight files of up to 128 MiB, over
+256 MiB), and has not been measured on a large store. A longer merge near the limit can make a node short for its duration.
+
+A share of the disk, such as 5%, was rejected: it refuses writes with 50 GB free on a terabyte.
+
+## Who can stop new keys
+
+| Rule | Why not |
+|---|---|
+| The leader's own disk | Listeners with smaller disks all die, and reads with them |
+| Any node | One bad disk among 25 stops the cluster |
+| The leader, the quorum, or most listeners | Chosen. A leader that alone is short hands over after 2 s |
+
+The refusal is `UNAVAILABLE` with a cause, and not a new code, so clients of 0.1.0 still know that nothing happened. It comes after the
+check for retries, so a write that was taken keeps its answer.
+
+## Getting space back
+
+Deletes free nothing in a write buffer or in RocksDB's first level, and no new keys come to push them down. A short node
+therefore flushes every second, and compacts at one file. The ballast covers another program taking the reserve. It is written only under
+4 GiB free, since most nodes never need it. A program that keeps writing takes that room too.

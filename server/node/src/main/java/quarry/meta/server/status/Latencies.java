@@ -1,0 +1,85 @@
+package quarry.meta.server.status;
+
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.ReadTimer;
+import quarry.meta.storage.Disk;
+
+/** The node's latency histograms. Thread-safe. */
+public final class Latencies {
+  /** Timing a read takes three clock calls and an object, so only one in this many is timed. */
+  private static final int READ_STRIDE = 128;
+
+  private final Histogram reads =
+      histogram("read", "From a stat's or list's arrival to its reply; a sample");
+  private final Histogram checks = histogram("check", "What those reads waited to be fresh enough");
+  private final Histogram writes =
+      histogram("write", "From a write's arrival at the leader to its reply");
+  private final Histogram syncs =
+      histogram("sync", "Syncs of the log and other files outside the store");
+
+  public void register(PrometheusRegistry registry) {
+    List.of(reads, checks, writes, syncs).forEach(registry::register);
+  }
+
+  /** Returns null for a read that is not to be timed. */
+  public @Nullable ReadTimer sampleRead(Request request, Consumer<Reply> done) {
+    if (ThreadLocalRandom.current().nextInt(READ_STRIDE) != 0
+        || !(request.hasStat() || request.hasListObjects())) {
+      return null;
+    }
+    long start = System.nanoTime();
+    return new ReadTimer() {
+      @Override
+      public void onFresh() {
+        observe(checks, start);
+      }
+
+      @Override
+      public void accept(Reply reply) {
+        observe(reads, start);
+        done.accept(reply);
+      }
+    };
+  }
+
+  public void onWritten(long startNanos) {
+    observe(writes, startNanos);
+  }
+
+  public Disk timedDisk() {
+    return new Disk() {
+      @Override
+      public void sync(Path file, FileChannel channel) throws IOException {
+        long start = System.nanoTime();
+        super.sync(file, channel);
+        observe(syncs, start);
+      }
+    };
+  }
+
+  private static void observe(Histogram histogram, long startNanos) {
+    histogram.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+  }
+
+  /** From an eighth of a millisecond to four seconds. */
+  private static Histogram histogram(String name, String help) {
+    return Histogram.builder()
+        .name("quarry_meta_" + name + "_seconds")
+        .help(help)
+        .classicOnly()
+        .classicExponentialUpperBounds(0.000125, 2, 16)
+        .withoutExemplars()
+        .build();
+  }
+}

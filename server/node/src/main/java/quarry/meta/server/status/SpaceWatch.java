@@ -1,0 +1,137 @@
+package quarry.meta.server.status;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.wire.DiskStatus;
+import quarry.meta.storage.DiskSpace;
+import quarry.meta.storage.ReplicaStorage;
+
+/**
+ * Tells a replica what its disk allows and, on the leader, decides whether the cluster has room for
+ * new keys. One full disk must not stop a cluster, and equal disks must not all fill.
+ */
+public final class SpaceWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);
+  private static final long PERIOD_MS = 100;
+
+  /** Long enough to hear whether the other voters are short too. */
+  private static final int PERIODS_BEFORE_HANDOVER = 20;
+
+  private final ReplicaStorage storage;
+  private final long retentionBytes;
+  private final Replica replica;
+  private final Peer self;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("disk-space", true));
+  private volatile String problem = "";
+  private int periodsShortAlone;
+
+  public SpaceWatch(ReplicaStorage storage, long retentionBytes, Replica replica, Peer self) {
+    this.self = self;
+    this.storage = storage;
+    this.retentionBytes = retentionBytes;
+    this.replica = replica;
+  }
+
+  /** Call once the core thread polls the replica. */
+  public void start(Executor core) {
+    var _ = timer.scheduleWithFixedDelay(() -> measure(core), 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Why new keys are refused, or empty. Safe on any thread. */
+  public String problem() {
+    return problem;
+  }
+
+  DiskStatus status() {
+    DiskSpace.Reading disk = storage.space().latest();
+    return DiskStatus.newBuilder()
+        .setTotalBytes(disk.totalBytes())
+        .setFreeBytes(disk.freeBytes())
+        .setReserveBytes(disk.reserveBytes())
+        .setShortOfSpace(disk.isShort())
+        .build();
+  }
+
+  private void measure(Executor core) {
+    try {
+      DiskSpace.Reading disk = storage.space().measure(storage.store().bytes());
+      core.execute(() -> act(disk));
+      storage.store().setShortOfSpace(disk.isShort());
+    } catch (IOException | StoreException e) {
+      // A disk that has failed stops the node at the log's next write.
+      LOG.debug("Cannot measure the disk", e);
+    }
+  }
+
+  private void act(DiskSpace.Reading disk) {
+    replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), retentionBytes));
+    Peer leader = replica.leader();
+    if (!(replica instanceof VoterReplica voter) || leader == null || !leader.equals(self)) {
+      problem = "";
+      return;
+    }
+    List<NodeInfo> nodes = replica.directory();
+    boolean clusterIsShort = isShort(nodes, replica.status().voters().size());
+    problem = clusterIsShort || disk.isShort() ? describe(nodes) : "";
+    periodsShortAlone = disk.isShort() && !clusterIsShort ? periodsShortAlone + 1 : 0;
+    if (periodsShortAlone >= PERIODS_BEFORE_HANDOVER) {
+      periodsShortAlone = 0;
+      nodes.stream()
+          .filter(
+              node ->
+                  node.getRole() == NodeInfo.Role.FOLLOWER
+                      && node.getServing()
+                      && !node.getShortOfSpace())
+          .findFirst()
+          .ifPresent(roomy -> voter.transferLeadership(roomy.getId()));
+    }
+  }
+
+  /** Whether losing the nodes that are short would cost the quorum, or most listeners. */
+  static boolean isShort(List<NodeInfo> nodes, int voters) {
+    Map<Boolean, List<NodeInfo>> isListener =
+        nodes.stream()
+            .collect(Collectors.partitioningBy(node -> node.getRole() == NodeInfo.Role.LISTENER));
+    List<NodeInfo> heard = isListener.getOrDefault(false, List.of());
+    List<NodeInfo> listeners = isListener.getOrDefault(true, List.of());
+    return (countShort(heard) > 0 && heard.size() - countShort(heard) <= voters / 2)
+        || countShort(listeners) > listeners.size() / 2;
+  }
+
+  private static long countShort(List<NodeInfo> nodes) {
+    return nodes.stream().filter(NodeInfo::getShortOfSpace).count();
+  }
+
+  private static String describe(List<NodeInfo> nodes) {
+    return nodes.stream()
+        .filter(NodeInfo::getShortOfSpace)
+        .map(NodeInfo::getId)
+        .sorted()
+        .limit(5)
+        .collect(
+            Collectors.joining(
+                ", ",
+                "New keys are refused, since the cluster is short of disk space (on ",
+                "). Reads and deletes go on. Delete keys, or enlarge the disks."));
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+  }
+}

@@ -1,0 +1,40 @@
+package quarry.meta.server.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.consensus.wire.NodeInfo;
+
+class SpaceWatchTest {
+  /** A letter for each voter or listener that is heard of, in capitals if it is short. */
+  @ParameterizedTest
+  @CsvSource({
+    "vvvvv,false",
+    "VVvvv,false",
+    "VVVvv,true",
+    "Vvv,true",
+    "vv,false",
+    "vvvvvLll,false",
+    "vvvvvLl,false",
+    "vvvvvLLl,true"
+  })
+  void aClusterOfFiveIsShortWhenItCannotDoWithoutItsShortNodes(String letters, boolean isShort) {
+    List<NodeInfo> nodes =
+        letters
+            .chars()
+            .mapToObj(
+                letter ->
+                    NodeInfo.newBuilder()
+                        .setRole(
+                            Character.toLowerCase(letter) == 'v'
+                                ? NodeInfo.Role.FOLLOWER
+                                : NodeInfo.Role.LISTENER)
+                        .setShortOfSpace(Character.isUpperCase(letter))
+                        .build())
+            .toList();
+
+    assertThat(SpaceWatch.isShort(nodes, 5)).isEqualTo(isShort);
+  }
+}
