@@ -1,4 +1,4 @@
-# Example Prometheus rules for one cluster. See monitoring.md.
+# Example Prometheus rules for one cluster. See docs/monitoring.md.
 groups:
   - name: quarry-meta
     rules:
@@ -36,6 +36,38 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of writes are refused. Look at the leader's load and the voters' disks.
+
+      - alert: QuarryMetaRefusingNewKeys
+        expr: quarry_meta_refusing_new_keys == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster is short of disk space. Delete keys, or enlarge the disks."
+
+      - alert: QuarryMetaDiskFilling
+        expr: quarry_meta_disk_free_bytes < quarry_meta_disk_reserve_bytes + 0.1 * quarry_meta_disk_bytes
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is within a tenth of its disk of being short of space."
+
+      - alert: QuarryMetaCertificateExpiring
+        expr: quarry_meta_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run credentials renew."
+
+      - record: quarry_meta:ready_listeners
+        # Only voters have is_leader.
+        expr: sum(quarry_meta_ready unless quarry_meta_is_leader) or vector(0)
+
+      - alert: QuarryMetaListenersLost
+        expr: quarry_meta:ready_listeners < 0.75 * max_over_time(quarry_meta:ready_listeners[1h])
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over a quarter of the last hour's listeners are gone or not ready."
 
       - alert: QuarryMetaNodeDown
         expr: up{job="quarry-meta"} == 0

@@ -1,0 +1,21 @@
+# Scrapes one cluster with credentials, and its mirrors. See docs/monitoring.md.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: quarry-meta
+    scheme: https
+    tls_config:
+      ca_file: quarry-meta/ca.pem
+      server_name: node.quarry-meta.internal   # in every node's certificate
+    authorization:
+      credentials_file: quarry-meta/token
+    static_configs:
+      - targets: ["10.0.0.1:7101"]    # every node's HTTP port
+
+  - job_name: ledgerview
+    static_configs:
+      - targets: ["127.0.0.1:7099"]   # every mirror's --metrics-port
