@@ -75,7 +75,8 @@ final class StatusGauges {
     flag("verified", "1 if the voter counts toward a quorum", status.getVerified());
     status.getVotersList().stream()
         .filter(voter -> voter.getId().equals(status.getId()))
-        .forEach(this::addService);
+        .findFirst()
+        .ifPresent(this::addService);
     if (leader) {
       List<VoterStatus> members =
           status.getVotersList().stream().filter(voter -> !voter.getJoining()).toList();
