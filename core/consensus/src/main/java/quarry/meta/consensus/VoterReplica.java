@@ -39,6 +39,7 @@ public final class VoterReplica extends AbstractReplica {
   private final VoterStore store;
   private final RaftOptions options;
   private final Applier applier;
+  private final ApplyBacklog unapplied;
   private final KnownVoters voters = new KnownVoters();
   private final Proposals proposals;
   private final ReplicaParts parts;
@@ -64,6 +65,7 @@ public final class VoterReplica extends AbstractReplica {
     this.store = store;
     this.options = options;
     this.applier = new Applier(settings, host);
+    this.unapplied = new ApplyBacklog(settings, host.log(), new VoterProgress());
     this.clocks = new VoterClocks(options.self().id(), host.clock());
     this.proposals = new Proposals(host.events());
     this.parts =
@@ -199,6 +201,7 @@ public final class VoterReplica extends AbstractReplica {
   }
 
   private long pollRaft(Raft active) {
+    active.holdBack(unapplied.isFull());
     long deadline = active.poll();
     long lookAt =
         service.poll(

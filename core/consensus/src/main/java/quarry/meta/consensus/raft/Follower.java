@@ -28,6 +28,7 @@ final class Follower implements Role {
   private long highestSerial;
   private long ackedIndex;
   private boolean ackDue;
+  private boolean isHoldingBack;
   private @Nullable Position snapshotNeeded;
 
   /** The vote that this follower has cast, until it is saved and can be sent. */
@@ -85,6 +86,10 @@ final class Follower implements Role {
       gaveWay = true;
       campaignAt = Math.max(campaignAt, voter.now() + voter.options().heartbeatNanos());
     }
+  }
+
+  void holdBack(boolean hold) {
+    isHoldingBack = hold;
   }
 
   void sendOnceSaved(Runnable vote) {
@@ -174,7 +179,7 @@ final class Follower implements Role {
   }
 
   private long durableMatch() {
-    return Math.min(matchedIndex, voter.log().durableIndex());
+    return isHoldingBack ? ackedIndex : Math.min(matchedIndex, voter.log().durableIndex());
   }
 
   /**

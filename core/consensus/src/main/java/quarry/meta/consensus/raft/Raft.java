@@ -101,6 +101,13 @@ public final class Raft {
     return isLeader() ? voter.options().self() : null;
   }
 
+  /** While this is set, a follower reports no more entries as durable, so few more are sent. */
+  public void holdBack(boolean hold) {
+    if (role instanceof Follower follower) {
+      follower.holdBack(hold);
+    }
+  }
+
   public boolean isLeader() {
     return role instanceof Leader;
   }

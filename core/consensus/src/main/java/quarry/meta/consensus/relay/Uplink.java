@@ -1,5 +1,6 @@
 package quarry.meta.consensus.relay;
 
+import quarry.meta.consensus.ApplyBacklog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -58,6 +59,7 @@ final class Uplink {
   private final ParentJudge judge;
   private final ParentSearch search;
   private final Rebalancer rebalancer;
+  private final ApplyBacklog unapplied;
   private final Rank rank = new Rank();
   private @Nullable ParentLink parent;
   private Motive motive = Motive.NONE;
@@ -76,6 +78,7 @@ final class Uplink {
     this.subtreeSize = subtreeSize;
     this.lastPollNanos = node.now();
     this.intake = new Intake(node);
+    this.unapplied = new ApplyBacklog(node.settings(), node.log(), node.progress());
     this.rebalancer = new Rebalancer(node, directory);
     this.search = new ParentSearch(node, directory, this::suits, owner::restartLogAt);
   }
@@ -185,8 +188,8 @@ final class Uplink {
       search.stop();
     }
     ParentLink link = parent;
-    // While the disk is backed up, the parent's window closes, and no other is opened.
-    boolean backedUp = node.log().isBackedUp();
+    // While the disk or applying is behind, the parent's window closes, and no other is opened.
+    boolean backedUp = unapplied.isFull() || node.log().isBackedUp();
     long pingAt = link == null ? Long.MAX_VALUE : link.poll(now, !backedUp, this::follow);
     boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.BETTER;
     return motive == Motive.NONE || backedUp
