@@ -32,7 +32,9 @@ public final class ApplyBacklog {
     long committed = progress.commitIndex();
     // Spares a healthy replica the walk over its log's segments.
     long bytes =
-        committed - applied <= SPARE_BATCHES ? 0 : log.bytesUpTo(committed) - log.bytesUpTo(applied);
+        committed - applied <= SPARE_BATCHES
+            ? 0
+            : log.bytesUpTo(committed) - log.bytesUpTo(applied);
     leastBytes = Math.min(leastBytes, bytes);
     return bytes - leastBytes > allowedBytes;
   }

@@ -70,8 +70,8 @@ final class Sizing {
 
   private StoreOptions store() {
     long buffers = Math.min(tuning.memoryBytes(), RocksStore.MAX_MEMORY_BYTES);
-    long cache = Math.max(tuning.memoryBytes() - buffers, RocksStore.SMALL_MEMORY_BYTES);
-    return new StoreOptions(buffers, storeBatchBytes(), cache);
+    long indexes = Math.max(tuning.memoryBytes() - buffers, RocksStore.SMALL_MEMORY_BYTES);
+    return new StoreOptions(buffers, storeBatchBytes(), indexes);
   }
 
   /**

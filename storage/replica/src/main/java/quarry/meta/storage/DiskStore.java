@@ -13,7 +13,9 @@ public interface DiskStore extends OrderedStore {
   /** Flushes, then makes a new folder of hard links that opens as a store. Any thread. */
   void checkpoint(Path newFolder) throws IOException;
 
-  /** Returns the share of RocksDB's cache that indexes and filters need; 0 for another engine. */
+  /**
+   * Returns the share of their room that RocksDB's indexes and filters need; 0 for another engine.
+   */
   default double indexShare() {
     return 0;
   }

@@ -1,6 +1,5 @@
 package quarry.meta.consensus.relay;
 
-import quarry.meta.consensus.ApplyBacklog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.ApplyBacklog;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.FeedRefusal;

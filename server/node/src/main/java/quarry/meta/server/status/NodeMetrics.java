@@ -75,7 +75,7 @@ public final class NodeMetrics {
   public void register(ReplicaStorage storage) {
     gauge(
         "index_memory_ratio",
-        "Indexes and filters against their cache",
+        "Indexes and filters against their room",
         () -> storage.store().indexShare());
     gauge("store_bytes", "The store's live files", () -> storage.store().bytes());
     gauge("merge_backlog_ratio", "At 1, writes wait for merges", () -> storage.store().backlog());

@@ -24,14 +24,13 @@ final class RocksSettings {
   /** RocksDB adds a level above the others once the first would be larger than this. */
   private static final long FIRST_LEVEL_BYTES = 256 * MIB;
 
-  /** Rows are evicted before indexes and filters, as long as those take no more than this. */
+  /** Rows are evicted before indexes, as long as those take no more than this. */
   private static final double INDEX_SHARE_OF_CACHE = 0.95;
 
   /** Each shard of the cache has a lock of its own, and up to 144 threads read at once. */
   private static final int MAX_SHARDS = 64;
 
-  /** A whole filter or index takes a megabyte or so, and a shard must hold many. */
-  private static final long MIN_SHARD_BYTES = 16 * MIB;
+  private static final long MIN_SHARD_BYTES = MIB;
 
   /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
   private static final int FEW_OPEN_FILES = 20;
@@ -45,15 +44,15 @@ final class RocksSettings {
   private RocksSettings() {}
 
   /**
-   * @param leastCacheBytes see {@link IndexMemory#leastCacheBytes}
+   * @param heldBytes see {@link IndexMemory#heldBytes}
    */
-  static Options options(StoreOptions store, long leastCacheBytes) {
-    long cacheBytes = Math.max(store.cacheBytes(), leastCacheBytes);
+  static Options options(StoreOptions store, long heldBytes) {
+    long cacheBytes = IndexMemory.cacheBytes(store.indexBytes(), heldBytes);
     long shards = Math.clamp(cacheBytes / MIN_SHARD_BYTES, 1, MAX_SHARDS);
     int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(shards));
     // The options keep the cache alive.
     try (Cache cache = new LRUCache(cacheBytes, shardBits, false, INDEX_SHARE_OF_CACHE)) {
-      return options(store, tables().setBlockCache(cache).setCacheIndexAndFilterBlocks(true));
+      return options(store, tables().setBlockCache(cache));
     }
   }
 
@@ -92,12 +91,9 @@ final class RocksSettings {
 
   private static BlockBasedTableConfig tables() {
     return new BlockBasedTableConfig()
-        // Indexes are in parts of 4 KiB, none pinned, so that the cache bounds them however long
-        // the
-        // keys are. Filters do not grow with that, and in parts would cost every write far more.
+        // See IndexMemory.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
-        .setPinTopLevelIndexAndFilter(false)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
         .setIndexBlockRestartInterval(16)
         .setFilterPolicy(FILTER);

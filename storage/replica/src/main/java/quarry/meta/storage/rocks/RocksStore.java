@@ -47,6 +47,7 @@ public final class RocksStore implements DiskStore {
   private final RocksDB db;
   private final CursorPool cursors;
   private final CompactionPace compaction;
+  private final long indexBytes;
   private final Object measuring = new Object();
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
@@ -71,6 +72,7 @@ public final class RocksStore implements DiskStore {
     this.opened = opened;
     this.db = opened.db();
     this.cursors = new CursorPool(db, opened.readOnly());
+    this.indexBytes = store.indexBytes();
     this.compaction = new CompactionPace(db, opened.limiter());
     this.writer = new BatchWriter(db, opened.options());
     this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
@@ -104,12 +106,12 @@ public final class RocksStore implements DiskStore {
     }
   }
 
-  /** Returns the share of the cache that indexes and filters need; 0 once closed. Any thread. */
+  /** Returns the share of their room that indexes and filters need; 0 once closed. Any thread. */
   @Override
   public double indexShare() {
     synchronized (measuring) {
       try {
-        return closed ? 0 : IndexMemory.shareOfCache(db);
+        return closed ? 0 : IndexMemory.usedShare(db, indexBytes);
       } catch (RocksDBException e) {
         throw failure("measure its indexes", e);
       }

@@ -39,7 +39,7 @@ final class StoreFolder {
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
-    return start(folder, false, RocksSettings.options(store, leastCacheBytes(folder)));
+    return start(folder, false, RocksSettings.options(store, heldBytes(folder)));
   }
 
   /** Changes no file, and takes little memory. */
@@ -55,9 +55,9 @@ final class StoreFolder {
     return start(folder, false, RocksSettings.forInspection().setDisableAutoCompactions(true));
   }
 
-  private static long leastCacheBytes(Path folder) throws IOException {
+  private static long heldBytes(Path folder) throws IOException {
     try (Opened store = inspect(folder)) {
-      return IndexMemory.leastCacheBytes(store.db);
+      return IndexMemory.heldBytes(store.db);
     } catch (RocksDBException e) {
       throw unreadable("measure", folder, e);
     }

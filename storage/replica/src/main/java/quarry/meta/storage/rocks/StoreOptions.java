@@ -6,10 +6,9 @@ package quarry.meta.storage.rocks;
  * @param bufferBytes native memory for write buffers
  * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much may
  *     be in use. More makes writes cheaper, and 0 makes cursors cheapest
- * @param cacheBytes native memory for the tables' indexes and filters, and for their rows if any is
- *     left. With less than those need, a read also fetches parts of them from the disk
+ * @param indexBytes native memory for the tables' indexes and filters; see {@link IndexMemory}
  */
-public record StoreOptions(long bufferBytes, long batchBytes, long cacheBytes) {
+public record StoreOptions(long bufferBytes, long batchBytes, long indexBytes) {
   /** For a store that is only filled or inspected. */
   public static final StoreOptions SMALL =
       new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, RocksStore.SMALL_MEMORY_BYTES);

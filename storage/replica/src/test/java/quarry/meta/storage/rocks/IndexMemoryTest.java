@@ -1,6 +1,7 @@
 package quarry.meta.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,12 +16,12 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.store.Row;
 
-/** Long keys that differ at both ends make the largest indexes. */
+/** Long keys that differ only near their end make large indexes. */
 class IndexMemoryTest {
   private static final int ROWS = 20_000;
-  private static final int CACHE_BYTES = 256 << 10;
+  private static final int ROOM_BYTES = 256 << 10;
   private static final StoreOptions TIGHT =
-      new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, CACHE_BYTES);
+      new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, ROOM_BYTES);
   private static final byte[] VALUE = new byte[1500];
 
   @TempDir Path folder;
@@ -44,12 +45,12 @@ class IndexMemoryTest {
       long held =
           db.getLongProperty("rocksdb.block-cache-usage")
               + db.getLongProperty("rocksdb.estimate-table-readers-mem");
-      assertThat(held).isLessThan(CACHE_BYTES + (32 << 10));
+      assertThat(held).isLessThan(ROOM_BYTES);
     }
   }
 
   @Test
-  void theCacheGrowsToHoldTheWholeIndexesOfAnOldRelease() throws IOException, RocksDBException {
+  void theCacheLeavesRoomForTheWholeIndexesOfAnOldRelease() throws IOException, RocksDBException {
     RocksDB.loadLibrary();
     try (Options whole =
             new Options()
@@ -63,12 +64,19 @@ class IndexMemoryTest {
       db.flush(waiting);
     }
 
-    try (RocksStore store = RocksStore.open(folder, TIGHT)) {
-      assertThat(store.indexShare()).isBetween(0.7, 0.9);
+    long held;
+    try (StoreFolder.Opened closed = StoreFolder.inspect(folder)) {
+      held = IndexMemory.heldBytes(closed.db());
+    }
+    StoreOptions store = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, held + held / 4);
+    try (StoreFolder.Opened opened = StoreFolder.open(folder, store)) {
+      assertThat(opened.db().getLongProperty("rocksdb.block-cache-capacity")).isEqualTo(held / 4);
+      assertThat(opened.db().getLongProperty("rocksdb.estimate-table-readers-mem"))
+          .isCloseTo(held, withinPercentage(5));
     }
   }
 
   private static byte[] key(int row) {
-    return ByteBuffer.allocate(1023).putInt(row / 4).putInt(1019, row).array();
+    return ByteBuffer.allocate(1023).putInt(row / 400).putInt(1019, row).array();
   }
 }
