@@ -94,6 +94,15 @@ class QuarryClientTest {
   }
 
   @Test
+  void anOldNodeStillServesReadsAndWritesThatNameNoHistory() {
+    node.newestLevel = 0;
+    node.script = request -> Replies.ok(request.hasWrite() ? 31 : 30);
+
+    assertThat(client.readIndex()).isEqualTo(30);
+    assertThat(client.delete("bucket", "key").index()).isEqualTo(31);
+  }
+
+  @Test
   void aSessionHasSeenWhatItsChangeStreamHas() {
     node.script = request -> Replies.ok(30, ChangePage.newBuilder().setLastIndex(30).build());
     Session session = client.newSession();
