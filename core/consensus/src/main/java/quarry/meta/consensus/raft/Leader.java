@@ -37,6 +37,7 @@ final class Leader implements Role {
     followers.all();
     barrierIndex = voter.log().append(voter.record().term(), Entry.Kind.BARRIER, ByteString.EMPTY);
     reconfiguration = new Reconfiguration(voter, followers, barrierIndex, this::acceptsProposals);
+    reconfiguration.beginTerm();
     electedAt = voter.now();
     LOG.info("Leading term {} from index {}", voter.record().term(), barrierIndex);
   }

@@ -77,10 +77,24 @@ final class MembershipRules {
       return membership;
     }
     return Members.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
-        .setVotersAdded(membership.getVotersAdded() + 1)
+        .setVotersAdded(membership.getVotersAdded() + membership.getNumbersToSkip() + 1)
+        .clearNumbersToSkip()
         .setVotersAddedToRecord(votersAddedToRecord(membership))
         .setFewestWitnesses(fewest == 0 ? count : Math.min(fewest, count))
         .build();
+  }
+
+  /**
+   * A new leader's first step. Some log may end in a promotion that never committed, of a member
+   * that is joining here. A configuration can refuse that log only if it records a higher number.
+   */
+  static Membership beginTerm(Membership membership) {
+    boolean mayBePromoted =
+        !Members.isAtFirstLevel(membership)
+            && RollCall.roll(membership).stream().anyMatch(Member::getJoining);
+    return mayBePromoted
+        ? membership.toBuilder().setNumbersToSkip(membership.getNumbersToSkip() + 1).build()
+        : membership;
   }
 
   /** Whether, with one more voter, all the witnesses of some promotion would be a minority. */

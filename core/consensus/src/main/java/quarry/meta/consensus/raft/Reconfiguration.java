@@ -64,6 +64,10 @@ final class Reconfiguration {
     }
   }
 
+  void beginTerm() {
+    append(MembershipRules.beginTerm(membership()));
+  }
+
   /** Adds a member that receives the log, and is promoted once it is caught up and verified. */
   Verdict add(Peer peer) {
     if (peer.id().isEmpty() || peer.address().isEmpty()) {

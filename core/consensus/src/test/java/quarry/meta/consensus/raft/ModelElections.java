@@ -102,7 +102,7 @@ record ModelElections(
     state.ledTerms |= 1 << node.term;
     node.role = Role.LEADER;
     Arrays.fill(node.answers, null);
-    node.log = node.log.append(node.term, c, node.log.membership);
+    node.log = node.log.append(node.term, c, MembershipRules.beginTerm(node.log.membership));
     protocol.name(state, c, c, node.start);
     protocol.commitAtOnce(state, c);
     return true;

@@ -1,0 +1,166 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.simulation.cluster.Configuration;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.disk.Disk;
+import quarry.meta.simulation.disk.DiskImage;
+
+/** A cluster that outgrows the witnesses of a promotion must not be revived as it was before. */
+class GrowthTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldDiskOfASoleVoterCannotLeadOnceThereAreThree(boolean readOnly) {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    Machine third = story.cluster.machine("v3");
+    DiskImage alone = founder.disk().copy();
+    if (readOnly) {
+      story.cluster.makeConfigurationsReadOnly();
+    }
+    story.addVoter(story.cluster.machine("v2"));
+    if (readOnly) {
+      third.start();
+      // Asked for before the leader knows that the configurations cannot be written.
+      story.ask(founder, voter -> voter.addVoter(third.peer()));
+      story.world.runFor(3 * SECONDS);
+      Verdict verdict = story.ask(founder, voter -> voter.addVoter(third.peer()));
+
+      assertThat(story.cluster.voters()).hasSize(2);
+      assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+      assertThat(verdict.message()).contains("\"votersAdded\": 1", "v1, v2");
+      story.cluster.voters().forEach(voter -> restartWith(voter, 1));
+      restartWith(third, 1);
+    }
+    story.addVoter(third);
+    story.write();
+
+    founder.cutPower();
+    founder.disk().restore(alone);
+    story.isolate(List.of(founder));
+    founder.start(true);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(founder)).isFalse();
+    assertThat(status(founder).obstacle()).contains("may be an old copy");
+    story.heal();
+    story.await(() -> node(founder).isVerified());
+  }
+
+  @Test
+  void aFounderThatWasAwayWhileTheClusterOutgrewItMustRecordThatToo() {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    DiskImage alone = founder.disk().copy();
+    story.cluster.makeConfigurationsReadOnly();
+    story.addVoter(story.cluster.machine("v2"));
+    story.removeVoter(founder);
+    story.addVoter(story.cluster.machine("v3"));
+    story.cluster.voters().forEach(voter -> restartWith(voter, 2));
+    story.write();
+    story.await(() -> story.cluster.voters().stream().allMatch(v -> node(v).isVerified()));
+    story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
+    story.world.runFor(3 * SECONDS);
+    Verdict verdict = story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
+
+    assertThat(story.cluster.voters()).doesNotContain(founder);
+    assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+    assertThat(verdict.message()).contains("\"votersAdded\": 2", "configuration of v1,");
+    restartWith(founder, 2);
+    story.addVoter(founder);
+    story.write();
+
+    founder.cutPower();
+    founder.disk().restore(alone);
+    story.isolate(List.of(founder));
+    founder.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(founder)).isFalse();
+    assertThat(status(founder).obstacle()).contains("may be an old copy");
+  }
+
+  /** Without the count they look just like a cluster of two that has lost one disk. */
+  @Test
+  void twoRemovedVotersDoNotMeetAgainIfTheEmptyOneHasTheCount() {
+    Story story = new Story(1, 2, 0);
+    Machine sole = story.leader();
+    Machine unaware = story.followers().getFirst();
+    story.cluster.makeConfigurationsReadOnly();
+    story.isolate(List.of(unaware));
+    story.removeVoter(unaware);
+    story.addVoter(story.cluster.machine("v3"));
+    story.removeVoter(sole);
+    story.write();
+    long term = story.term();
+
+    sole.kill();
+    sole.disk().wipe();
+    story.heal();
+    restartWith(sole, 1);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.acceptsWrite(unaware)).isFalse();
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aPromotionThatNeverCommittedDoesNotPassForALaterOne() {
+    Story story = new Story(1, 2, 0);
+    Machine founder = story.leader();
+    Machine second = story.followers().getFirst();
+    Machine abandoned = story.cluster.machine("v3");
+    story.removeVoter(second);
+    story.cluster.makeConfigurationsReadOnly();
+    abandoned.start();
+    story.ask(founder, voter -> voter.addVoter(abandoned.peer()));
+    while (status(founder).membership().getMembers(1).getStartId().isEmpty()
+        || !status(founder).membershipCommitted()) {
+      story.world.runFor(MILLIS / 100);
+    }
+    DiskImage synced = founder.disk().copy();
+    node(founder).stallDisk(10 * SECONDS);
+    story.await(() -> status(abandoned).membership().getVotersAdded() == 1);
+    story.world.runFor(50 * MILLIS);
+    story.isolate(List.of(abandoned));
+    founder.kill();
+    // No harm: the promotion was never synced.
+    founder.disk().restore(synced);
+    founder.start();
+    story.removeVoter(abandoned);
+    story.addVoter(second);
+    int count = status(story.leader()).membership().getVotersAdded();
+    Machine third = story.cluster.machine("v4");
+    List.of(founder, second, third).forEach(v -> restartWith(v, count));
+    story.addVoter(third);
+    story.write();
+
+    founder.cutPower();
+    founder.disk().wipe();
+    story.heal();
+    story.isolate(List.of(founder, abandoned));
+    founder.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.servesRead(founder)).isFalse();
+    assertThat(status(abandoned).obstacle()).contains("may be an old copy");
+  }
+
+  private static void restartWith(Machine voter, int votersAdded) {
+    voter.kill();
+    voter.configure(new Configuration(voter.configuration().voters(), votersAdded));
+    voter.start();
+  }
+}
