@@ -160,6 +160,18 @@ class MembershipTest {
     assertThat(story.write()).isLessThan(SECONDS);
   }
 
+  @Test
+  void aVoterWhoseDiskHangsIsReplacedAndIsNoWitness() {
+    Story story = new Story(1, 3, 0);
+    Machine hung = story.followers().getFirst();
+    Story.node(hung).stallDisk(3600 * SECONDS);
+    story.addVoter(story.cluster.machine("v4"));
+    story.removeVoter(hung);
+
+    assertThat(story.cluster.voters()).hasSize(3);
+    assertThat(status(story.leader()).membership().getFewestWitnesses()).isEqualTo(2);
+  }
+
   @OnManySeeds
   void aVoterThatKnowsNobodyWhoIsLeftCopiesItsCheckpointFromTheLeader(long seed) {
     Story story = new Story(seed, Setup.plain(1, 0).withCatchUp(200, 4_000, 1_000_000));

@@ -86,4 +86,9 @@ public record RaftOptions(
   long patienceNanos() {
     return 20 * heartbeatNanos;
   }
+
+  /** How long a voter that answers, but whose disk hangs, may hold up a promotion. */
+  long witnessWaitNanos() {
+    return 10 * patienceNanos();
+  }
 }

@@ -33,6 +33,11 @@ final class Reconfiguration {
   private final long barrierIndex;
   private final BooleanSupplier acceptsProposals;
 
+  /** The entry that the witnesses of the next promotion must store, and until when they may. */
+  private long witnessedIndex;
+
+  private long witnessesDueAt;
+
   Reconfiguration(
       Voter voter, Followers followers, long barrierIndex, BooleanSupplier acceptsProposals) {
     this.voter = voter;
@@ -154,15 +159,19 @@ final class Reconfiguration {
         && !Members.isAtFirstLevel(membership());
   }
 
-  /** Waits for every voter that is up to be a witness, since each one more is safer. */
+  /** Waits a while for every voter that is up to be a witness, since each one more is safer. */
   private void promote(Member member) {
     long index = Math.max(barrierIndex, membership().getIndex());
+    if (index != witnessedIndex) {
+      witnessedIndex = index;
+      witnessesDueAt = voter.now() + voter.options().witnessWaitNanos();
+    }
     List<Incarnation> witnesses = new ArrayList<>();
     for (Member each : Members.voters(membership())) {
       Incarnation incarnation = followers.incarnationIfStored(each.getId(), index);
       if (incarnation != null && !isAboutToRecord(incarnation)) {
         witnesses.add(incarnation);
-      } else if (!followers.isDown(each.getId())) {
+      } else if (!followers.isDown(each.getId()) && voter.now() < witnessesDueAt) {
         return;
       }
     }
