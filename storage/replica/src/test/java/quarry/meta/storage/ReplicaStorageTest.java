@@ -216,12 +216,14 @@ class ReplicaStorageTest {
   }
 
   @Test
-  void atTheFirstLevelATrimAddsNoFile() throws IOException {
+  void atTheFirstLevelATrimAddsNoFileSoACondemnedStoreCostsTheLog() throws IOException {
     try (ReplicaStorage storage = open()) {
       storage.requireLevel(FormatLevel.FIRST);
       storage.log().compact(50, 0);
+      storage.condemnStore("the audit failed");
     }
     assertThat(data().resolve("log").toFile().list()).allMatch(name -> name.matches("\\d+\\..*"));
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
   }
 
   @ParameterizedTest

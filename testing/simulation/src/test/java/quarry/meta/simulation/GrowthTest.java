@@ -9,13 +9,10 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.raft.Verdict;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
-import quarry.meta.simulation.cluster.Setup;
-import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
 
 /** A cluster that outgrows the witnesses of a promotion must not be revived as it was before. */
