@@ -5,8 +5,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
@@ -30,8 +28,6 @@ import quarry.meta.consensus.wire.Position;
  * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
  */
 public final class VoterReplica extends AbstractReplica {
-  private static final Logger LOG = LoggerFactory.getLogger(VoterReplica.class);
-
   private static final Verdict CATCHING_UP =
       new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is catching up");
 

@@ -40,6 +40,16 @@ class MonitoringTest extends JsonFixture {
   }
 
   @Test
+  void aVoterShowsItsOwnTimesAndWhetherItIsSlow() {
+    node.answer(
+        NodeStatus.class,
+        "id:'b' role:'follower' voters {id:'a' sync_micros:1000}"
+            + " voters {id:'b' sync_micros:80000 slow:'80 ms to sync its log (disk)'}");
+    assertThat(send(to("/metrics")).body().lines())
+        .contains("quarry_meta_voter_slow 1.0", "quarry_meta_voter_sync_seconds 0.08");
+  }
+
+  @Test
   void onlyProbesAndThePageItselfNeedNoToken() {
     credentials.openOnLoopback = false;
     assertError(send(to("/v1/status")), 401, "Unauthorized");

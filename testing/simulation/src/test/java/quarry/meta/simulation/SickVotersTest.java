@@ -26,7 +26,7 @@ class SickVotersTest {
       Machine sick = story.leader();
       long term = story.term();
       sickness.strike(story, sick);
-      story.world.runFor(sickness == Sickness.LOSSY ? 5 * SECONDS : 2500 * MILLIS);
+      story.world.runFor(2500 * MILLIS);
 
       assertThat(story.leader()).isNotEqualTo(sick);
       story.world.runFor(8 * SECONDS);

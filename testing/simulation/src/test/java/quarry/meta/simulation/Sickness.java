@@ -24,7 +24,10 @@ enum Sickness {
     switch (this) {
       case NEARLY_FAR -> network.setExtraDelay(machine.host(), 15 * MILLIS);
       case FAR -> network.setExtraDelay(machine.host(), 50 * MILLIS);
-      case LOSSY -> network.setRetransmissions(machine.host(), 0.05);
+      case LOSSY -> {
+        network.setRetransmissions(machine.host(), 0.05);
+        node(machine).voter().setLoss(0.05);
+      }
       case FULL_LINK -> network.setLinkSpeed(machine.host(), 30_000);
       case SLOW_SYNC -> story.every(300 * MILLIS, () -> node(machine).stallDisk(290 * MILLIS));
       case SLOW_APPLY -> story.every(300 * MILLIS, () -> node(machine).stallApply(290 * MILLIS));

@@ -34,11 +34,6 @@ final class RoundTrips {
     return Math.max(trips.typical(), waitingNanos(now));
   }
 
-  /** The same, unless the link often loses packets or stutters. */
-  long nanos(long now) {
-    return Math.max(typicalNanos(now), trips.tail() / 2);
-  }
-
   /** How much longer than the shortest the latest trip took. */
   long queuedNanos(long now) {
     return Math.max(trips.latest(), waitingNanos(now)) - shortestNanos;

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The latest durations of one kind of work, about one for each heartbeat. */
 public final class Samples {
-  /** Five seconds' worth, in which a link that loses one packet in twenty shows a few losses. */
+  /** Five seconds' worth. */
   private static final int KEPT = 100;
 
   private static final int RECENT = 5;

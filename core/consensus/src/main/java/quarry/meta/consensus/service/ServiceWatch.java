@@ -1,6 +1,6 @@
 package quarry.meta.consensus.service;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.List;
@@ -47,8 +47,11 @@ public final class ServiceWatch {
   /** The cost presumed of a voter that cannot tell its own, so that a hung leader picks it. */
   private static final int PRESUMED_COST = 2;
 
-  /** A request needs a few of the leader's packets, and losing one can cost TCP's 200 ms. */
-  private static final long NANOS_IF_ALL_ARE_LOST = MILLISECONDS.toNanos(800);
+  /**
+   * A request needs about four of the leader's packets, and losing one can cost TCP's 200 ms. So
+   * one loss in 400 reaches the p99, and is charged the 10 ms that make a difference clear.
+   */
+  private static final long NANOS_IF_ALL_ARE_LOST = SECONDS.toNanos(4);
 
   private static final class Other {
     final RoundTrips trips = new RoundTrips();
@@ -155,10 +158,8 @@ public final class ServiceWatch {
     applies.add(applying.takeLongest(now));
     List<RoundTrips> trips = others.values().stream().map(other -> other.trips).toList();
     OptionalLong trip =
-        slowestOfBest(needed, trips.stream().mapToLong(each -> each.nanos(now) + lossNanos));
-    distanceNanos =
-        slowestOfBest(needed, trips.stream().mapToLong(each -> each.typicalNanos(now) + lossNanos))
-            .orElse(0);
+        slowestOfBest(needed, trips.stream().mapToLong(each -> each.typicalNanos(now) + lossNanos));
+    distanceNanos = trip.orElse(0);
     // A fair queue lets pings pass entries that wait for a full link.
     LongStream transits =
         status.followers().stream()
