@@ -47,4 +47,5 @@ only false step-downs.
 
 At first a leader gave way only when a sync of its log hung. A disk can also hang under an apply, or under the reads that
 decide a write. Then nothing reaches the log, no sync is outstanding, and the leader keeps its place while no write
-completes. It now also hands over when it has work and has applied nothing for 2 s (c602f6a).
+completes. It then also handed over when it had work and had applied nothing for 2 s (c602f6a).
+[One rule on measured service](sick-voters.md) has since replaced both.

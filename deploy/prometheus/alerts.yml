@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: One more voter failure stops writes. Restart or replace the missing voters.
 
+      - alert: QuarryMetaSlowVoter
+        expr: quarry_meta_voter_slow == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A voter is clearly slower than the others. The status command says whether it is the network or the disk.
+
       - alert: QuarryMetaWrongClock
         expr: quarry_meta_clock_problem == 1
         for: 5m

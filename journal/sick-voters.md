@@ -1,0 +1,74 @@
+# A slow voter, and what a voter's link is for
+
+## Problem
+
+A leader that was 100 ms late, short of bandwidth or on a throttled disk went on leading, with a write p99 of 0.3 to 9 s. Only a sync that hung
+for 1 s, or 2 s without an apply, moved it. Figures here are from the runs in [performance.md](../docs/performance.md#sick-machines), one of each.
+
+## Why a slow disk held up writes
+
+We suspected the log, since a leader stops applying when 24 MiB wait for its disk. That was wrong. With the disk at 200 operations/s, seven
+samples of the threads found the log's writer idle, and nearly all 32 readers waiting for pages. A leader decides each write on its old
+row, and no follower can do that for it. We did not find why rows of so small a store were not in the page cache. The cure here is to give up
+the lead: the slowest write then took 184 ms, where 160,000 requests had failed at one generator.
+
+## The rule (6e36c09)
+
+Voters ping each other once a heartbeat, and the answer carries the voter's times. A leader's cost is its round trip to a majority, its wait for
+rows, and a quarter of its sync and apply. It adds up how much a clearly better voter would have spared, and hands over at 0.6 s.
+
+- **Followers must measure among themselves.** The leader's own round trips cannot tell a slow leader from slow followers.
+- **Pings use the control lane.** Behind entries, they would make every bulk load look like sickness. A full link under fair queueing shows
+  instead as entries in transit, beyond 100 ms.
+- **Reads are timed at the disk, not in their queue.** A gap between decisions, our first measure, misses a disk that is slow and steady. A write's
+  whole latency would move the lead at every overload.
+- **An overload of the leader alone cannot be told from sickness** without trying another. We thought of comparing throughput with the best seen, but a
+  late leader and a full one both deliver about their best. So the lead moves once, and the successor must serve well before it may move again.
+- **A candidate offers the mean of its usual and its worst disk times.** With the worst alone, a leader 30 ms late was not replaced within 2.5 s in the simulator.
+- **Status uses medians of 2 s.** With the rule's 0.25 s it named healthy voters.
+
+### Loss is still open
+
+| Signal | With 5% of the leader's packets lost |
+|---|---|
+| Half the third-worst ping of 5 s (6e36c09, since removed) | 7 to 11 ms against 4, since TCP mends a busy connection at once. It moved after 23 s. It also keeps a new leader's cold start on record for 5 s |
+| The kernel's share of resent segments, times 0.8 s | The share was 0.65%, not 5, and the lead never moved, with p99s of 122 and 147 ms |
+| **The same, times 4 s** | By that share it moves within about 4 s. Not run on machines |
+
+## A leader that cannot hear
+
+Its heartbeats kept the followers loyal until it stepped down. They now say when it has heard no quorum for 75 ms, and then count as
+silence. A successor led 0.45 s after the cut. The slowest write still took 1.4 s: we take it that clients wait at the old leader until it steps down at 1 s.
+Stepping down sooner has not been tried.
+
+We could not reproduce a listener's 2.4 s without reads while two followers are cut from the leader. The slowest read took 373 ms on
+machines, and under 600 ms in the simulator, where a listener sometimes moves from one of the two to the other.
+
+## A far site
+
+Two things sent near reads the long way.
+
+- A near listener kept a far parent, since its patience is 100 ms. Each node now knows how late it gets entries, and moves to a parent that proves clearly nearer.
+- The client tried each slow listener once a second with a whole burst, and could draw four far ones to compare. Seven far listeners of twenty got
+  0.8% of the reads in the scripted cluster, and now under 0.1% (6e03202). Our first version did nothing: it looked for a mean above the value at which samples are capped.
+
+With the first change alone, a near generator's read p99 was 70 ms, against 28 to 38 without the fault. With both it was 37, against 23 to 35.
+
+## Replication first
+
+A voter's pings show a queue at its own end when all of them lengthen together. Copies and backlogs share a rate that climbs until then, and falls by a
+quarter. A child may always have as many bytes as the log grows by, so pacing never starves it. Restarting all listeners on 400 Mbit/s links then cost
+writes 1.2 times, where it had cost 6. The links carried at most 250 Mbit/s, so on busy machines the rule errs low, and fills take longer.
+Reads sent on to voters, up to 95,000 a second, are limited only by the client; a voter does not refuse them for its link's sake.
+
+| Twenty listeners, in the model at 400,000 reads/s | Busiest follower's streams, to the leader's 4 | Read p50, p99 ms |
+|---|---|---|
+| Up to six to a follower, by chance (before) | 6 | As the next |
+| **Evened out** | 5 | 6.1, 8.4 |
+| Four to a follower, and four a level deeper | 4 | 6.1, 11.6 |
+| Two to a follower | 2 | 7.9, 11.7 |
+
+A second level costs 3 ms of p99, which would break the limit of 10. `--max-children 4` on voters makes that trade for narrow links.
+
+Compressing the stream again gains little. On 16 MiB of a follower's log, `zstd -1` gave 1.13 times as one stream and 1.10 in blocks of 4 KiB, and LZ4 1.01.
+At 595 MB/s it would add only some 10 µs to an entry at each listener, but it saves half as much as a fifth child costs, and needs a new wire format. It was not built.
