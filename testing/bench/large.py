@@ -146,7 +146,8 @@ class Study:
         return self.run("bench", "--seeds", self.voter.address, "--keys", self.options.keys, *arguments)
 
     def mix(self, reads: int, seconds: int) -> "subprocess.Popen[bytes]":
-        return self.bench("--ledgerview", "none", "--reads", reads, "--writes", 20_000, "--seconds", seconds)
+        return self.bench("--ledgerview", "none", "--reads", reads, "--writes", 20_000, "--seconds", seconds,
+                          "--timeline", self.options.folder / "timeline.csv")
 
     def serve(self, *nodes: Node) -> None:
         for node in (self.voter, *nodes):
