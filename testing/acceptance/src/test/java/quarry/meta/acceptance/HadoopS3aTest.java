@@ -13,6 +13,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import quarry.meta.client.PutOp;
@@ -20,6 +21,7 @@ import quarry.meta.launcher.ClusterFile;
 
 /** Hadoop's S3A file system against a listener, as a query planner uses it. */
 @ExtendWith(SharedCluster.Extension.class)
+@Tag("slow")
 class HadoopS3aTest {
   private static final List<String> FILES =
       List.of("t/_SUCCESS", "t/d=1/a.parquet", "t/d=1/b c.parquet", "t/d=2/a.parquet", "t0");

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -34,6 +35,7 @@ import quarry.meta.launcher.Ports;
  */
 @Timeout(400)
 @ExtendWith(SharedCluster.Extension.class)
+@Tag("slow")
 class LedgerviewFaultTest {
   private static final String BUCKET = "billed";
   private static final int VIEWS = 4;

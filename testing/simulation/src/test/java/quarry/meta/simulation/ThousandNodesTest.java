@@ -6,10 +6,12 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.simulation.cluster.Machine;
 
 /** The largest cluster that is supported, with every checker on. All times are simulated. */
+@Tag("slow")
 class ThousandNodesTest {
   @Test
   void theTreeOutlivesATenthOfItsListenersAndThenItsLeader() {
