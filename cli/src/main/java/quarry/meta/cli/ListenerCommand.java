@@ -9,19 +9,23 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.consensus.Peer;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Dialing;
 import quarry.meta.security.Holder;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
-import quarry.meta.storage.ReplicaStorage;
 
 @Command(sortOptions = false, description = "Run a listener, from a seed address and credentials.")
 final class ListenerCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ListenerCommand.class);
+
   @Option(
       names = "--credentials",
       required = true,
@@ -47,7 +51,7 @@ final class ListenerCommand implements Callable<Integer> {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "Default: --listen, or this machine's address toward the first seed.")
+      description = "Default: --listen, or this machine's address toward the seeds.")
   private @Nullable String advertise;
 
   @Option(
@@ -57,13 +61,13 @@ final class ListenerCommand implements Callable<Integer> {
           "Default: the advertised address, with port 7100. HTTP and S3 take the next two.")
   private @Nullable String listen;
 
-  @Option(names = "--id", description = "Unique in the cluster. Default: kept in the data folder.")
+  @Option(names = "--id", description = "Unique in the cluster. Default: made from its address.")
   private @Nullable String id;
 
   @Mixin private TuningOptions tuning;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     seeds.forEach(Addresses::parse);
     String address = advertise != null ? advertise : ownAddress();
     Node.runListener(
@@ -83,29 +87,48 @@ final class ListenerCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** A listener whose address has changed keeps its name, and so its data. */
-  private String ownId(String address) throws IOException {
-    return ReplicaStorage.nodeIdIn(dataDir)
-        .orElseGet(
-            () -> {
-              String name = "listener-" + address.replaceAll("[^\\w.]+", "-");
-              return name.length() <= 64
-                  ? name
-                  : name.substring(0, 55) + "-" + Integer.toHexString(address.hashCode());
-            });
+  /** No two running listeners have one address, whereas a folder can be copied. */
+  private static String ownId(String address) {
+    String name = "listener-" + address.replaceAll("[^\\w.]+", "-");
+    return name.length() <= 64
+        ? name
+        : name.substring(0, 55) + "-" + Integer.toHexString(address.hashCode());
   }
 
-  private String ownAddress() throws IOException {
+  private String ownAddress() throws IOException, InterruptedException {
     InetSocketAddress bound = Addresses.parse(listen != null ? listen : "0.0.0.0:7100");
     if (listen != null && !InetAddress.getByName(bound.getHostString()).isAnyLocalAddress()) {
       return listen;
     }
-    InetSocketAddress seed = Addresses.parse(seeds.getFirst());
+    return NetUtil.toSocketAddressString(new InetSocketAddress(towardSeeds(), bound.getPort()));
+  }
+
+  /** Waits until a seed's name has an address, and there is a route to it. */
+  private InetAddress towardSeeds() throws InterruptedException {
+    for (boolean first = true; ; first = false) {
+      for (String seed : seeds) {
+        try {
+          return toward(Dialing.lookUp(seed));
+        } catch (IOException e) {
+          if (first) {
+            LOG.warn("Cannot reach the seed {} yet: {}", seed, e.toString());
+          }
+        }
+      }
+      Thread.sleep(Dialing.CONNECT_TIMEOUT_MS);
+    }
+  }
+
+  private static InetAddress toward(List<InetSocketAddress> targets) throws IOException {
     // Connecting a datagram socket sends nothing; it only consults the routing table.
     try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(InetAddress.getByName(seed.getHostString()), seed.getPort());
-      return NetUtil.toSocketAddressString(
-          new InetSocketAddress(socket.getLocalAddress(), bound.getPort()));
+      socket.connect(targets.getFirst());
+      return socket.getLocalAddress();
+    } catch (IOException e) {
+      if (targets.size() == 1) {
+        throw e;
+      }
+      return toward(targets.subList(1, targets.size()));
     }
   }
 }

@@ -33,6 +33,9 @@ public final class VoterClocks {
   /** Clocks further apart than this disagree. A pause or a slow link stays below it. */
   private static final long TOLERANCE_MILLIS = 5000;
 
+  /** A leader's clock judges certificates, so it may not be further off than this. */
+  private static final long UNFIT_MILLIS = 60_000;
+
   /** The monotonic clock is one voter's too, so nothing is carried further on it than this. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(10);
 
@@ -137,6 +140,18 @@ public final class VoterClocks {
     long agreeing =
         LongStream.of(sortedClocks(clock.wallMillis())).filter(each -> agree(each, now)).count();
     return 2 * agreeing > others.size() + 1 ? OptionalLong.of(now) : OptionalLong.empty();
+  }
+
+  /** If this voter's clock is far from a majority's, returns that majority; otherwise nobody. */
+  public synchronized List<String> fitterToLead() {
+    OptionalLong agreed = majorityMillis();
+    if (agreed.isEmpty() || Math.abs(clock.wallMillis() - agreed.getAsLong()) <= UNFIT_MILLIS) {
+      return List.of();
+    }
+    return othersClocks().entrySet().stream()
+        .filter(voter -> agree(voter.getValue(), agreed.getAsLong()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Says what is wrong with the clocks or the log's time, and what to do; empty if nothing. */

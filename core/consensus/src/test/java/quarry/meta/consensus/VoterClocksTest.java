@@ -27,6 +27,17 @@ class VoterClocksTest implements Clock {
   }
 
   @Test
+  void onlyAMajorityThatAgreesOnAFarOtherTimeIsFitterToLead() {
+    hear("b", NOW + DAY);
+    assertThat(clocks.fitterToLead()).isEmpty();
+    hear("c", NOW + DAY);
+    assertThat(clocks.fitterToLead()).containsExactly("b", "c");
+
+    wallMillis += DAY - 30_000;
+    assertThat(clocks.fitterToLead()).isEmpty();
+  }
+
+  @Test
   void theLeaderKeepsItsOwnClockWhileItIsNearTheMedian() {
     hear("b", NOW - 900);
     hear("c", NOW - 950);

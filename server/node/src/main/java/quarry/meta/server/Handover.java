@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.Verdict;
@@ -11,6 +13,8 @@ import quarry.meta.server.loop.PolledLoop;
 
 /** Passes the leadership on before a clean stop, so that the stop costs no election timeout. */
 final class Handover {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(5);
 
@@ -30,6 +34,19 @@ final class Handover {
             .join()
         && deadline - System.nanoTime() > 0) {
       LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  /**
+   * A leader with a wrong clock may take every new client's certificate for invalid, while its open
+   * links to the other voters keep it in office. On the core thread.
+   */
+  static void beginIfClockIsWrong(VoterReplica voter) {
+    for (String id : voter.clocks().fitterToLead()) {
+      if (voter.transferLeadership(id).outcome() == Verdict.Outcome.ACCEPTED) {
+        LOG.warn("This leader's clock is wrong, so it hands over to {}", id);
+        return;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package quarry.meta.server;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ final class ReplicaHost {
         new PeerNetwork(
             config.clusterId(),
             config.self(),
+            sizing.isVoter() ? config.voters() : List.of(),
             !sizing.isVoter(),
             access,
             core,
@@ -114,6 +116,7 @@ final class ReplicaHost {
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
       watched.setLoss(loss);
+      Handover.beginIfClockIsWrong(watched);
     }
   }
 

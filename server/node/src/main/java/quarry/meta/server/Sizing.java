@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.NamespaceOptions;
@@ -85,7 +86,8 @@ final class Sizing {
   ReplicaSettings replica() {
     return new ReplicaSettings(
         config.self(),
-        config.voters(),
+        // Whoever answers at a seed's address will do.
+        config.voters().stream().map(seed -> new Peer("", seed.address())).toList(),
         tuning.logRetentionBytes(),
         Duration.ofMillis(tuning.maxLagMs()),
         tuning.maxChildren(),

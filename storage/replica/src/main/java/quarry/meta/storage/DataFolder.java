@@ -151,16 +151,22 @@ final class DataFolder implements AutoCloseable {
     return new StoredFile<>("QDIR", Identity.parser(), version);
   }
 
-  /** Refuses another node's folder. One with no readable identity is cleared and claimed. */
+  /**
+   * Refuses another node's folder, except that any listener may take over a listener's. One with no
+   * readable identity is cleared and claimed.
+   */
   void claim() throws IOException {
     try {
       Identity found = FORMAT.read(path(IDENTITY));
-      if (!found.toBuilder().clearRequiredLevel().build().equals(identity)) {
+      boolean renamed = !found.getNodeId().equals(identity.getNodeId());
+      if (!found.getClusterId().equals(identity.getClusterId())
+          || found.getVoter() != identity.getVoter()
+          || (renamed && found.getVoter())) {
         throw new UnusableFolderException(
             "%s belongs to %s, not to %s".formatted(root, describe(found), describe(identity)));
       }
       requiredLevel = FormatLevel.of(found.getRequiredLevel());
-      if (!identity.getVoter() && requiredLevel == FormatLevel.FIRST) {
+      if (!identity.getVoter() && (renamed || requiredLevel == FormatLevel.FIRST)) {
         writeIdentity(requiredLevel);
       }
     } catch (DamagedDataException e) {

@@ -2,11 +2,9 @@ package quarry.meta.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,6 @@ import quarry.meta.consensus.wire.Basis;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.snapshot.FileSnapshots;
@@ -61,11 +58,6 @@ public final class ReplicaStorage implements AutoCloseable {
   /** Creates the folder of a new cluster's voter. A listener needs no such step. */
   public static void format(StorageOptions options, Contents contents) throws IOException {
     format(options, contents, new Disk());
-  }
-
-  /** Returns the id of the node whose folder this is, if that can be told. */
-  public static Optional<String> nodeIdIn(Path folder) throws IOException {
-    return DataFolder.identityIn(folder).map(Identity::getNodeId);
   }
 
   static void format(StorageOptions options, Contents contents, Disk disk) throws IOException {

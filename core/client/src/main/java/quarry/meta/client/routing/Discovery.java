@@ -3,10 +3,13 @@ package quarry.meta.client.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ final class Discovery {
   private final List<String> seeds;
   private final RandomGenerator random;
   private final Consumer<Call> submit;
+  private final BiConsumer<String, List<String>> hint;
+  private final Map<String, String> nodeIds = new HashMap<>();
   private final Set<String> beingAsked = new HashSet<>();
   private List<String> voters = List.of();
   private List<String> listeners = List.of();
@@ -48,10 +53,15 @@ final class Discovery {
   private long askedAt;
   private String problem;
 
-  Discovery(List<String> seeds, RandomGenerator random, Consumer<Call> submit) {
+  Discovery(
+      List<String> seeds,
+      RandomGenerator random,
+      Consumer<Call> submit,
+      BiConsumer<String, List<String>> hint) {
     this.seeds = seeds;
     this.random = random;
     this.submit = submit;
+    this.hint = hint;
     this.problem = "no answer from " + String.join(", ", seeds);
   }
 
@@ -67,6 +77,11 @@ final class Discovery {
     return listeners;
   }
 
+  /** The id of the node that should answer at an address, if any directory has said. */
+  @Nullable String nodeAt(String address) {
+    return nodeIds.get(address);
+  }
+
   /** How many directories have arrived. */
   long answers() {
     return answers;
@@ -80,9 +95,9 @@ final class Discovery {
   /** Follows the hint in a NOT_LEADER reply. */
   void redirect(String from, Reply reply) {
     try {
-      String hint = NodeAddress.parseFrom(reply.getBody()).getAddress();
-      if (from.equals(leader) && !hint.isEmpty()) {
-        leader = hint;
+      NodeAddress named = NodeAddress.parseFrom(reply.getBody());
+      if (from.equals(leader) && !named.getAddress().isEmpty()) {
+        leader = place(named);
       }
     } catch (InvalidProtocolBufferException e) {
       problem = from + ": " + e.getMessage();
@@ -161,11 +176,26 @@ final class Discovery {
     // A deposed leader that is cut off still names itself, but under an older term.
     if (current && !directory.getLeader().getAddress().isEmpty()) {
       term = directory.getTerm();
-      leader = directory.getLeader().getAddress();
+      leader = place(directory.getLeader());
     }
+    nodeIds
+        .keySet()
+        .removeIf(
+            each -> !each.equals(leader) && !voters.contains(each) && !listeners.contains(each));
   }
 
-  private static List<String> addresses(List<NodeAddress> nodes) {
-    return nodes.stream().map(NodeAddress::getAddress).filter(each -> !each.isEmpty()).toList();
+  private List<String> addresses(List<NodeAddress> nodes) {
+    return nodes.stream().map(this::place).filter(each -> !each.isEmpty()).toList();
+  }
+
+  /** Notes who is at an address, and returns the address. */
+  private String place(NodeAddress node) {
+    if (!node.getId().isEmpty()) {
+      nodeIds.put(node.getAddress(), node.getId());
+    }
+    if (node.getIpsCount() > 0) {
+      hint.accept(node.getAddress(), node.getIpsList());
+    }
+    return node.getAddress();
   }
 }

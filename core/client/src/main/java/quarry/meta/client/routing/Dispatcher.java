@@ -77,6 +77,7 @@ public final class Dispatcher {
     boolean busy = now - submittedAt < IDLE_POLL_NANOS;
     List<Remote> nodes = remotes.all();
     for (Remote remote : nodes) {
+      remote.expect(router.discovery.nodeAt(remote.address), now);
       remote.poll(now, hedging.delayNanos());
       busy |= remote.load() > 0;
     }
@@ -289,7 +290,8 @@ public final class Dispatcher {
         return;
       }
       link.heard(now);
-      link.remote.onOpen();
+      link.remote.onOpen(now);
+      link.remote.expect(router.discovery.nodeAt(link.remote.address), now);
       advance();
     }
 

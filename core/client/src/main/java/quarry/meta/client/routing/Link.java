@@ -35,6 +35,7 @@ final class Link implements Network.Events {
   final Remote remote;
   private final Observer observer;
   private final Network.Connection connection;
+  private String nodeId = "";
   private boolean open;
   private boolean closed;
   private int owed;
@@ -54,6 +55,11 @@ final class Link implements Network.Events {
 
   boolean isOpen() {
     return open;
+  }
+
+  /** Who answered the greeting. */
+  String nodeId() {
+    return nodeId;
   }
 
   boolean owesReplies() {
@@ -113,8 +119,9 @@ final class Link implements Network.Events {
   }
 
   @Override
-  public void onOpen(String clusterId) {
+  public void onOpen(String clusterId, String nodeId) {
     if (!closed) {
+      this.nodeId = nodeId;
       open = true;
       observer.onOpen(this, clusterId);
     }

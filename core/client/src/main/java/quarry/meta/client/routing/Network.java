@@ -1,5 +1,6 @@
 package quarry.meta.client.routing;
 
+import java.util.List;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -10,6 +11,9 @@ import quarry.meta.protocol.wire.Request;
 public interface Network {
   /** Starts to connect and greet. */
   Connection open(String address, Events events);
+
+  /** Names more places to try for an address, besides those that its name resolves to. */
+  default void hint(String address, List<String> ips) {}
 
   /** One connection to a node. */
   interface Connection {
@@ -22,7 +26,7 @@ public interface Network {
 
   /** What happens on one connection. */
   interface Events {
-    void onOpen(String clusterId);
+    void onOpen(String clusterId, String nodeId);
 
     void onReply(Reply reply);
 

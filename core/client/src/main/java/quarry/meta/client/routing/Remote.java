@@ -17,6 +17,9 @@ final class Remote {
   /** How long reads wait for a first connection to a listener before they settle for a voter. */
   private static final long FIRST_CONTACT_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** Long enough to ask whoever answered for a newer directory, and to space out new attempts. */
+  private static final long WRONG_NODE_NANOS = MILLISECONDS.toNanos(250);
+
   final String address;
   final Latency latency = new Latency();
   final ReadWindow window = new ReadWindow();
@@ -29,6 +32,11 @@ final class Remote {
   private int turn;
   private boolean everOpen;
   private boolean silent;
+  private long openedAt;
+
+  /** Whether another node has answered than the one that the directory places here. */
+  private boolean wrongNode;
+
   private long usedAt;
   private long heardAt;
   private String problem = "no answer";
@@ -81,7 +89,26 @@ final class Remote {
     return null;
   }
 
-  void onOpen() {
+  /**
+   * Compares who answered with who should have. A link to another node gets only the calls that
+   * name this address, and is closed between them, so that the name is looked up again.
+   */
+  void expect(@Nullable String nodeId, long now) {
+    wrongNode = false;
+    for (int i = links.size() - 1; i >= 0; i--) {
+      Link link = links.get(i);
+      if (nodeId != null && link.isOpen() && !link.nodeId().equals(nodeId)) {
+        wrongNode = true;
+        problem = "it is " + link.nodeId() + ", not " + nodeId;
+        if (!link.owesReplies() && now - openedAt > WRONG_NODE_NANOS) {
+          link.close(problem);
+        }
+      }
+    }
+  }
+
+  void onOpen(long now) {
+    openedAt = now;
     everOpen = true;
     reconnects.succeed();
   }
@@ -164,8 +191,13 @@ final class Remote {
   /**
    * After a refusal it gets nothing for a while, and then one call at a time until it serves one.
    */
-  boolean isRefusing(long now) {
+  boolean isBackingOff(long now) {
     return refusals.isPausing(now) || (refusals.isFailing() && load > 0);
+  }
+
+  /** Whether a call that could go elsewhere should. */
+  boolean isRefusing(long now) {
+    return wrongNode || isBackingOff(now);
   }
 
   /** Whether it is there and has lately had more reads than it can do, whatever it says now. */

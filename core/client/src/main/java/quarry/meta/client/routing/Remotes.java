@@ -31,6 +31,10 @@ final class Remotes {
     return remote;
   }
 
+  void hint(String address, List<String> ips) {
+    network.hint(address, ips);
+  }
+
   /** Returns a copy, so that the caller may cause nodes to be added. */
   List<Remote> all() {
     return new ArrayList<>(byAddress.values());

@@ -44,7 +44,7 @@ final class Router {
     this.hedging = hedging;
     this.shedding = new Shedding(now);
     this.deadlines = new Deadlines(now);
-    this.discovery = new Discovery(options.seeds(), random, this::start);
+    this.discovery = new Discovery(options.seeds(), random, this::start, remotes::hint);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
   }
@@ -182,9 +182,13 @@ final class Router {
     }
     Link link;
     if (call.node != null) {
-      link = linkTo(remotes.get(call.node, now), call.retry);
+      Remote remote = remotes.get(call.node, now);
+      link = linkTo(remote, call.retry && remote.isBackingOff(now));
+    } else if (call.isRead()) {
+      link = balancer.pick(now);
     } else {
-      link = call.isRead() ? balancer.pick(now) : linkTo(leader(), true);
+      Remote leader = leader();
+      link = leader == null ? null : linkTo(leader, leader.isRefusing(now));
     }
     if (link == null || (WriteSession.needsId(call) && !session.stamp(call))) {
       return false;
@@ -193,12 +197,9 @@ final class Router {
     return true;
   }
 
-  private @Nullable Link linkTo(@Nullable Remote remote, boolean heedRefusals) {
-    if (remote == null) {
-      return null;
-    }
+  private @Nullable Link linkTo(Remote remote, boolean wait) {
     remote.connect(1, now);
-    return heedRefusals && remote.isRefusing(now) ? null : remote.firstLink();
+    return wait ? null : remote.firstLink();
   }
 
   private void failWaitingWrites(Reply denial) {

@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
+import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
@@ -64,15 +64,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     try {
-      ChannelFuture connected =
-          bootstrap.handler(pipeline(target.address(), target.tls())).connect(target.address());
-      channel = connected.channel();
-      connected.addListener(
-          result -> {
-            if (!result.isSuccess()) {
-              fail(result.cause());
-            }
-          });
+      bootstrap.handler(pipeline(target.named(), target.tls()));
+      Dialing.connect(bootstrap, target.addresses(), this::greet, this::fail);
     } catch (RuntimeException e) {
       fail(e);
     }
@@ -89,21 +82,25 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
               .addLast(
                   context.newHandler(socket.alloc(), target.getHostString(), target.getPort()));
         }
-        socket.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), NettyConnection.this);
+        socket.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
+        channel = socket;
+        if (closed) {
+          socket.close();
+        }
       }
     };
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    ByteBuf hello = context.alloc().buffer();
+  private void greet(Channel socket) {
+    socket.pipeline().addLast(this);
+    ByteBuf hello = socket.alloc().buffer();
     Frames.write(
         hello,
         Hello.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
             .setNewestLevel(FormatLevel.NEWEST)
             .build());
-    context.writeAndFlush(hello, context.voidPromise());
+    socket.writeAndFlush(hello, socket.voidPromise());
   }
 
   @Override
@@ -121,7 +118,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else {
       welcomed = true;
       oldNode = FormatLevel.of(welcome.getNewestLevel()) == FormatLevel.FIRST;
-      events.onOpen(welcome.getClusterId());
+      events.onOpen(welcome.getClusterId(), welcome.getNodeId());
     }
   }
 

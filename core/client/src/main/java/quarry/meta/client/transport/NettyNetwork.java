@@ -33,6 +33,11 @@ final class NettyNetwork implements Network {
     return new NettyConnection(bootstrap, targets.find(address), events, this::flushSoon);
   }
 
+  @Override
+  public void hint(String address, List<String> ips) {
+    targets.hint(address, ips);
+  }
+
   private void flushSoon(NettyConnection connection) {
     if (unflushed.isEmpty()) {
       loop.execute(flushTask);

@@ -1,30 +1,39 @@
 package quarry.meta.client.transport;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Dialing;
 
 /**
  * Does what may block before a connection can be made, away from the event loops: looking up the
  * name, and reading the certificate. Thread-safe.
  */
 final class Targets {
-  record Target(InetSocketAddress address, @Nullable SslContext tls) {}
+  record Target(
+      InetSocketAddress named, Set<InetSocketAddress> addresses, @Nullable SslContext tls) {}
 
   private final Executor helpers;
   private final @Nullable Supplier<SslContext> tls;
 
   /** Shared, so that a lookup that hangs takes one thread however often its node is dialled. */
   private final Map<String, CompletableFuture<Target>> underWay = new ConcurrentHashMap<>();
+
+  /** What the nodes say that a name stands for, which may be newer than the JVM's cached answer. */
+  private final Map<String, List<String>> hints = new ConcurrentHashMap<>();
 
   Targets(Executor helpers, @Nullable Supplier<SslContext> tls) {
     this.helpers = helpers;
@@ -38,14 +47,24 @@ final class Targets {
     return found.whenComplete((target, failure) -> underWay.remove(address, found));
   }
 
+  void hint(String address, List<String> ips) {
+    hints.put(address, ips);
+  }
+
   private Target lookUp(String address) {
     InetSocketAddress named = Addresses.parse(address);
+    Set<InetSocketAddress> found = new HashSet<>();
+    hints.getOrDefault(address, List.of()).stream()
+        .map(NetUtil::createInetAddressFromIpAddressString)
+        .filter(Objects::nonNull)
+        .forEach(ip -> found.add(new InetSocketAddress(ip, named.getPort())));
     try {
-      InetAddress host = InetAddress.getByName(named.getHostString());
-      return new Target(
-          new InetSocketAddress(host, named.getPort()), tls == null ? null : tls.get());
+      found.addAll(Dialing.lookUp(address));
     } catch (UnknownHostException e) {
-      throw new UncheckedIOException(e);
+      if (found.isEmpty()) {
+        throw new UncheckedIOException(e);
+      }
     }
+    return new Target(named, found, tls == null ? null : tls.get());
   }
 }

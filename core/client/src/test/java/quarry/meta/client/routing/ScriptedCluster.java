@@ -112,6 +112,10 @@ final class ScriptedCluster implements Network {
   }
 
   final Map<String, Node> nodes = new LinkedHashMap<>();
+
+  /** The node that a new connection to an address reaches, if it is not that address's own. */
+  final Map<String, String> reached = new LinkedHashMap<>();
+
   final Dispatcher dispatcher;
   final List<Long> closedSessions = new ArrayList<>();
   @Nullable Reply sessionDenial;
@@ -216,13 +220,13 @@ final class ScriptedCluster implements Network {
 
   @Override
   public Connection open(String address, Events events) {
-    Node node = node(address);
+    Node node = node(reached.getOrDefault(address, address));
     if (node.dead) {
       deliveries.add(() -> events.onClosed("connection refused"));
     } else {
       node.connections.add(events);
       if (!node.paused) {
-        deliveries.add(() -> events.onOpen(node.clusterId));
+        deliveries.add(() -> events.onOpen(node.clusterId, node.name));
       }
     }
     return new Connection() {

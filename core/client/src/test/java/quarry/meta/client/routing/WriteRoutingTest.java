@@ -44,6 +44,22 @@ class WriteRoutingTest {
   }
 
   @Test
+  void aConnectionThatReachedAnotherNodeIsNotKept() {
+    cluster.reached.put("v2", "v3");
+    second.kill();
+    second.dead = false;
+    cluster.elect("v2");
+    Result write = cluster.start(WRITE);
+    cluster.run(1000);
+    assertThat(write.reply).isNull();
+
+    cluster.reached.clear();
+
+    assertThat(cluster.finish(write).code()).isEqualTo(OK);
+    assertThat(second.writes).hasSize(1);
+  }
+
+  @Test
   void writeLostWithItsLeaderGoesToTheNextUnderTheSameId() {
     Result write = startAndLose();
     cluster.run(300);

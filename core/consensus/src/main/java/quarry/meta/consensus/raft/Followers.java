@@ -29,9 +29,10 @@ final class Followers {
     Membership membership = voter.log().membership();
     if (!membership.equals(linked)) {
       linked = membership;
-      List<Peer> peers = membership.getMembersList().stream().map(Members::peer).toList();
-      links.values().removeIf(link -> !peers.contains(link.peer()));
-      for (Peer peer : peers) {
+      // A member that has moved keeps its link. The transport finds it.
+      links.keySet().removeIf(id -> Members.find(membership, id) == null);
+      for (Member member : membership.getMembersList()) {
+        Peer peer = Members.peer(member);
         if (!peer.id().equals(voter.id())) {
           links.computeIfAbsent(peer.id(), id -> new Replicator(voter, peer));
         }

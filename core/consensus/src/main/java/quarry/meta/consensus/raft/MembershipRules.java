@@ -24,6 +24,19 @@ final class MembershipRules {
         : Members.with(membership, member.toBuilder().setStartId(incarnation.getStartId()).build());
   }
 
+  /** Records the address of the start that is named, which changes nothing about who counts. */
+  static Membership move(Membership membership, String id, Incarnation incarnation) {
+    Member member = Members.find(membership, id);
+    String address = incarnation.getAddress();
+    return member == null
+            || !Members.isVoter(member)
+            || address.isEmpty()
+            || address.equals(member.getAddress())
+            || !member.getStartId().equals(incarnation.getStartId())
+        ? membership
+        : Members.with(membership, member.toBuilder().setAddress(address).build());
+  }
+
   /** A member without a start id has yet to be named, which supersedes nobody. */
   static boolean isSuperseded(Member member, Incarnation incarnation) {
     return incarnation.getVerified()

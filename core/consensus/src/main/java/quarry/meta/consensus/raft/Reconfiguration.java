@@ -46,7 +46,10 @@ final class Reconfiguration {
     this.acceptsProposals = acceptsProposals;
   }
 
-  /** Logs a new format level and new start ids, and ends a removal or an addition that is due. */
+  /**
+   * Logs a new format level, start ids and addresses, and ends a removal or an addition that is
+   * due.
+   */
   void poll() {
     Membership named = membership();
     int level = voter.transport().requiredLevel();
@@ -57,6 +60,7 @@ final class Reconfiguration {
       Incarnation incarnation = followers.incarnationOf(member.getId());
       if (incarnation != null && (RollCall.isOnRoll(member) || mayLengthenRoll())) {
         named = MembershipRules.name(named, member, incarnation);
+        named = MembershipRules.move(named, member.getId(), incarnation);
       }
     }
     append(named);

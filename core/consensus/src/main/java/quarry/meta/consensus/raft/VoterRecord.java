@@ -29,6 +29,7 @@ final class VoterRecord {
   private final VoterStore store;
   private final RandomGenerator random;
   private final List<String> configuredVoters;
+  private final String address;
   private final long runId;
   private int configuredVotersAdded;
   private boolean configurationReadOnly;
@@ -39,6 +40,7 @@ final class VoterRecord {
   /** Takes the newest membership of the log that was found on the disk. */
   VoterRecord(VoterStore store, RaftOptions options, Membership found, RandomGenerator random) {
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
+    this.address = options.self().address();
     this.store = store;
     this.random = random;
     this.runId = random.nextLong();
@@ -171,6 +173,7 @@ final class VoterRecord {
         withConfiguration(
             Incarnation.newBuilder()
                 .setRunId(runId)
+                .setAddress(address)
                 .setStartId(state.getStartId())
                 .setVerified(state.getVerified())
                 .setLost(state.getLost())

@@ -87,6 +87,10 @@ public final class NativePort {
     if (!hello.getPeer().getClusterId().equals(welcome.getClusterId())) {
       return "this node belongs to another cluster, " + welcome.getClusterId();
     }
+    String wanted = hello.getPeer().getToNodeId();
+    if (!wanted.isEmpty() && !wanted.equals(welcome.getNodeId())) {
+      return "this is " + welcome.getNodeId() + ", not " + wanted;
+    }
     return Integer.compareUnsigned(hello.getPeer().getLane(), LANES.size()) < 0
         ? null
         : "unknown lane";

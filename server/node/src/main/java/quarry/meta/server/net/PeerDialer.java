@@ -2,18 +2,15 @@ package quarry.meta.server.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import quarry.meta.consensus.Peer;
-import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
@@ -23,8 +20,6 @@ import quarry.meta.server.access.Access;
 
 /** Opens a link's connection, and introduces this node on it. Never blocks its caller. */
 final class PeerDialer {
-  static final int CONNECT_TIMEOUT_MS = 1_000;
-
   /**
    * Looking a name up blocks, which the core thread must not. Each route has one look-up at most.
    */
@@ -50,16 +45,14 @@ final class PeerDialer {
     RESOLVER.execute(
         () -> {
           try {
-            ChannelFuture connecting = connect(link, loop, resolve(link.peer().address()));
-            connecting.addListener(
-                result -> {
-                  if (result.isSuccess()) {
-                    NativePort.sendFrame(connecting.channel(), hello(link));
-                    onConnected.accept(connecting.channel());
-                  } else {
-                    onFailed.run();
-                  }
-                });
+            Dialing.connect(
+                bootstrap(link, loop),
+                Dialing.lookUp(link.peer().address()),
+                channel -> {
+                  NativePort.sendFrame(channel, hello(link));
+                  onConnected.accept(channel);
+                },
+                cause -> onFailed.run());
           } catch (IllegalArgumentException | UnknownHostException e) {
             // The address is another node's word, so a bad one must fail no more than this link.
             link.warn(e.toString());
@@ -68,16 +61,11 @@ final class PeerDialer {
         });
   }
 
-  private static InetSocketAddress resolve(String address) throws UnknownHostException {
-    InetSocketAddress named = Addresses.parse(address);
-    return new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort());
-  }
-
-  private ChannelFuture connect(PeerLink link, EventLoop loop, InetSocketAddress address) {
+  private Bootstrap bootstrap(PeerLink link, EventLoop loop) {
     return new Bootstrap()
         .group(loop)
         .channel(Sockets.channelClass())
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Dialing.CONNECT_TIMEOUT_MS)
         .handler(
             new ChannelInitializer<>() {
               @Override
@@ -86,15 +74,17 @@ final class PeerDialer {
                 access.protect(Access.Link.PEER_OUT, channel.pipeline());
                 channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES), link);
               }
-            })
-        .connect(address);
+            });
   }
 
   private Hello hello(PeerLink link) {
     return Hello.newBuilder()
         .setProtocolVersion(link.newestLevel())
         .setNewestLevel(FormatLevel.NEWEST)
-        .setPeer(introduction.toBuilder().setLane(NativePort.LANES.indexOf(link.lane())))
+        .setPeer(
+            introduction.toBuilder()
+                .setToNodeId(link.peer().id())
+                .setLane(NativePort.LANES.indexOf(link.lane())))
         .build();
   }
 }

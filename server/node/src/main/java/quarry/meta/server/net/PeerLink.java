@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -28,6 +29,7 @@ import quarry.meta.protocol.wire.Welcome;
  * One connection to another node, on one lane, used in both directions. Sending is called on the
  * core thread, and the handler methods on the channel's loop.
  */
+@ChannelHandler.Sharable // Each address of a name is tried on a channel of its own.
 final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
 
@@ -45,7 +47,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final long createdNanos = System.nanoTime();
   private volatile Peer peer;
   private volatile int newestLevel;
-  private boolean greeted;
+  private volatile boolean greeted;
   private boolean saysListener;
   private boolean refused;
   private @Nullable Channel channel;
@@ -76,6 +78,10 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     greeted = true;
   }
 
+  boolean saysListener() {
+    return saysListener;
+  }
+
   Peer peer() {
     return peer;
   }
@@ -83,6 +89,15 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   /** The highest format level that the peer is known to read. */
   int newestLevel() {
     return newestLevel;
+  }
+
+  boolean isGreeted() {
+    return greeted;
+  }
+
+  /** Release 0.1.0 may have nothing to say for any length of time. */
+  boolean isWithOldNode() {
+    return greeted && newestLevel == FormatLevel.FIRST;
   }
 
   Lane lane() {
@@ -95,6 +110,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   void connected(Channel connected) {
     channel = connected;
+    connected.pipeline().addFirst(new Keepalive(this));
     flush();
   }
 
@@ -166,6 +182,9 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       onWelcome(context, Frames.parse(frame, Welcome.parser()));
       return;
     }
+    if (!frame.isReadable()) {
+      return; // A keepalive.
+    }
     // Payloads stay slices of this one array, instead of being copied out of it.
     CodedInputStream in =
         UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame)).newCodedInput();
@@ -178,6 +197,10 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
         welcome.getRefusal().isEmpty()
             ? network.objectionTo(context.channel(), welcome.getNodeId())
             : welcome.getRefusal();
+    if (!peer.id().isEmpty() && !peer.id().equals(welcome.getNodeId())) {
+      objection = "it is " + welcome.getNodeId() + ", not " + peer.id();
+      network.mistaken(peer, welcome.getNodeId());
+    }
     if (objection != null) {
       warn(objection);
       refused = true;
@@ -188,6 +211,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
         new Peer(welcome.getNodeId(), peer.address()),
         welcome.getListener(),
         FormatLevel.of(welcome.getNewestLevel()));
+    network.welcomed(this);
   }
 
   @Override

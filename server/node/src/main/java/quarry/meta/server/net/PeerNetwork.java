@@ -17,6 +17,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
@@ -33,13 +34,15 @@ public final class PeerNetwork implements Transport {
 
   /** A link younger than this may have crossed with the peer's own, and then both are good. */
   private static final long CROSSING_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(PeerDialer.CONNECT_TIMEOUT_MS);
+      TimeUnit.MILLISECONDS.toNanos(Dialing.CONNECT_TIMEOUT_MS);
 
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Route(String address, Lane lane) {}
+  /** Has the id too, since another node may take over an address. A seed's is empty. */
+  private record Route(Peer peer, Lane lane) {}
 
   private final PeerDialer dialer;
+  private final AddressBook addresses;
   private final boolean listener;
   private final Access access;
   private final PolledLoop core;
@@ -56,6 +59,7 @@ public final class PeerNetwork implements Transport {
   public PeerNetwork(
       String clusterId,
       Peer self,
+      List<Peer> voters,
       boolean listener,
       Access access,
       PolledLoop core,
@@ -65,6 +69,7 @@ public final class PeerNetwork implements Transport {
     this.requiredLevel = requiredLevel;
     this.storeLevel = storeLevel;
     this.dialer = new PeerDialer(clusterId, self, listener, access);
+    this.addresses = new AddressBook(voters);
     this.listener = listener;
     this.core = core;
     this.bulkLoop = bulkLoop;
@@ -79,18 +84,13 @@ public final class PeerNetwork implements Transport {
 
   @Override
   public void send(Peer to, Lane lane, PeerMessage message) {
-    Route route = new Route(to.address(), lane);
+    Route route = new Route(addresses.locate(to), lane);
     PeerLink link = links.get(route);
-    if (link != null && access.isVoter(to.id()) && isListener(link)) {
-      // A listener has claimed a voter's address.
-      link.close();
-      link = null;
-    }
     if (link == null) {
       if (recentlyFailed.containsKey(route)) {
         return;
       }
-      link = dial(to, route);
+      link = dial(route);
     }
     sentBytes.add(message.getSerializedSize());
     if (link.enqueue(message)) {
@@ -176,8 +176,26 @@ public final class PeerNetwork implements Transport {
     return access.admit(channel, nodeId);
   }
 
-  private boolean isListener(PeerLink link) {
-    return !link.peer().id().isEmpty() && !access.isVoter(link.peer().id());
+  /** A node that we dialled has said who it is. A seed's link now serves that node too. */
+  void welcomed(PeerLink link) {
+    onCore(
+        () -> {
+          if (link.equals(links.get(seedRouteOf(link)))) {
+            // The node does the same, and closes the older link itself if it has to.
+            links.put(routeOf(link), link);
+            noteAddress(link);
+          }
+        });
+  }
+
+  void mistaken(Peer peer, String answererId) {
+    onCore(() -> addresses.onMistaken(peer, answererId));
+  }
+
+  private void noteAddress(PeerLink link) {
+    if (access.isVoter(link.peer().id()) && !link.saysListener()) {
+      addresses.onSeen(link.peer());
+    }
   }
 
   private void tellLevel(PeerLink link) {
@@ -210,9 +228,8 @@ public final class PeerNetwork implements Transport {
           tellRevocations(link);
           link.connected(channel);
           watch(link, channel);
-          if (existing == null
-              || (existing.ageNanos() > CROSSING_NANOS
-                  && (isListener(existing) || !isListener(link)))) {
+          noteAddress(link);
+          if (existing == null || existing.ageNanos() > CROSSING_NANOS) {
             links.put(route, link);
             if (existing != null) {
               existing.close();
@@ -221,8 +238,8 @@ public final class PeerNetwork implements Transport {
         });
   }
 
-  private PeerLink dial(Peer to, Route route) {
-    PeerLink link = new PeerLink(this, to, route.lane(), requiredLevel);
+  private PeerLink dial(Route route) {
+    PeerLink link = new PeerLink(this, route.peer(), route.lane(), requiredLevel);
     links.put(route, link);
     tellLevel(link);
     tellRevocations(link);
@@ -242,9 +259,13 @@ public final class PeerNetwork implements Transport {
   }
 
   private void closed(PeerLink link) {
-    Route route = routeOf(link);
-    if (!links.remove(route, link)) {
+    boolean wasSeed = links.remove(seedRouteOf(link), link);
+    Route route = wasSeed ? seedRouteOf(link) : routeOf(link);
+    if (!links.remove(routeOf(link), link) && (!wasSeed || link.isGreeted())) {
       return;
+    }
+    if (!link.isGreeted()) {
+      addresses.onMissed(link.peer());
     }
     if (link.ageNanos() < REDIAL_NANOS) {
       recentlyFailed.put(route, link);
@@ -269,6 +290,10 @@ public final class PeerNetwork implements Transport {
   }
 
   private static Route routeOf(PeerLink link) {
-    return new Route(link.peer().address(), link.lane());
+    return new Route(link.peer(), link.lane());
+  }
+
+  private static Route seedRouteOf(PeerLink link) {
+    return new Route(new Peer("", link.peer().address()), link.lane());
   }
 }

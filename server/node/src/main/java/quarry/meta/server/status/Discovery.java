@@ -36,6 +36,7 @@ public final class Discovery {
   private final Replica replica;
   private final Peer self;
   private final MissingListeners listeners = new MissingListeners();
+  private final VoterIps ips = new VoterIps();
   private long nextLookNanos = System.nanoTime();
   private @Nullable Peer leader;
   private volatile Reply notLeader = NO_LEADER;
@@ -51,6 +52,7 @@ public final class Discovery {
     if (now - nextLookNanos >= 0) {
       nextLookNanos = now + LOOK_NANOS;
       listeners.look(replica.directory(), now);
+      ips.refresh(replica.status().voters());
     }
     Peer latest = replica.leader();
     if (!Objects.equals(latest, leader)) {
@@ -82,7 +84,9 @@ public final class Discovery {
     if (status.leader() != null) {
       directory.setLeader(addressOf(status.leader()));
     }
-    status.voters().forEach(voter -> directory.addVoters(addressOf(voter)));
+    for (Peer voter : status.voters()) {
+      directory.addVoters(addressOf(voter).toBuilder().addAllIps(ips.of(voter.address())));
+    }
     List<NodeInfo> serving = readNodes(replica.directory());
     Collections.shuffle(serving);
     for (NodeInfo node : serving.subList(0, Math.min(serving.size(), MAX_LISTENERS))) {

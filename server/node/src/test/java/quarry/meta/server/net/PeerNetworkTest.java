@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ class PeerNetworkTest {
         new PeerNetwork(
             "cluster",
             new Peer("self", "127.0.0.1:1"),
+            List.of(),
             onListener,
             new LoopbackAccess(Credentials.loopback("key", "secret")),
             new PolledLoop(loop, Assertions::fail),

@@ -82,6 +82,11 @@ public final class Network implements AutoCloseable {
     }
   }
 
+  /** Passes no more bytes on the connections that are open now. New ones work. */
+  public void swallowOpenConnections() {
+    connections.forEach(each -> each.held = true);
+  }
+
   public void heal(Rule rule) {
     cuts.remove(rule);
     delays.remove(rule);

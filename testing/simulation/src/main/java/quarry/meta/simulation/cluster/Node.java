@@ -235,7 +235,7 @@ public final class Node {
 
   NodeAddress leaderAddress() {
     Peer leader = replica.status().leader();
-    return leader == null ? NodeAddress.getDefaultInstance() : address(leader.address());
+    return leader == null ? NodeAddress.getDefaultInstance() : address(leader);
   }
 
   void crash() {
@@ -281,17 +281,17 @@ public final class Node {
     ReplicaStatus status = replica.status();
     Directory.Builder directory =
         Directory.newBuilder().setTerm(status.term()).setLeader(leaderAddress());
-    status.voters().forEach(voter -> directory.addVoters(address(voter.address())));
+    status.voters().forEach(voter -> directory.addVoters(address(voter)));
     for (NodeInfo info : replica.directory()) {
       if (info.getRole() == NodeInfo.Role.LISTENER && info.getServing()) {
-        directory.addListeners(address(info.getAddress()));
+        directory.addListeners(address(new Peer(info.getId(), info.getAddress())));
       }
     }
     return directory.build();
   }
 
-  private static NodeAddress address(String address) {
-    return NodeAddress.newBuilder().setId(address).setAddress(address).build();
+  private static NodeAddress address(Peer peer) {
+    return NodeAddress.newBuilder().setId(peer.id()).setAddress(peer.address()).build();
   }
 
   private final class Events implements ReplicaEvents {

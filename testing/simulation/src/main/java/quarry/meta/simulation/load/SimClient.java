@@ -111,7 +111,7 @@ public final class SimClient {
         reset();
       } else {
         node.whenDead(() -> cluster.world().after(0, this::reset));
-        node.process().run(() -> toClient(() -> events.onOpen(Cluster.ID)));
+        node.process().run(() -> toClient(() -> events.onOpen(Cluster.ID, machine.id())));
       }
     }
 

@@ -1,0 +1,192 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static quarry.meta.acceptance.MixedCluster.PATIENCE;
+import static quarry.meta.acceptance.NamedCluster.VOTERS;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.server.NodeConfig;
+
+/** Nodes are known by their ids, wherever they are. */
+@Tag("slow")
+class AddressesTest {
+  private static final String[] FIRST = {"127.0.0.11", "127.0.0.12", "127.0.0.13"};
+  private static final String[] SECOND = {"127.0.0.21", "127.0.0.22", "127.0.0.23"};
+  private static final String[] NAMES = {"one.test", "two.test", "three.test"};
+
+  @TempDir private Path dir;
+
+  @Test
+  void votersSwapThenOneMovesThenAll() throws IOException {
+    try (NamedCluster cluster = new NamedCluster(dir, FIRST)) {
+      startVoters(cluster, FIRST);
+      try (QuarryClient client = cluster.client(cluster.at(FIRST[2]))) {
+        client.createBucket("before");
+        cluster.kill("voter-1");
+        cluster.kill("voter-2");
+        startAt(cluster, "voter-1", FIRST[1]);
+        startAt(cluster, "voter-2", FIRST[0]);
+        client.createBucket("swapped");
+        awaitVotersAt(cluster, FIRST[1], FIRST[0], FIRST[2]);
+
+        cluster.kill("voter-3");
+        startAt(cluster, "voter-3", "127.0.0.14");
+        awaitVotersAt(cluster, FIRST[1], FIRST[0], "127.0.0.14");
+        client.admin().transferLeader("voter-3");
+        client.createBucket("one-moved");
+      }
+
+      VOTERS.forEach(cluster::kill);
+      for (int i = 0; i < VOTERS.size(); i++) {
+        cluster.configure(VOTERS.get(i), settings -> listVoters(cluster, settings));
+        startAt(cluster, VOTERS.get(i), SECOND[i]);
+      }
+      try (QuarryClient client = cluster.client(cluster.at(SECOND[0]))) {
+        client.createBucket("all-moved");
+        assertThat(client.listBuckets("")).hasSize(4);
+      }
+      awaitVotersAt(cluster, SECOND);
+    }
+  }
+
+  @Test
+  void listenersFromOneFolderOrOneAddressAreToldApart() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, FIRST)) {
+      startVoters(cluster, FIRST);
+      String seed = cluster.at(FIRST[0]);
+      cluster.startListener("moved", SECOND[0], seed);
+      cluster.awaitReady(SECOND[0]);
+      cluster.kill("moved");
+      List<String> copy = List.of("cp", "-a", dir + "/moved", dir + "/copy");
+      assertThat(cluster.spawn("cp", copy).waitFor()).isZero();
+
+      cluster.startListener("new", SECOND[0], seed);
+      cluster.startListener("moved", SECOND[1], seed);
+      cluster.startListener("copy", SECOND[2], seed);
+
+      cluster.awaitReady(SECOND);
+      try (QuarryClient client = cluster.client(seed)) {
+        await()
+            .atMost(PATIENCE)
+            .untilAsserted(
+                () ->
+                    assertThat(client.admin().directory().getListenersList())
+                        .extracting(NodeAddress::getAddress)
+                        .containsExactlyInAnyOrder(
+                            cluster.at(SECOND[0]), cluster.at(SECOND[1]), cluster.at(SECOND[2])));
+        client.createBucket("bucket");
+        for (String ip : SECOND) {
+          assertThat(client.at(cluster.at(ip)).statBucket("bucket")).isPresent();
+        }
+      }
+    }
+  }
+
+  /** The program's JVM never forgets what a name first stood for. */
+  @Test
+  void aRollingRestartOntoNewAddressesFailsNoCall() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, NAMES)) {
+      for (int i = 0; i < VOTERS.size(); i++) {
+        cluster.start(VOTERS.get(i), FIRST[i]);
+      }
+      await()
+          .atMost(PATIENCE)
+          .until(() -> VOTERS.stream().allMatch(id -> cluster.log(id).contains("UnknownHost")));
+      for (int i = 0; i < VOTERS.size(); i++) {
+        // One address where nobody is, and one where another voter is.
+        cluster.name(NAMES[i], "127.0.0.99", FIRST[(i + 1) % FIRST.length], FIRST[i]);
+      }
+      cluster.awaitReady(FIRST);
+      Process program =
+          cluster.spawn(
+              "program",
+              List.of(
+                  System.getProperty("java.home") + "/bin/java",
+                  "-Dsun.net.inetaddr.ttl=-1",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Caller.class.getName(),
+                  cluster.folder("admin").toString(),
+                  cluster.at("nowhere.test"),
+                  cluster.at(NAMES[0])));
+
+      for (int i = 0; i < VOTERS.size(); i++) {
+        awaitCalls(cluster, program);
+        cluster.kill(VOTERS.get(i));
+        cluster.name(NAMES[i], SECOND[i]);
+        cluster.start(VOTERS.get(i), SECOND[i]);
+        cluster.awaitReady(SECOND[i]);
+      }
+      awaitCalls(cluster, program);
+    }
+  }
+
+  /** Writes and reads back, with a dot for each round, until a call fails. */
+  static final class Caller {
+    private Caller() {}
+
+    public static void main(String[] args) throws IOException {
+      QuarryClient client =
+          QuarryClient.builder(List.of(args[1], args[2])).credentials(Path.of(args[0])).build();
+      client.createBucket("bucket");
+      for (long size = 0; ; size++) {
+        client.put("bucket", PutOp.of("key", size, "e"));
+        assertThat(client.stat("bucket", "key").object().orElseThrow().size()).isEqualTo(size);
+        System.out.print('.');
+        System.out.flush();
+      }
+    }
+  }
+
+  private static void awaitCalls(NamedCluster cluster, Process program) {
+    int before = cluster.log("program").length();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !program.isAlive() || cluster.log("program").length() > before + 1000);
+    assertThat(cluster.log("program")).doesNotContain("Exception", "Error");
+    assertThat(program.isAlive()).isTrue();
+  }
+
+  private static void startVoters(NamedCluster cluster, String... ips) throws IOException {
+    for (int i = 0; i < ips.length; i++) {
+      cluster.start(VOTERS.get(i), ips[i]);
+    }
+    cluster.awaitReady(ips);
+  }
+
+  private static void startAt(NamedCluster cluster, String voter, String ip) throws IOException {
+    cluster.configure(voter, settings -> settings.put("advertise", cluster.at(ip)));
+    cluster.start(voter, ip);
+  }
+
+  private static void listVoters(NamedCluster cluster, ObjectNode settings) {
+    var voters = settings.putArray("voters");
+    for (int i = 0; i < VOTERS.size(); i++) {
+      voters.addObject().put("id", VOTERS.get(i)).put("address", cluster.at(SECOND[i]));
+    }
+  }
+
+  /** Until the log, and so every voter's configuration, has these addresses. */
+  private static void awaitVotersAt(NamedCluster cluster, String... ips) throws IOException {
+    cluster.awaitReady(ips);
+    for (String voter : VOTERS) {
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(NodeConfig.read(cluster.folder(voter).resolve("node.json")).voters())
+                      .extracting(peer -> peer.address())
+                      .containsExactly(cluster.at(ips[0]), cluster.at(ips[1]), cluster.at(ips[2])));
+    }
+  }
+}
