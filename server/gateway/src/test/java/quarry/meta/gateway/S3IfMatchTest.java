@@ -70,6 +70,17 @@ class S3IfMatchTest extends S3Fixture {
     assertThat(node.requests.getLast().getWrite().getPut().hasIfMatch()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"W/\"c\"", "\"a\", \"b\""})
+  void aPutWhoseConditionFailsWritesNothing(String ifMatch) {
+    changesThrough("c");
+    assertError(
+        () -> s3.putObject(r -> r.bucket(BUCKET).key("k").ifMatch(ifMatch), RequestBody.empty()),
+        412,
+        "PreconditionFailed");
+    assertThat(node.requests).containsExactly(STAT);
+  }
+
   @Test
   void aWeakEtagOrAMissingObjectWritesNothing() {
     changesThrough("a");
