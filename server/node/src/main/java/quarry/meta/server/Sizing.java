@@ -66,7 +66,10 @@ final class Sizing {
   private RunOptions runs() {
     long most = Math.min(heapBytes / 10, StoreLimits.MAX_BUFFER_BYTES);
     long bufferBytes = most - ThreadLocalRandom.current().nextLong(most / 4);
-    return new RunOptions(tuning.memoryBytes(), StoreLimits.DEFAULT.withBufferBytes(bufferBytes));
+    StoreLimits limits = StoreLimits.DEFAULT.withBufferBytes(bufferBytes);
+    // The fault rig sets this, so that its few rows reach every level.
+    int divisor = Integer.getInteger("quarry.storeDivisor", 1);
+    return new RunOptions(tuning.memoryBytes(), limits.dividedBy(divisor));
   }
 
   private StoreOptions store() {

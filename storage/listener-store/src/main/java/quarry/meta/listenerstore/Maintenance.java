@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.merge.Cuts;
 import quarry.meta.listenerstore.merge.Merge;
@@ -27,6 +29,8 @@ import quarry.meta.listenerstore.run.StoreLimits;
  * buffers for pins, deletions and preloading. One thread at a time calls it.
  */
 final class Maintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
   /** Makes use of a merge's runs. */
   private interface Commit {
     void accept(List<Run> written) throws IOException;
@@ -151,6 +155,7 @@ final class Maintenance {
           }
           Manifest.of(levels).write(folder, Manifest.NAME);
           contents.advance(files.setOf(levels), reading.buffers().size());
+          LOG.debug("{} into level {}", sinking.isEmpty() ? "Flushed" : "Merged a run", level);
         });
   }
 
@@ -164,6 +169,7 @@ final class Maintenance {
           List<Level> levels = new ArrayList<>(held.runs().levels());
           levels.addFirst(new Level(written));
           pinned.moveTo(held.withOnly(files.setOf(levels)));
+          LOG.debug("Copied a pin's buffers");
         });
   }
 }

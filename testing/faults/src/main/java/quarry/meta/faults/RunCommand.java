@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.inject.Coverage;
 import quarry.meta.faults.inject.FaultKind;
 import quarry.meta.faults.inject.Nemesis;
 import quarry.meta.faults.inject.Rig;
@@ -69,8 +70,10 @@ final class RunCommand implements Callable<Integer> {
       description = "Draw from these: ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> only = new ArrayList<>();
 
-  @Option(names = "--tmpfs", description = "Mount small disks, for full-disk. Needs root.")
-  private boolean tmpfs;
+  @Option(
+      names = "--volumes",
+      description = "Give each node a disk that can fill, stall and lose power. Needs root.")
+  private boolean volumes;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
@@ -80,8 +83,10 @@ final class RunCommand implements Callable<Integer> {
     out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
     Rig.Shape shape =
         new Rig.Shape(
-            voters, listeners, maxChildren, retentionBytes, basePort, tmpfs, traffic.large);
+            voters, listeners, maxChildren, retentionBytes, basePort, volumes, traffic.large);
+    boolean covered;
     try (Rig rig = new Rig(dir.toAbsolutePath(), shape);
+        Coverage coverage = new Coverage(rig);
         Recorder recorder = new Recorder(history);
         Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
@@ -89,22 +94,28 @@ final class RunCommand implements Callable<Integer> {
       if (nemesis.run(traffic.duration(), minFaults)) {
         workload.finish();
       }
+      covered = coverage.report(out);
     }
-    return CheckCommand.check(history, out);
+    int code = CheckCommand.check(history, out);
+    if (traffic.large && listeners > 1 && !covered) {
+      out.println("FAILED: a large run must reach the stores' disk reads, flushes and merges");
+      return 1;
+    }
+    return code;
   }
 
   private List<FaultKind> kinds() {
     return !only.isEmpty()
         ? only
         : Arrays.stream(FaultKind.values())
-            .filter(kind -> tmpfs || kind != FaultKind.FULL_DISK)
+            .filter(kind -> volumes || !kind.needsVolumes())
             .toList();
   }
 
   private void validate() throws IOException {
     traffic.validate(spec.commandLine());
     require(voters >= 3 && listeners >= 1, "faults need at least 3 voters and 1 listener");
-    require(tmpfs || !only.contains(FaultKind.FULL_DISK), "full-disk needs --tmpfs");
+    only.forEach(kind -> require(volumes || !kind.needsVolumes(), kind + " needs --volumes"));
     // The run empties and damages data folders, so it never takes one that it did not make.
     require(Files.notExists(dir) || Disk.list(dir).isEmpty(), dir + " is not empty");
   }

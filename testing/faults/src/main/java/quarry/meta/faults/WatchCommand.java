@@ -59,6 +59,7 @@ final class WatchCommand implements Callable<Integer> {
             nodes(),
             List.of(),
             cluster.credentials(),
+            null,
             ledgerview,
             null,
             lagLimitMs);

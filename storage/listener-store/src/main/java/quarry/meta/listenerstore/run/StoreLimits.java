@@ -41,6 +41,12 @@ public record StoreLimits(
     }
   }
 
+  /** Returns limits under which a store behaves like one with so many times the rows. */
+  public StoreLimits dividedBy(int divisor) {
+    return new StoreLimits(
+        bufferBytes / divisor, runBytes / divisor, pageRows, deadRows, spareBytes / divisor);
+  }
+
   public StoreLimits withBufferBytes(long bytes) {
     return new StoreLimits(bytes, runBytes, pageRows, deadRows, spareBytes);
   }

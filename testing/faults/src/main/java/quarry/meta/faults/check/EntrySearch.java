@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
@@ -115,6 +116,7 @@ final class EntrySearch {
     }
     int count = Rules.effects(write, state, 0).size();
     long version = write.version();
+    boolean wasToldVersion = write.call().answered() && !write.call().way().equals(Call.S3);
     Map<String, Optional<Item>> next = new HashMap<>();
     List<Change> own = changes.subList(position, Math.min(position + count, changes.size()));
     if (!Rules.areMarkedFor(write, own)) {
@@ -122,7 +124,7 @@ final class EntrySearch {
     }
     for (Change change : own) {
       next.put(change.key(), Optional.ofNullable(change.after()));
-      if (change.after() != null && !write.call().answered()) {
+      if (change.after() != null && !wasToldVersion) {
         version = change.after().version();
       }
     }

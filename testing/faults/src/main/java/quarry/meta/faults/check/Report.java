@@ -76,7 +76,7 @@ public final class Report {
             .mapToLong(Long::longValue)
             .sum();
     out.printf("%,d operations in %d s%n", total, tally.lastUs / 1_000_000);
-    tally.operations.forEach((kind, outcomes) -> out.printf("  %-14s %s%n", kind, outcomes));
+    tally.operations.forEach((kind, outcomes) -> out.printf("  %-20s %s%n", kind, outcomes));
     out.printf("  %d writes with an unknown outcome took effect%n", unknownThatHappened);
     out.printf("  longest gap in writes: %d ms%n", tally.longestWriteGapMs(0, tally.lastUs));
   }

@@ -3,6 +3,7 @@ package quarry.meta.faults.check;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Item;
@@ -30,11 +31,15 @@ final class RightAnswers extends Checker {
         && index != read.freshness().value()) {
       violated("the page is not at its pin: " + read);
     } else if (read instanceof Event.Stat stat) {
-      List<Item> expected = stat(stat, index);
+      List<Item> expected = asShown(stat(stat, index), stat);
       require(expected.equals(stat.found()), "the log gives %s: %s", expected, stat);
     } else if (read instanceof Event.Page page) {
       check(page, index);
     }
+  }
+
+  private static List<Item> asShown(List<Item> items, Event.Read read) {
+    return read.call().way().equals(Call.S3) ? items.stream().map(Item::asS3Shows).toList() : items;
   }
 
   private List<Item> stat(Event.Stat stat, long index) {
@@ -54,7 +59,7 @@ final class RightAnswers extends Checker {
     int count = Math.min(got.items().size() + got.prefixes().size(), page.query().maxKeys());
     Listed expected = list(page.query(), count, index);
     require(
-        expected.items().equals(got.items())
+        asShown(expected.items(), page).equals(got.items())
             && expected.prefixes().equals(got.prefixes())
             && (got.more() || !expected.more()),
         "the log gives %s: %s",

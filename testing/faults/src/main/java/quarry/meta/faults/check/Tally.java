@@ -44,6 +44,6 @@ final class Tally {
     if (operation instanceof Event.Read read && !(read instanceof Event.Changes)) {
       kind += ", " + read.freshness().mode();
     }
-    return kind.toLowerCase(Locale.ROOT);
+    return operation.call().way() + " " + kind.toLowerCase(Locale.ROOT);
   }
 }

@@ -11,6 +11,9 @@ import quarry.meta.protocol.wire.ErrorCode;
  */
 public record Call(
     String client, String node, long startUs, long endUs, ErrorCode outcome, long index) {
+  /** This way in shows no versions or locations. */
+  public static final String S3 = "s3";
+
   /** The interface that was used, with which a client's name begins. */
   public String way() {
     int dash = client.indexOf('-');

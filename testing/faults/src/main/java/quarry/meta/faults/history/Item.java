@@ -12,6 +12,10 @@ public record Item(
     return new Item(newKey, etag, size, storageClass, location, newVersion);
   }
 
+  public Item asS3Shows() {
+    return new Item(key, etag, size, storageClass, "", 0);
+  }
+
   public Item asListed() {
     return new Item(key, etag, size, storageClass, "", version);
   }

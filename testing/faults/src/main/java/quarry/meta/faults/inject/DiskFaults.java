@@ -82,6 +82,7 @@ final class DiskFaults {
     ProcessFaults.killAtOnce(episode.rig, bad);
     for (String id : bad) {
       Disks.forgetMark(episode.rig.clusterId, id);
+      episode.rig.disks.losePower(id);
     }
     return Injury.outage(
         damage(episode, bad, DiskFaults::oldOrEmpty),
@@ -106,8 +107,7 @@ final class DiskFaults {
   /** Keeps a disk full, taking whatever the node frees. */
   static Injury full(Episode episode) {
     Disks disks = episode.rig.disks;
-    String leader = episode.leader();
-    String wanted = disks.mounted().contains(leader) ? leader : episode.any(disks.mounted());
+    String wanted = episode.any(episode.someNodes());
     List<String> ids = episode.take(List.of(wanted));
     ScheduledExecutorService filler = Executors.newSingleThreadScheduledExecutor();
     for (String id : ids) {
@@ -115,6 +115,22 @@ final class DiskFaults {
           () -> fill(disks, id), 0, REFILL.toMillis(), TimeUnit.MILLISECONDS);
     }
     return Injury.survivable(ids, () -> free(disks, ids, filler));
+  }
+
+  /** Holds up every read and write of the nodes' disks, while their processes run on. */
+  static Injury stall(Episode episode, List<String> wanted) throws IOException {
+    List<String> ids = episode.take(wanted);
+    List<Injury.Cure> cures = new ArrayList<>();
+    for (String id : ids) {
+      cures.add(episode.rig.disks.stall(id));
+    }
+    return Injury.survivable(
+        ids,
+        () -> {
+          for (Injury.Cure cure : cures) {
+            cure.apply();
+          }
+        });
   }
 
   static String empty(Episode episode, String id) throws IOException {

@@ -26,12 +26,12 @@ import quarry.meta.storage.StorageOptions;
  * change.
  */
 final class Disks implements AutoCloseable {
-  private static final String VOLUME_SIZE = "size=256m";
-  private static final String BALLAST = "ballast";
+  private static final String FILLER = "filler";
+  private static final long WRITTEN_FILLER_BYTES = 1 << 20;
   private static final int OLD_DISKS = 3;
 
   private final Path dir;
-  private final List<String> mounted = new ArrayList<>();
+  private final Map<String, Volume> volumes = new HashMap<>();
   private final Map<String, byte[]> leftMarks = new HashMap<>();
 
   /** By node, the names of its copies, oldest first. */
@@ -41,27 +41,31 @@ final class Disks implements AutoCloseable {
     this.dir = dir;
   }
 
-  /** Gives a node a small tmpfs, which can then be filled. Needs root. */
-  void mount(String id) throws IOException {
-    run(
-        "mount",
-        "-t",
-        "tmpfs",
-        "-o",
-        VOLUME_SIZE,
-        "tmpfs",
-        Files.createDirectories(data(id)).toString());
-    mounted.add(id);
+  /** Gives each of a role's nodes a volume. */
+  void mount(String role, int count) throws IOException {
+    for (int number = 1; number <= count; number++) {
+      String id = role + "-" + number;
+      volumes.put(id, new Volume(data(id)));
+    }
   }
 
-  List<String> mounted() {
-    return List.copyOf(mounted);
+  Injury.Cure stall(String id) throws IOException {
+    return Objects.requireNonNull(volumes.get(id)).stall();
+  }
+
+  /** Without a volume, nothing is lost. */
+  void losePower(String id) throws IOException {
+    Volume volume = volumes.get(id);
+    if (volume != null) {
+      volume.losePower();
+    }
   }
 
   void empty(String id) throws IOException {
     for (Path part : Disk.list(data(id))) {
       Disk.deleteTree(part);
     }
+    sync(id);
   }
 
   /** Replaces the copy of a name, which has a node's data folder and its configuration. */
@@ -80,6 +84,7 @@ final class Disks implements AutoCloseable {
   void restore(String id, String name) throws IOException {
     empty(id);
     run("cp", "-a", copyAt(id, name).resolve("data") + "/.", data(id).toString());
+    sync(id);
   }
 
   /** Keeps one more old disk to go back to, in place of an earlier one. */
@@ -90,11 +95,7 @@ final class Disks implements AutoCloseable {
     Path copy = Files.createDirectories(copyAt(id, name));
     Files.copy(config(id), copy.resolve("node.json"));
     // The node may be running. Then files vanish meanwhile, and the copy is torn, as real ones are.
-    new ProcessBuilder("cp", "-a", data(id).toString(), copy + "/")
-        .redirectError(ProcessBuilder.Redirect.DISCARD)
-        .start()
-        .onExit()
-        .join();
+    tryToRun("cp", "-a", data(id).toString(), copy + "/");
     names.remove(name);
     names.add(name);
   }
@@ -129,29 +130,40 @@ final class Disks implements AutoCloseable {
       open.seek(offset);
       open.write(old ^ (1 << random.nextInt(Byte.SIZE)));
     }
+    sync(id);
     return dir.relativize(file) + "@" + offset;
   }
 
   /** Deletes one file or cuts it short, and says which. */
   String cutFile(String id, RandomGenerator random) throws IOException {
     Path file = anyFile(id, random);
+    String harm = "lost " + dir.relativize(file);
     if (random.nextBoolean()) {
       Files.delete(file);
-      return "lost " + dir.relativize(file);
+    } else {
+      try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+        open.setLength(anyOffset(file, random));
+        harm = "cut " + dir.relativize(file) + "@" + open.length();
+      }
     }
-    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
-      open.setLength(anyOffset(file, random));
-      return "cut " + dir.relativize(file) + "@" + open.length();
-    }
+    sync(id);
+    return harm;
   }
 
   /** Takes all the free space on a mounted disk, again if it has been done before. */
   void fill(String id) throws IOException {
-    if (!mounted.contains(id)) {
+    if (!volumes.containsKey(id)) {
       throw new IllegalArgumentException(id + " has no disk of its own");
     }
+    Path filler = data(id).resolve(FILLER);
+    long most = Files.getFileStore(data(id)).getUsableSpace() - WRITTEN_FILLER_BYTES;
+    if (most > 0) {
+      // Far quicker than writing. It fails if the node has just taken some, and writes do the rest.
+      String length = Long.toString(filler.toFile().length() + most);
+      tryToRun("fallocate", "-l", length, filler.toString());
+    }
     byte[] page = new byte[4096];
-    try (OutputStream out = new FileOutputStream(data(id).resolve(BALLAST).toFile(), true)) {
+    try (OutputStream out = new FileOutputStream(filler.toFile(), true)) {
       try {
         while (true) {
           out.write(page);
@@ -163,7 +175,8 @@ final class Disks implements AutoCloseable {
   }
 
   void free(String id) throws IOException {
-    Files.deleteIfExists(data(id).resolve(BALLAST));
+    Files.deleteIfExists(data(id).resolve(FILLER));
+    sync(id);
   }
 
   /** What a restart of the machine does to a voter's start mark. */
@@ -189,11 +202,10 @@ final class Disks implements AutoCloseable {
   /** Unmounts, keeping the files for a post-mortem. */
   @Override
   public void close() throws IOException {
-    while (!mounted.isEmpty()) {
-      String id = mounted.removeLast();
+    for (String id : List.copyOf(volumes.keySet())) {
       free(id);
       copy(id, "last");
-      run("umount", data(id).toString());
+      Objects.requireNonNull(volumes.remove(id)).close();
       restore(id, "last");
     }
   }
@@ -235,6 +247,14 @@ final class Disks implements AutoCloseable {
         && !name.getFileName().toString().startsWith("LOG");
   }
 
+  /** Or a later power cut would harm a disk that no longer counts as harmed. */
+  private void sync(String id) throws IOException {
+    Volume volume = volumes.get(id);
+    if (volume != null) {
+      volume.sync();
+    }
+  }
+
   private Path data(String id) {
     return dir.resolve(id).resolve("data");
   }
@@ -247,7 +267,15 @@ final class Disks implements AutoCloseable {
     return dir.resolve(id).resolve("copies").resolve(name);
   }
 
-  private static void run(String... command) throws IOException {
+  private static void tryToRun(String... command) throws IOException {
+    new ProcessBuilder(command)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .onExit()
+        .join();
+  }
+
+  static void run(String... command) throws IOException {
     if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
       throw new IOException("failed: " + String.join(" ", command));
     }

@@ -1,6 +1,7 @@
 package quarry.meta.faults.inject;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import quarry.meta.launcher.Child;
@@ -41,6 +42,9 @@ public enum FaultKind {
   FLIPPED_BITS_LIVE,
   CUT_FILE,
   FULL_DISK,
+  STALL_LEADER,
+  STALL_SOME,
+  STALL_LISTENERS,
   CRASH_LOOP,
   AMNESIA,
   MOVED_FOLDER,
@@ -95,6 +99,9 @@ public enum FaultKind {
       case SECOND_LEDGERVIEW -> ProcessFaults.duplicate(on.rig.process(LocalCluster.LEDGERVIEW));
       case CROWD -> Injury.survivable(List.of(Network.CLIENTS), on.workload.startCrowd()::stop);
       case FULL_DISK -> DiskFaults.full(on);
+      case STALL_LEADER -> DiskFaults.stall(on, List.of(on.leader()));
+      case STALL_SOME -> DiskFaults.stall(on, on.someNodes());
+      case STALL_LISTENERS -> DiskFaults.stall(on, on.rig.listeners);
       case CRASH_LOOP -> DiskFaults.crashLoop(on);
       case AMNESIA -> DiskFaults.amnesia(on);
       case MOVED_FOLDER -> FolderFaults.move(on);
@@ -104,6 +111,10 @@ public enum FaultKind {
       case TRANSFER -> MembershipFaults.transfer(on);
       case REPLACE_VOTER -> MembershipFaults.replace(on);
     };
+  }
+
+  public boolean needsVolumes() {
+    return EnumSet.range(FULL_DISK, STALL_LISTENERS).contains(this);
   }
 
   /** Whether it needs a whole cluster to itself. */

@@ -1,5 +1,6 @@
 package quarry.meta.faults.inject;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** JVM flags that put some listeners in states that a small test on a large machine would miss. */
@@ -15,9 +16,28 @@ final class Handicaps {
       List.of(
           "-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,quarry.meta.listenerstore.*::*");
 
+  /**
+   * By these the listeners divide their buffers and runs. With a large workload the stores then
+   * have from one level to three. Four choices meet the three sorts of memory in every pairing.
+   */
+  private static final List<Integer> STORE_DIVISORS = List.of(1, 256, 32, 128);
+
+  private static final String LOG_MERGES =
+      "-Dorg.slf4j.simpleLogger.log.quarry.meta.listenerstore.Maintenance=debug";
+
   private Handicaps() {}
 
   static List<String> jvmFlags(String id, boolean large) {
+    if (!id.startsWith("listener-")) {
+      return List.of();
+    }
+    List<String> flags = new ArrayList<>(slowness(id, large));
+    flags.add("-Dquarry.storeDivisor=" + Memory.inTurn(STORE_DIVISORS, id));
+    flags.add(LOG_MERGES);
+    return flags;
+  }
+
+  private static List<String> slowness(String id, boolean large) {
     return switch (id) {
       case "listener-1" -> large ? SLOW_MERGES : List.of();
       case "listener-4", "listener-6" -> ONE_CORE;

@@ -49,11 +49,12 @@ final class ProcessFaults {
         });
   }
 
-  /** Kills processes and loses their start marks, as a restart of their machines does. */
+  /** Kills processes and loses their start marks and unsynced data, as a power cut does. */
   static Injury reboot(Episode episode, List<String> wanted) throws IOException {
     Injury killed = kill(episode, wanted);
     for (String id : killed.targets()) {
       Disks.forgetMark(episode.rig.clusterId, id);
+      episode.rig.disks.losePower(id);
     }
     return killed;
   }

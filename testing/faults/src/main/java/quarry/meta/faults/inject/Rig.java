@@ -33,7 +33,6 @@ public final class Rig implements AutoCloseable {
   private static final long LARGE_SNAPSHOT_BYTES_PER_SECOND = 8 << 20;
 
   private static final long AUDIT_INTERVAL_MS = 3_000;
-  private static final List<String> ON_TMPFS = List.of("voter-1", "voter-2", "listener-1");
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
   private final Shape shape;
@@ -52,8 +51,8 @@ public final class Rig implements AutoCloseable {
    * The cluster to start.
    *
    * @param maxChildren how many listeners a node feeds
-   * @param tmpfs whether some nodes get disks of their own, which can be filled
-   * @param large whether the nodes get every sort of {@link Memory}, and Ledgerview keeps its
+   * @param volumes whether each node gets a {@link Volume}
+   * @param large whether the voters get every sort of {@link Memory}, and Ledgerview keeps its
    *     inventory
    */
   public record Shape(
@@ -62,7 +61,7 @@ public final class Rig implements AutoCloseable {
       int maxChildren,
       long retentionBytes,
       @Nullable Integer basePort,
-      boolean tmpfs,
+      boolean volumes,
       boolean large) {}
 
   /** Starts a new cluster. */
@@ -81,8 +80,9 @@ public final class Rig implements AutoCloseable {
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
             .configure(config -> config.withTuning(tuning(shape, config)));
     try {
-      for (String id : shape.tmpfs ? ON_TMPFS : List.<String>of()) {
-        disks.mount(id);
+      if (shape.volumes) {
+        disks.mount("voter", shape.voters);
+        disks.mount("listener", shape.listeners);
       }
       cluster = LocalCluster.start(spec);
     } catch (IOException | RuntimeException e) {
@@ -99,7 +99,7 @@ public final class Rig implements AutoCloseable {
     return new NodeConfig.Tuning(
         shape.retentionBytes,
         LAG_LIMIT_MS,
-        (shape.large ? Memory.mixed(node) : Memory.USUAL).bytes,
+        Memory.of(node, shape.large).bytes,
         shape.large ? LARGE_SNAPSHOT_BYTES_PER_SECOND : SNAPSHOT_BYTES_PER_SECOND,
         shape.maxChildren,
         AUDIT_INTERVAL_MS);
@@ -114,6 +114,7 @@ public final class Rig implements AutoCloseable {
         file.nodes().stream().map(node -> new Target.Node(node.id(), node.address())).toList(),
         file.voters().stream().map(ClusterFile.Node::address).toList(),
         null,
+        file.s3Credentials(),
         database,
         shape.large ? database + "-objects" : null,
         LAG_LIMIT_MS);

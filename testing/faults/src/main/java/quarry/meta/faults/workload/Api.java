@@ -21,6 +21,19 @@ interface Api {
   /** Sends later reads to one node, or with an empty address to any. */
   void readFrom(String address);
 
+  /** The nearest write that this interface can express. Callers make it next. */
+  default List<Step> narrowSteps(List<Step> steps) {
+    return steps;
+  }
+
+  default List<String> narrowKeys(List<String> keys) {
+    return keys;
+  }
+
+  default Freshness narrow(Freshness freshness) {
+    return freshness;
+  }
+
   Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious);
 
   /** Returns the objects that exist. */

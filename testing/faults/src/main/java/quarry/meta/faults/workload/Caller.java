@@ -49,7 +49,8 @@ final class Caller {
     api.readFrom(node == null ? "" : node.address());
   }
 
-  Result<Api.Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
+  Result<Api.Written> write(String bucket, List<Step> wanted, boolean returnPrevious) {
+    List<Step> steps = api.narrowSteps(wanted);
     AtomicBoolean got504 = new AtomicBoolean();
     return record(
         () -> {
@@ -66,7 +67,9 @@ final class Caller {
                 call, bucket, steps, written.version(), written.displaced(), got504.get(), by));
   }
 
-  Result<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {
+  Result<List<Item>> stat(String bucket, List<String> wantedKeys, Freshness wanted) {
+    List<String> keys = api.narrowKeys(wantedKeys);
+    Freshness freshness = api.narrow(wanted);
     return record(
         () -> api.stat(bucket, keys, freshness),
         List.<Item>of(),
@@ -74,7 +77,8 @@ final class Caller {
   }
 
   /** Returns whether the listing ended within so many pages. */
-  boolean list(Query query, Freshness freshness, int maxPages) {
+  boolean list(Query query, Freshness wanted, int maxPages) {
+    Freshness freshness = api.narrow(wanted);
     return walk(query, freshness, maxPages, (rest, token) -> api.list(rest, token, freshness));
   }
 

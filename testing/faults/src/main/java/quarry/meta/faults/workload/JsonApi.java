@@ -70,7 +70,38 @@ final class JsonApi implements Api {
 
   @Override
   public Indexed<Page> list(Query query, String token, Freshness freshness) {
-    Map<String, Object> fields = new HashMap<>();
+    return list(query, token, freshness, new HashMap<>());
+  }
+
+  Indexed<Page> list(Query query, String token, String pin) {
+    return list(query, token, Freshness.DEFAULT, new HashMap<>(Map.of("pin", pin)));
+  }
+
+  Indexed<Page> scan(Keyspace.Folder folder, boolean fullRecords, String pin) {
+    Map<String, Object> fields = new HashMap<>(Map.of("pin", pin, "fullRecords", fullRecords));
+    fields.put("from", Prober.position(folder, "").toByteArray());
+    fields.put("to", Prober.position(folder, "~").toByteArray());
+    JsonNode reply = post("scan", fields, Freshness.DEFAULT);
+    List<Item> items =
+        reply.path("buckets").valueStream().flatMap(each -> items(each).stream()).toList();
+    return indexed(reply, new Page(new Listed(items, List.of(), reply.has("next")), ""));
+  }
+
+  Indexed<String> openPin(Freshness freshness) {
+    JsonNode reply = post("open-pin", new HashMap<>(), freshness);
+    return indexed(reply, reply.path("pin").asText());
+  }
+
+  void closePin(String pin) {
+    try {
+      send("close-pin", Map.of("pin", pin), Freshness.DEFAULT);
+    } catch (QuarryException refused) {
+      // Its lease ends it.
+    }
+  }
+
+  private Indexed<Page> list(
+      Query query, String token, Freshness freshness, Map<String, Object> fields) {
     fields.put("prefix", query.prefix());
     fields.put("delimiter", query.delimiter());
     fields.put("maxKeys", query.maxKeys());

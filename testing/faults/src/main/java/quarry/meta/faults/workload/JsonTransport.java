@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringReader;
@@ -66,15 +67,24 @@ final class JsonTransport implements AutoCloseable {
       if (token != null) {
         request.header("Authorization", "Bearer " + token);
       }
-      var response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-      if (response.statusCode() == 504) {
-        throw QuarryException.of(Replies.error(ErrorCode.OUTCOME_UNKNOWN, GATEWAY_TIMEOUT));
-      }
-      JsonNode reply = History.JSON.readTree(response.body());
+      JsonNode reply = History.JSON.readTree(send(request.build()).body());
       if (reply.has("error")) {
         throw failure(code(reply.get("error").asText()), reply.path("index").asLong());
       }
       return reply;
+    } catch (JsonProcessingException e) {
+      throw failure(ErrorCode.INTERNAL, 0);
+    }
+  }
+
+  /** Sends to either HTTP port. Throws a {@link QuarryException} for a 504, and for silence. */
+  HttpResponse<String> send(HttpRequest request) {
+    try {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() == 504) {
+        throw QuarryException.of(Replies.error(ErrorCode.OUTCOME_UNKNOWN, GATEWAY_TIMEOUT));
+      }
+      return response;
     } catch (ConnectException e) {
       throw failure(ErrorCode.UNAVAILABLE, 0);
     } catch (IOException e) {
@@ -105,7 +115,7 @@ final class JsonTransport implements AutoCloseable {
     return known ? ErrorCode.valueOf(name) : ErrorCode.INTERNAL;
   }
 
-  private static QuarryException failure(ErrorCode code, long index) {
+  static QuarryException failure(ErrorCode code, long index) {
     return QuarryException.of(Reply.newBuilder().setError(code).setIndex(index).build());
   }
 

@@ -35,7 +35,7 @@ sealed class NativeApi implements Api permits NamedWriter {
    */
   static final String PADDED_CLASS = "SNOW";
 
-  /** A third of the padded records are then too long for a page of a listener's copy. */
+  /** A few padded records then fill a page of a listener's store. */
   private static final int MAX_PADDING_BYTES = 1400;
 
   private final Session session;

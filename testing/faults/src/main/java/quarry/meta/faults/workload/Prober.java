@@ -141,11 +141,11 @@ final class Prober implements Actor {
     return new Indexed<>(index, new Api.Page(listed, ""));
   }
 
-  private static Query all(Keyspace.Folder folder, boolean fullRecords) {
+  static Query all(Keyspace.Folder folder, boolean fullRecords) {
     return new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE, fullRecords);
   }
 
-  private static ByteString position(Keyspace.Folder folder, String name) {
+  static ByteString position(Keyspace.Folder folder, String name) {
     return ScanPosition.of(folder.bucket(), ByteString.copyFromUtf8(folder.name() + name));
   }
 }

@@ -9,7 +9,7 @@ import quarry.meta.faults.history.Recorder;
 
 /**
  * A job that empties a run of wide folders, rests, fills them again, and rests. Emptying leaves
- * gaps for listings to jump, and filling writes enough at once to become a table file.
+ * deletes for listings to jump, and filling writes enough at once to become a table file.
  */
 final class Sweeper implements Actor {
   private static final int FOLDERS_PER_SWEEP = 8;

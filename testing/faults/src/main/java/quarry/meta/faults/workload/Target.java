@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterFile.S3Credentials;
 import quarry.meta.security.Holder;
 
 /**
@@ -13,6 +14,7 @@ import quarry.meta.security.Holder;
  *
  * @param nodes those that are addressed one by one; the library also uses any others
  * @param witnesses the addresses to read the log from, or none to let the library choose
+ * @param s3Keys for S3 endpoints without TLS, or null to leave S3 out
  * @param ledgerview an SQLite file or a JDBC URL
  * @param inventory the SQLite file that holds the view {@code objects}
  */
@@ -21,6 +23,7 @@ public record Target(
     List<Node> nodes,
     List<String> witnesses,
     @Nullable Path credentials,
+    @Nullable S3Credentials s3Keys,
     @Nullable String ledgerview,
     @Nullable String inventory,
     long lagLimitMs) {

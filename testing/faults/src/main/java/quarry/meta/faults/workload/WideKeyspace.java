@@ -10,8 +10,8 @@ import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Step;
 
 /**
- * One bucket of folders that each fill a batch. It has more objects than a small listener's caches
- * hold, so one with memory to spare keeps its copy of all rows. Thread-safe.
+ * One bucket of folders that each fill a batch. It has more objects than most listeners' pools
+ * hold, and enough for three levels of runs. Thread-safe.
  */
 final class WideKeyspace extends Keyspace {
   private static final int FOLDERS = 160;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
@@ -33,6 +34,7 @@ public final class Workload implements AutoCloseable {
           Duration.ofSeconds(8));
 
   private static final Duration PROBE_PERIOD = Duration.ofMillis(40);
+  private static final Duration HTTP_PROBE_PERIOD = Duration.ofMillis(100);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration WITNESS_PERIOD = Duration.ofMillis(30);
   private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
@@ -62,6 +64,7 @@ public final class Workload implements AutoCloseable {
 
   private final String credential;
   private final JsonTransport json;
+  private final @Nullable S3Transport s3;
   private final ChangeReader changes;
   private final Witness witness;
   private final @Nullable ViewReader views;
@@ -82,6 +85,7 @@ public final class Workload implements AutoCloseable {
     direct = target.connect();
     credential = target.credentialName();
     json = new JsonTransport(target.credentials());
+    s3 = target.s3Keys() == null ? null : new S3Transport(json, target.s3Keys());
     changes = new ChangeReader(client.clusterId(), buckets);
     witness = new Witness(changes, client.readIndex());
     recorder.start(witness.cursor(), target.lagLimitMs());
@@ -114,6 +118,9 @@ public final class Workload implements AutoCloseable {
         traffic.start(worker(session(client, timeout), 0, List.of()), period);
         traffic.start(worker(session(client, timeout), 0, target.nodes()), period);
         traffic.start(worker(new JsonApi(json, timeout), 40, target.nodes()), period);
+      }
+      if (s3 != null) {
+        traffic.start(worker(new S3Api(s3, timeout), 40, target.nodes()), period);
       }
       if (keyspace.isSecondLevel()) {
         Api named = new NamedWriter(client.newSession().withTimeout(timeout), "writer-" + callers);
@@ -236,6 +243,12 @@ public final class Workload implements AutoCloseable {
         Tour.of(callerAt(node, wire), wire, bucket, witness, random.split()), PROBE_PERIOD);
     traffic.start(
         Tour.of(callerAt(node, http), http, bucket, witness, random.split()), PROBE_PERIOD);
+    JsonApi pins = new JsonApi(json, PROBE_TIMEOUT);
+    traffic.start(
+        new JsonPinReader(callerAt(node, pins), pins, keyspace, random.split()), HTTP_PROBE_PERIOD);
+    if (s3 != null) {
+      traffic.start(worker(new S3Api(s3, PROBE_TIMEOUT), 0, List.of(node)), HTTP_PROBE_PERIOD);
+    }
   }
 
   private void startWide(WideKeyspace keys) throws InterruptedException {
@@ -277,7 +290,8 @@ public final class Workload implements AutoCloseable {
   }
 
   private Caller caller(Api api) {
-    String name = (api instanceof JsonApi ? "json-" : "java-") + ++callers;
+    String way = api instanceof S3Api ? Call.S3 : api instanceof JsonApi ? "json" : "java";
+    String name = way + "-" + ++callers;
     return new Caller(name, keyspace.isSecondLevel() ? author(api) : null, api, recorder);
   }
 

@@ -46,6 +46,25 @@ class ReadCheckersTest {
   }
 
   @Test
+  void onlyS3MayLeaveOutAVersionAndItMustGetTheRestRight() throws IOException {
+    story.client = "s3-1";
+    Item third = item("f/a", "third", 4);
+    story.write(OK, 4, 0, Step.put(third.asS3Shows()));
+    story.logged(4, "f/a", third);
+    story.stat(DEFAULT, 4, "f/a", third.asS3Shows());
+    assertThat(story.broken()).isEmpty();
+
+    story.stat(DEFAULT, 4, "f/a", NEW.asS3Shows());
+    story.client = "json-1";
+    story.stat(DEFAULT, 4, "f/a", third.asS3Shows());
+    assertThat(new Report(story.events()::forEach).verdicts())
+        .filteredOn(verdict -> verdict.violations() > 0)
+        .singleElement()
+        .returns("P6 right answers", Report.Verdict::name)
+        .returns(2L, Report.Verdict::violations);
+  }
+
+  @Test
   void aListingOfFullRecordsCannotLeaveOutALocation() throws IOException {
     Item placed = new Item("g/a", "placed", 10, "STANDARD", "ZGlzaw==", 4);
     story.put(4, placed);

@@ -1,0 +1,121 @@
+package quarry.meta.faults.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import quarry.meta.launcher.ClusterFile.S3Credentials;
+import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Signs and sends an S3 request once. An SDK would retry by itself, and add its weight to every
+ * installation. Thread-safe.
+ */
+record S3Transport(JsonTransport http, S3Credentials keys) {
+  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+  /** The path must need no escaping, and the headers' names are in lower case. */
+  record Request(
+      String method,
+      String path,
+      Map<String, String> parameters,
+      Map<String, String> headers,
+      String body) {}
+
+  /** Throws for an error, and for silence. */
+  HttpResponse<String> send(String node, Request request, Duration timeout) {
+    InetSocketAddress address = Addresses.parse(node);
+    String host = address.getHostString() + ":" + (address.getPort() + 2);
+    String query =
+        new TreeMap<>(request.parameters)
+            .entrySet().stream()
+                .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
+                .collect(joining("&"));
+    HttpRequest.Builder out =
+        HttpRequest.newBuilder(
+                URI.create("http://" + host + request.path + (query.isEmpty() ? "" : "?" + query)))
+            .timeout(timeout)
+            .method(request.method, HttpRequest.BodyPublishers.ofString(request.body));
+    signedHeaders(host, query, request).forEach(out::header);
+    HttpResponse<String> response = http.send(out.build());
+    if (response.statusCode() < 300) {
+      return response;
+    }
+    ErrorCode code =
+        switch (response.statusCode()) {
+          case 404 -> ErrorCode.NO_SUCH_KEY;
+          case 412 -> ErrorCode.PRECONDITION_FAILED;
+          case 503 -> ErrorCode.UNAVAILABLE;
+          default -> ErrorCode.INTERNAL;
+        };
+    throw JsonTransport.failure(code, index(response));
+  }
+
+  static long index(HttpResponse<?> response) {
+    return response.headers().firstValueAsLong("x-quarry-index").orElse(0);
+  }
+
+  static String hash(String algorithm, String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance(algorithm).digest(text.getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private Map<String, String> signedHeaders(String host, String query, Request request) {
+    String time = TIME.format(Instant.now());
+    String scope = time.substring(0, time.indexOf('T')) + "/us-east-1/s3/aws4_request";
+    String bodyHash = hash("SHA-256", request.body);
+    Map<String, String> headers = new TreeMap<>(request.headers);
+    headers.putAll(Map.of("host", host, "x-amz-date", time, "x-amz-content-sha256", bodyHash));
+    String names = String.join(";", headers.keySet());
+    StringBuilder lines = new StringBuilder();
+    headers.forEach((name, value) -> lines.append(name + ":" + value + "\n"));
+    String canonical =
+        String.join("\n", request.method, request.path, query, lines, names, bodyHash);
+    byte[] key = ("AWS4" + keys.secretKey()).getBytes(UTF_8);
+    for (String part : scope.split("/", -1)) {
+      key = hmac(key, part);
+    }
+    byte[] signature =
+        hmac(key, String.join("\n", ALGORITHM, time, scope, hash("SHA-256", canonical)));
+    headers.put(
+        "authorization",
+        "%s Credential=%s/%s, SignedHeaders=%s, Signature=%s"
+            .formatted(
+                ALGORITHM, keys.accessKey(), scope, names, HexFormat.of().formatHex(signature)));
+    // The HTTP client sets it.
+    headers.remove("host");
+    return headers;
+  }
+
+  private static byte[] hmac(byte[] key, String text) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+      return mac.doFinal(text.getBytes(UTF_8));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
