@@ -288,7 +288,7 @@ def parser():
     one.add_argument("name")
     one.add_argument("--start-at", type=int, required=True, metavar="EPOCH_SECONDS")
     one.add_argument("--warm-up", type=int, default=40, help="the rate climbs through its first half")
-    step(wait, "wait for the run's end, and print its figures").add_argument("--seconds", type=int, default=60)
+    step(wait, "wait for the run, and print its figures").add_argument("--seconds", type=int, default=60)
     step(ask, "run a quarry-meta command, such as 'status', from the first generator")
     one = step(stop, "stop the node")
     one.add_argument("--kill", action="store_true", help="as in a crash")
