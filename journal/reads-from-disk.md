@@ -1,5 +1,7 @@
 # Reads from the disk
 
+Listeners no longer work this way: see [their own store](listener-store.md).
+
 Two billion keys do not fit in a listener's memory, so this is the path that they will use. All runs are on a 32-core
 AMD EPYC virtual machine with one virtual disk: *idle* when nothing else ran on it, and *busy* when other clusters and
 builds shared its cores and disk. Busy figures compare only roughly.

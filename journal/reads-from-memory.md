@@ -1,5 +1,7 @@
 # Reads from memory
 
+Listeners no longer work this way: see [their own store](listener-store.md).
+
 ## Problem
 
 The mix doubles for one second in thirty, so the floor of 200,000 reads/s needs 400,000 on six cores,

@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: Over five elections in 15 minutes. Look at the voters' network and disks.
 
+      - alert: QuarryMetaAuditUnfinished
+        expr: increase(quarry_meta_unfinished_audits_total[1d]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} could not finish an audit of its records. Look at its free disk and its pins."
+
       - alert: QuarryMetaRepeatedCatchUp
         expr: increase(quarry_meta_snapshots_installed_total[1h]) > 2
         labels: {severity: ticket}

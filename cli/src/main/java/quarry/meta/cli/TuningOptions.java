@@ -24,8 +24,8 @@ final class TuningOptions {
       paramLabel = "SIZE",
       converter = SizeConverter.class,
       description =
-          "Memory outside the heap. A listener holds all records there if they fit, at about 95"
-              + " bytes a key. Default: 5/8 of what the JVM leaves, up to 16 GiB.")
+          "Memory outside the heap. A listener keeps its store's pages there, and a voter its"
+              + " indexes. Default: 3/4 of what the JVM leaves, up to 16 GiB.")
   private long memory;
 
   @Option(

@@ -1,0 +1,178 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.read.LoopReader;
+import quarry.meta.namespace.read.Reads;
+import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.Fetch;
+import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatMany;
+
+/** Answers from a store that lacks a page at random moments, and compares with waiting reads. */
+class LoopReaderTest implements LoopReader.Host, Fetcher {
+  private final Random random = new Random(1);
+  private final List<Runnable> tasks = new ArrayList<>();
+  private final LoopReader reader = new LoopReader(this, this);
+  private final TestNode node =
+      TestNode.with(
+          IntStream.range(0, 900).mapToObj(i -> "d" + i / 3 + "/" + i).toArray(String[]::new));
+
+  @Test
+  void aReadThatWaitsAnyNumberOfTimesAnswersFromTheViewThatItBeganWith() {
+    StatMany.Builder many = StatMany.newBuilder().setBucket(Requests.BUCKET);
+    IntStream.range(0, 200)
+        .forEach(i -> many.addKeys(ByteString.copyFromUtf8("d" + i + "/" + 3 * i)));
+    List<Request> requests =
+        new ArrayList<>(List.of(Request.newBuilder().setStatMany(many).build()));
+    for (int i = 0; i < 100; i++) {
+      requests.add(Requests.stat("d" + i / 2 + "/" + i));
+      ListObjects.Builder list = Requests.listOf(i % 3 == 0 ? "" : "d" + i, i % 2 == 0 ? "/" : "");
+      requests.add(Requests.list(list.setMaxKeys(random.nextInt(1 << random.nextInt(11)))));
+    }
+    List<Reply> expected = requests.stream().map(node::read).toList();
+    Reply[] replies = new Reply[requests.size()];
+    IntStream.range(0, replies.length)
+        .forEach(i -> reader.add(requests.get(i), r -> replies[i] = r, null));
+
+    tasks.removeFirst().run();
+    node.write(Requests.delete("d99/297"));
+    while (!tasks.isEmpty()) {
+      tasks.remove(random.nextInt(tasks.size())).run();
+    }
+
+    assertThat(replies).containsExactlyElementsOf(expected);
+    node.namespace.close();
+  }
+
+  @Test
+  void abandonedReadsAreRefusedOnceAndLetTheStoreClose() {
+    List<Reply> replies = new ArrayList<>();
+    reader.add(Requests.list(Requests.listOf("", "")), replies::add, null);
+    tasks.removeFirst().run();
+
+    reader.abandon();
+    node.namespace.close();
+    tasks.forEach(Runnable::run);
+
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Override
+  public Reads reads() {
+    return node.namespace.reads();
+  }
+
+  @Override
+  public Reply failed(Request request, RuntimeException cause) {
+    throw cause;
+  }
+
+  @Override
+  public void later(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void waited() {}
+
+  @Override
+  public Fetch start(StoreView view) {
+    return new Lacking(view);
+  }
+
+  @Override
+  public byte[] @Nullable [] getAll(Fetch[] fetches, byte[][] keys) {
+    return IntStream.range(0, keys.length)
+        .mapToObj(i -> fetches[i].get(keys[i]))
+        .toArray(byte[][]::new);
+  }
+
+  @Override
+  public void submit() {}
+
+  private final class Lacking implements Fetch {
+    private final StoreView view;
+    private boolean incomplete;
+
+    Lacking(StoreView view) {
+      this.view = view;
+    }
+
+    boolean lacks() {
+      incomplete |= random.nextInt(5) == 0;
+      return incomplete;
+    }
+
+    @Override
+    public boolean isIncomplete() {
+      return incomplete;
+    }
+
+    @Override
+    public void load(Consumer<@Nullable StoreException> done) {
+      incomplete = false;
+      tasks.add(() -> done.accept(null));
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return lacks() ? null : view.get(key);
+    }
+
+    @Override
+    public Cursor cursor(byte[] from, byte[] to) {
+      Cursor rows = view.cursor(from, to);
+      return new Cursor() {
+        @Override
+        public boolean next() {
+          return !lacks() && rows.next();
+        }
+
+        @Override
+        public boolean seek(byte[] target) {
+          return !lacks() && rows.seek(target);
+        }
+
+        @Override
+        public byte[] keyBuffer() {
+          return rows.keyBuffer();
+        }
+
+        @Override
+        public int keyLength() {
+          return rows.keyLength();
+        }
+
+        @Override
+        public byte[] valueBuffer() {
+          return rows.valueBuffer();
+        }
+
+        @Override
+        public int valueLength() {
+          return rows.valueLength();
+        }
+
+        @Override
+        public void close() {
+          rows.close();
+        }
+      };
+    }
+  }
+}
