@@ -42,7 +42,6 @@ public final class Machine {
     return peer;
   }
 
-  /** Whether it runs as a voter, whatever the membership says. */
   /** Has it neither send nor answer pings, like a voter of release 0.1.0. */
   public void forgetPings() {
     knowsPings = false;
@@ -52,6 +51,7 @@ public final class Machine {
     return knowsPings;
   }
 
+  /** Whether it runs as a voter, whatever the membership says. */
   public boolean isVoter() {
     return voter;
   }
