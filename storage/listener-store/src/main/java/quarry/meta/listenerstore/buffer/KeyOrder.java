@@ -103,7 +103,9 @@ final class KeyOrder {
     synchronized (this) {
       int position = leafOf(key);
       leaf = leaves.get(position);
-      weight = Arrays.stream(weights, 0, position).sum() + weigh(leaf, leaf.countBelow(key), end);
+      weight =
+          Arrays.stream(weights, 0, position).asLongStream().sum()
+              + weigh(leaf, leaf.countBelow(key), end);
       log = changes;
       changesNow = changeCount;
     }
