@@ -58,3 +58,12 @@ backup taken while they ran.
 
 Two guesses were wrong. A read-only RocksDB cannot refresh an iterator, which the cursor pool relied on. And the first test on real processes found a
 killed listener's folder empty: nothing syncs a listener's log, and entries waited in memory until 256 KiB had gathered. They are now written within 100 ms.
+
+## In parallel, and resumed
+
+One thread copied 450,000 rows a second, which is 75 minutes at two billion keys, and a failure lost it all. Now up to 1,024 ranges are each
+an LZ4 frame. Twelve threads write them to files of their own, and they are appended in order, so that a restore still loads sorted keys.
+Interleaving pages would have spared that second write, and made every restore an unordered load.
+
+A resumed backup must stay at one index. Bringing finished ranges forward from the log would survive the node's restart, but the log lasts four
+minutes at 20,000 writes/s. A pin can be leased for ten, so the checkpoint names the pin, and a restarted node means starting again.

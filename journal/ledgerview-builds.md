@@ -82,3 +82,11 @@ Each guard was removed in turn, on SQLite, at `42afa65`.
 | The scan position in the compare-and-set | `FaultTest` |
 | One transaction for index and rows | `KillTest`, `FaultTest`, `ViewsTest`, `AuditTest` |
 | No swap to a lower index | `FaultTest`, `ViewsTest` |
+
+## The inventory on PostgreSQL, under writes
+
+PostgreSQL 15 with 1 GiB of buffers, one voter and the mirror shared a machine whose load was 32 to 89. With 6 million keys and 20,000 writes/s, the
+build scanned 38,000 rows a second at first, and 17,000 once two thirds were in, because changes to the scanned part must be applied too. We stopped it after 190 s, at
+4.9 million rows and 3.0 GB. It was never more than 1.6 s behind the log. With 2.5 million keys it was published after
+about 140 s, and then followed within 0.3 s. So the log's retention is not the limit. The limit is whether the database can apply
+20,000 scattered changes a second with time to spare, and all of this table was in memory.

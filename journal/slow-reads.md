@@ -1,0 +1,59 @@
+# Reading a write's old rows from a slow disk
+
+## Problem
+
+At two billion keys nearly every overwrite or delete reads the disk. Writes were read in rounds, each task read sixteen rows in
+turn, and rounds were decided in order. On a voter of 250 million keys, 1 ms more for each disk read took the write p99 to 40 ms,
+and one read that stalled for 500 ms stalled writes to other keys for 508.
+
+## Which writes may pass
+
+The client promises no order among calls in flight, and a session only fences writes that it has given up. So any order would be
+correct but one: deleting a bucket reads one more key than the writes ahead of it could delete, and must not be passed.
+
+| Option | |
+|---|---|
+| Keep each session's order | Rejected on paper. One client carries thousands of callers' writes, so a stall would still reach most of them |
+| No order but the bucket's | Rejected on paper. A pipelined put and delete of one key have always kept their order in practice |
+| **Locks on keys, granted in order** | Chosen (`a30f0c3`). A write locks its objects, and shares its bucket. Large batches lock one lane in place of their keys |
+
+`NamespaceModelTest` had assumed that writes are decided as they were submitted. It now takes their order from the log, and
+`SlowReadTest` says which must wait. The pipeline hands out one task for each missing row, so the simulator reorders them.
+
+A stalled read still keeps later effects from being forgotten. After 131,072 keys, or 6.5 s at 20,000 writes/s, the leader refuses writes.
+
+## How many threads
+
+Most reads end at a filter within microseconds, and waking a thread costs more than that.
+
+1. **A thread takes task after task, and one more is always on its way** (`a30f0c3`). No task can wait behind a slow one. But under
+   cold writes all 128 threads were in use, and 30% of the samples were in the scheduler.
+2. **As many threads as will finish the queue in 1 ms, going by the mean of recent tasks, and a timer for tasks left waiting** (`7c26350`).
+   Chosen, for its bound on wake-ups. The machine was too busy to show that it uses less processor time.
+
+RocksDB's `MultiGet` was not tried. It overlaps reads only through `io_uring`, which Docker forbids, and returns when its slowest key does.
+
+## Measurements
+
+`testing/bench/voter.sh`, 30 million keys, 700 MiB, one run each. The 32 cores had a load of 30 to 125 from other work, so a
+voter often lacked the three cores that cold writes need here. The figures for the targets are in
+[performance.md](../docs/performance.md#a-voter-with-little-memory). At a load of 30 to 65, and 20,000 writes/s:
+
+| ms: p50, p99 | 0.1.0 | `a30f0c3` |
+|---|---|---|
+| The mix | 5.8, 11 | 5.7, 10 |
+| Cold writes | 11, 25 | 6.9, 24 |
+| Cold writes, 1 ms more a read | 43, 803 | 9.2, 473 |
+| Processor seconds in those three runs, start included | 67, 99, 123 | 72, 117, 149 |
+
+The two large p99s are probably the second in which the rate doubles. So reading together costs a tenth to a fifth more processor time.
+
+Our first stall test stalled nothing: read-ahead had fetched the block, and later LZ4 folded the marker into a neighbour's name.
+The script now counts the stalls.
+
+## The stalls of 450 to 510 ms on separate machines
+
+At 0.1.0, the writes of one or two of four generators stalled while the others' did not. That rules out a slow read, a compaction
+or the log: all writes then passed one queue in order. No timer on a write's way, in the client or the node, has that length. What is left is
+one connection, one of the leader's two request threads, or the generator's machine, which has
+[stalled by itself before](separate-machines.md). We have not reproduced it, and do not know which.
