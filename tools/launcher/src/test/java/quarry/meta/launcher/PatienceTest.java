@@ -31,13 +31,13 @@ class PatienceTest {
   @Test
   void applyingCountsOnlyWhileItGainsOnTheCluster() {
     for (int minute = 1; minute <= 20; minute++) {
-      afterAMinute(applied(20 * minute), 500 + 10 * minute);
+      afterAMinute(applied(20L * minute), 500 + 10L * minute);
       assertThat(patience.hasRunOut()).isFalse();
     }
     assertThat(shown).endsWith("voter-6 has 300 entries to apply");
 
     for (int minute = 1; minute <= 6; minute++) {
-      afterAMinute(applied(400 + 5 * minute), 700 + 10 * minute);
+      afterAMinute(applied(400 + 5L * minute), 700 + 10L * minute);
     }
     assertThat(patience.hasRunOut()).isTrue();
   }
