@@ -244,6 +244,7 @@ final class Disks implements AutoCloseable {
     return file.toFile().isFile()
         && file.toFile().length() > 0
         && !name.startsWith("damaged")
+        && !name.toString().endsWith(".ballast")
         && !name.getFileName().toString().startsWith("LOG");
   }
 

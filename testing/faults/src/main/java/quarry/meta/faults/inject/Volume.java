@@ -12,7 +12,8 @@ import java.nio.file.Path;
  * write, and every later read and write queues behind that one, as on a disk that hangs.
  */
 final class Volume implements AutoCloseable {
-  private static final long BYTES = 512L << 20;
+  /** Sparse. A listener ends its pins when it has less than half of this free. */
+  private static final long BYTES = 2L << 30;
 
   /** Thaws when its input ends, so that a rig that is killed leaves nothing frozen. */
   private static final String FREEZE =
@@ -53,7 +54,7 @@ final class Volume implements AutoCloseable {
   /** Drops what the kernel has yet to write, and replays the journal. The node must be down. */
   void losePower() throws IOException {
     Disks.run("mount", "-o", "remount,abort", mountPoint.toString());
-    Disks.run("umount", mountPoint.toString());
+    unmount(mountPoint);
     mount(image, mountPoint, "barrier");
   }
 
@@ -63,8 +64,8 @@ final class Volume implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    Disks.run("umount", mountPoint.toString());
-    Disks.run("umount", backing.toString());
+    unmount(mountPoint);
+    unmount(backing);
     Files.delete(backingImage);
   }
 
@@ -73,6 +74,16 @@ final class Volume implements AutoCloseable {
       sparse.setLength(bytes);
     }
     Disks.run("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", feature, file.toString());
+  }
+
+  /**
+   * A mount namespace that was made meanwhile, as for a container, has a copy of the mount, which
+   * keeps the file system alive. Removing the folder ends those too.
+   */
+  private static void unmount(Path at) throws IOException {
+    Disks.run("umount", at.toString());
+    Files.delete(at);
+    Files.createDirectory(at);
   }
 
   private static void mount(Path file, Path at, String option) throws IOException {
