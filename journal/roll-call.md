@@ -51,6 +51,8 @@ three to one and grow back: a removed voter that missed its removal and the roll
 which is no majority. A count that vetoes any roll call under an older membership has no such gap. Unlike the old list of
 names, a count that is out of date never makes the cluster wait.
 
+A [later review](review-of-quorum.md) found two gaps in this guard: a witness that leaves and returns, and a promotion that never commits.
+
 ## What remains an assumption
 
 With one folder left behind, the model passes. With three of five it should not, though that is argued and too large to
