@@ -91,6 +91,10 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     return newestLevel;
   }
 
+  boolean isOpen() {
+    return channel != null && channel.isActive();
+  }
+
   boolean isGreeted() {
     return greeted;
   }

@@ -41,6 +41,7 @@ public final class PeerNetwork implements Transport {
   /** Has the id too, since another node may take over an address. A seed's is empty. */
   private record Route(Peer peer, Lane lane) {}
 
+  private final String selfId;
   private final PeerDialer dialer;
   private final AddressBook addresses;
   private final boolean listener;
@@ -68,6 +69,7 @@ public final class PeerNetwork implements Transport {
       IntConsumer storeLevel) {
     this.requiredLevel = requiredLevel;
     this.storeLevel = storeLevel;
+    this.selfId = self.id();
     this.dialer = new PeerDialer(clusterId, self, listener, access);
     this.addresses = new AddressBook(voters);
     this.listener = listener;
@@ -166,9 +168,24 @@ public final class PeerNetwork implements Transport {
               requireLevel(message.getRequiredLevel());
             }
           } else if (replica != null) {
+            follow(link);
             replica.onMessage(from, fromVoter, message);
           }
         });
+  }
+
+  /**
+   * Of two nodes whose links have crossed, the one with the higher id sends on the other's choice.
+   * TCP acknowledges each message of a one-way link in a packet of its own, and an answer on the
+   * same link carries that for nothing.
+   */
+  private void follow(PeerLink link) {
+    if (selfId.compareTo(link.peer().id()) > 0
+        && link.isOpen()
+        && !link.equals(links.put(routeOf(link), link))) {
+      tellLevel(link);
+      tellRevocations(link);
+    }
   }
 
   /** Returns why a node that we dialled may not be who it says, or null. */

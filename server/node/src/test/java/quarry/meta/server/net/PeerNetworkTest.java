@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.gateway.Credentials;
@@ -18,23 +20,14 @@ import quarry.meta.server.access.LoopbackAccess;
 import quarry.meta.server.loop.PolledLoop;
 
 class PeerNetworkTest {
+  private final EmbeddedChannel core = new EmbeddedChannel();
+  private final AtomicInteger stored = new AtomicInteger(FormatLevel.FIRST);
+
   /** Or a listener of a cluster that was since restored at level 1 would raise that one too. */
   @ParameterizedTest
   @CsvSource({"false, false, 2", "false, true, 1", "true, false, 2", "true, true, 2"})
   void onlyAVoterRaisesAVotersLevel(boolean onListener, boolean fromListener, int expected) {
-    EventLoop loop = new EmbeddedChannel().eventLoop();
-    AtomicInteger stored = new AtomicInteger(FormatLevel.FIRST);
-    PeerNetwork network =
-        new PeerNetwork(
-            "cluster",
-            new Peer("self", "127.0.0.1:1"),
-            List.of(),
-            onListener,
-            new LoopbackAccess(Credentials.loopback("key", "secret")),
-            new PolledLoop(loop, Assertions::fail),
-            loop,
-            stored.get(),
-            stored::set);
+    PeerNetwork network = network(onListener);
     PeerLink link =
         new PeerLink(network, new Peer("other", "127.0.0.1:2"), Lane.STREAM, FormatLevel.NEWEST);
 
@@ -43,5 +36,52 @@ class PeerNetworkTest {
 
     assertThat(stored).hasValue(expected);
     assertThat(network.requiredLevel()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lower, false, true", "upper, false, false", "lower, true, false"})
+  void ofTwoNodesWithCrossedLinksOneFollowsTheOther(String id, boolean closed, boolean follows) {
+    PeerNetwork network = network(false);
+    network.deliverTo(
+        (Replica)
+            Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> null));
+    Peer peer = new Peer(id, "127.0.0.1:2");
+    EmbeddedChannel ours = adopt(network, peer);
+    EmbeddedChannel theirs = adopt(network, peer);
+    PeerLink theirLink = theirs.pipeline().get(PeerLink.class);
+    if (closed) {
+      theirs.close();
+      core.runPendingTasks();
+    }
+
+    network.received(theirLink, false, PeerMessage.getDefaultInstance());
+    network.send(peer, Lane.STREAM, PeerMessage.getDefaultInstance());
+    network.flush();
+
+    assertThat(ours.outboundMessages()).hasSize(follows ? 0 : 1);
+    assertThat(theirs.outboundMessages()).hasSize(follows ? 1 : 0);
+  }
+
+  private EmbeddedChannel adopt(PeerNetwork network, Peer peer) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    network.adopt(channel, peer, false, FormatLevel.NEWEST, Lane.STREAM);
+    channel.runPendingTasks();
+    core.runPendingTasks();
+    return channel;
+  }
+
+  private PeerNetwork network(boolean onListener) {
+    EventLoop loop = core.eventLoop();
+    return new PeerNetwork(
+        "cluster",
+        new Peer("self", "127.0.0.1:1"),
+        List.of(),
+        onListener,
+        new LoopbackAccess(Credentials.loopback("key", "secret")),
+        new PolledLoop(loop, Assertions::fail),
+        loop,
+        stored.get(),
+        stored::set);
   }
 }
