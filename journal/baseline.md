@@ -8,7 +8,7 @@ passed and 50 million keys were loaded. Nothing in it had been tuned end to end.
 
 On a 32-core AMD EPYC virtual machine with 125 GiB and one disk. Builds and tests were running on the same cores
 (load average 30 to 35), so these tails are worse than on an idle machine. The runs beside the current version, on an
-idle one, are in [docs/performance.md](../docs/performance.md).
+idle one, are in [the figures of release 0.1.0](release-0.1.0-figures.md#50-million-keys-on-one-machine).
 
 Loading took 210 s (239,000 keys/s). A node's folder held 3.6 GiB afterwards, log included.
 

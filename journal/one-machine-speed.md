@@ -1,6 +1,6 @@
 # Speed on one machine
 
-The final figures are in [docs/performance.md](../docs/performance.md). This is how they came about, and why the goal
+The final figures are among [those of release 0.1.0](release-0.1.0-figures.md). This is how they came about, and why the goal
 at 50 million keys is missed. Unless it says otherwise, a figure is from one run on an idle 32-core machine.
 
 ## What the burst means

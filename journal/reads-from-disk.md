@@ -93,7 +93,7 @@ late in ordinary seconds too, and three busy runs had a median of 34, 6.2 and 5.
 backlog now means more tasks than threads (`de51db6`). The table above was measured with the looser test.
 
 With all of this, two idle cores gave a p99 of 64, 111 and 17 ms (`2f0408e`), so the floor is still missed in two runs of three.
-[The figures](../docs/performance.md#a-listener-with-little-memory).
+[The figures](release-0.1.0-figures.md#a-listener-with-little-memory).
 
 ### A second look, kernel included
 

@@ -1,5 +1,7 @@
 # Restarting listeners under load
 
+Listeners no longer work this way: see [their own store](listener-store.md).
+
 ## Problem
 
 Three listeners restarted with 50 million keys, got 100,000 reads/s at once and 300,000 a minute later, and failed

@@ -1,0 +1,116 @@
+# The journal
+
+Each entry records a design decision: the problem, the options with their numbers, and what went wrong. Entries are not rewritten when the
+code changes, so they may use [older names](#older-names). [The architecture](../docs/architecture.md) describes the product as it is.
+
+## Consensus
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [distrusted-disks](distrusted-disks.md) | A voter counts only once the others have verified its start id | Partly. The roll call replaced its "every voter" quorum |
+| [roll-call](roll-call.md) | How to elect when too few voters are verified, and how a promotion is remembered | Yes |
+| [failover](failover.md) | Followers campaign by rank after 0.3 s, on timers that skip pauses | Yes |
+| [sick-voters](sick-voters.md) | When a slow leader hands over, and that replication comes before copies | Yes |
+| [addresses](addresses.md) | Nodes are known by id, so voters can move; silent links are closed | Yes |
+| [histories](histories.md) | A logged random id tells two logs of one cluster id apart | Yes |
+| [format-level](format-level.md) | A level in the log gates new formats, so nodes upgrade one by one | Yes |
+
+## Reads and the relay tree
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [read-checks](read-checks.md) | Top listeners gather a check's quorum themselves, and entries travel before they commit | Yes |
+| [one-read-path](one-read-path.md) | Every read is linearizable unless it has a bound or a pin, on one path that the simulator runs | Yes |
+| [relay-tree](relay-tree.md) | The tree's shape and repair, ranks against loops, and pacing small listeners | Yes |
+| [greedy-clients](greedy-clients.md) | Each connection gets a fair share of the read workers | Yes |
+| [memory-budget](memory-budget.md) | One budget bounds what callers hold on all three ports | Yes |
+| [node-threads](node-threads.md) | Which thread owns what, and reopening the folder after a failure | Mostly. Listeners no longer keep all rows in memory, and parked reads now have a timer |
+
+## Writes
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [decided-writes](decided-writes.md) | The leader decides writes and logs their effects and replies | Mostly. Writes are no longer decided in rounds |
+| [slow-reads](slow-reads.md) | A write is decided as soon as its own rows are read | Yes |
+| [late-writes](late-writes.md) | A forwarded write carries a deadline, so it cannot land after its 504 | Yes |
+| [log-time](log-time.md) | The log's time follows the median of the voters' clocks | Yes |
+| [second-level-writes](second-level-writes.md) | How settings, authors and displaced records join an entry | Yes |
+
+## Storage
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [log-on-disk](log-on-disk.md) | Append-only segments that tell a torn write from damage | Yes |
+| [listener-store](listener-store.md) | Listeners get their own store of sorted runs, read through one pool of pages | Yes |
+| [conversion](conversion.md) | A listener copies a voter's files, and converts them itself | Yes |
+| [catch-up](catch-up.md) | Spool the log first, so that one checkpoint is always enough | Yes |
+| [disk-reserve](disk-reserve.md) | How much disk stays free, and who can stop new keys | Yes |
+| [voter-memory](voter-memory.md) | Bounds on RocksDB's indexes, and pacing its compaction | Yes |
+| [apply-step](apply-step.md) | Flat write buffers that RocksDB takes as whole tables | On voters |
+| [rocksdb-settings](rocksdb-settings.md) | RocksDB's blocks, compression and buffers | Partly, on voters. The two entries above changed its buffers and indexes |
+| [reads-from-memory](reads-from-memory.md) | Listeners copy every row into a B+-tree | No. The listener store replaced it |
+| [reads-from-disk](reads-from-disk.md) | Listeners read RocksDB through caches, and count rows behind deletes | No. The same |
+| [restart-under-load](restart-under-load.md) | How a restarted listener refills its copy in memory | No. There is no such copy |
+| [backup](backup.md) | Backups are checked streams of records, and can come from a stopped folder | Yes |
+
+## Interfaces and credentials
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [client](client.md) | Routing, hedging and retries as one state machine | Yes |
+| [overload](overload.md) | The client keeps an overload off the voters, and ends every call by its deadline | Yes |
+| [client-jar](client-jar.md) | One jar, with Netty and protobuf renamed | Yes |
+| [http-front-ends](http-front-ends.md) | Netty's stock codec, and one request at a time on a connection | Yes |
+| [s3-requests](s3-requests.md) | One table of what S3 honours, and which hosts it serves | Yes |
+| [one-endpoint](one-endpoint.md) | A proxy gives jobs one endpoint, with adopted keys | Yes |
+| [import](import.md) | Only a provably newer row replaces an object | Yes |
+| [freeing-blobs](freeing-blobs.md) | How the example store frees each blob once | Yes |
+| [credentials](credentials.md) | Roles live in certificates, and access keys are derived | Mostly. Revocations are now logged too |
+| [logged-credentials](logged-credentials.md) | Revocations and secrets' fingerprints go in the log | Yes |
+| [tenants](tenants.md) | A credential carries its own limit to buckets | Yes |
+
+## Ledgerview
+
+| Entry | Decides | In the product |
+|---|---|---|
+| [ledgerview-builds](ledgerview-builds.md) | A build holds no pin, and is published as a new generation | Yes |
+| [ledgerview-speed](ledgerview-speed.md) | SQLite's page size and checkpoints, and a file for the inventory | Yes |
+| [ledgerview-guards](ledgerview-guards.md) | Totals carry a checksum, and who may redefine a view | Yes |
+| [ledgerview-postgres](ledgerview-postgres.md) | Working behind poolers, pauses and silent connections | Yes |
+
+## Tests and reviews
+
+The reviews are model-labelled.
+
+| Entry | Records | In the product |
+|---|---|---|
+| [simulator](simulator.md) | Why runs are small and short, and every long sweep and finding | Yes |
+| [fault-testing](fault-testing.md) | Why the checker takes the log as a claim, and every run on real processes | Yes |
+| [load-generator](load-generator.md) | Checking every answer without storing the keys | Yes |
+| [guards](guards.md) | Which test fails when each guard is removed | As of the commits that it names |
+| [review-of-quorum](review-of-quorum.md) | A review of the roll call and of membership changes | Its fixes are |
+| [review-of-listeners](review-of-listeners.md) | A review of the format level, histories, reads, catch-up and the listener store | Its fixes are |
+| [review-of-writes](review-of-writes.md) | A review of writes, credentials, backups, import, Ledgerview and the budget | Its fixes are |
+
+## Measurements
+
+| Entry | Records | In the product |
+|---|---|---|
+| [baseline](baseline.md) | The first untuned figures | No |
+| [jvm-flags](jvm-flags.md) | The choice of G1, and its flags | Yes |
+| [one-machine-speed](one-machine-speed.md) | Tuning 0.1.0 on one machine | Partly. Thread priorities remain, and its listeners' store is gone |
+| [separate-machines](separate-machines.md) | What real networks changed in checks, pacing and failover | Yes, though its figures are of 0.1.0 |
+| [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/performance.md) has the current figures |
+
+## Older names
+
+| In the journal | Now |
+|---|---|
+| "Every voter" | The roll call |
+| Standing | `Incarnation` |
+| Basis | `StateMetadata` |
+| `Share` | `FairShare` |
+| A thrifty check; a worried node | `quorumOnly`; `late` |
+| Resident copy, tree, fill, warm-up, census | Gone with the copy in memory |
+| The client's `Verdict` | `ReplyOutcome` |
+| `peers/`, `bench/` | `testing/comparison/`, `testing/bench/` |
