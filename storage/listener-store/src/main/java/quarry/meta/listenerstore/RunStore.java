@@ -244,6 +244,7 @@ public final class RunStore implements OrderedStore {
   }
 
   /** The share of the full write buffers at which the writer must wait. Any thread. */
+  @Override
   public double backlog() {
     return (double) contents.fullBuffers() / StoreLimits.MAX_FULL_BUFFERS;
   }
