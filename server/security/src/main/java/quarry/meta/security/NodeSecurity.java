@@ -72,10 +72,11 @@ public final class NodeSecurity {
    * Files that would shut this node itself out are not taken up.
    */
   public synchronized boolean reloadAuthorities() throws IOException {
-    nativeTls.get();
     List<X509Certificate> found = folder.authorities();
-    boolean changed =
-        !found.equals(authorities) && CredentialFolder.isSignedBy(found, folder.certificate());
+    X509Certificate certificate = folder.certificate();
+    // Otherwise a renewal would wait for the next caller, and so would its date in the status.
+    nativeTls.get();
+    boolean changed = !found.equals(authorities) && CredentialFolder.isSignedBy(found, certificate);
     if (changed) {
       // Peers would refuse the list under a retired authority's signature, and so would a restart.
       Revocations stored = Revocations.read(folder.path());

@@ -43,7 +43,7 @@ class SmallDiskTest {
   @TempDir Path temp;
 
   @ParameterizedTest
-  @ValueSource(strings = {"voter", "listener"})
+  @ValueSource(strings = {"voter", "listener", ""})
   void aClusterThatRunsShortRefusesNewKeysUntilSomeAreDeleted(String small) throws Exception {
     try (SecureCluster cluster = start(small);
         QuarryClient client = cluster.client("admin")) {
@@ -55,6 +55,10 @@ class SmallDiskTest {
           .isGreaterThan(SMALL_BYTES / 3);
       assertThat(client.at(cluster.listener()).stat("data", "0/0").exists()).isTrue();
       assertThat(cluster.as("admin", "status").out()).contains("New keys are refused");
+      // Its disk is new, so it must copy and convert a store of voters that may be short.
+      cluster.kill("listener");
+      cluster.start("listener", Build.NEW);
+      cluster.awaitReady("listener");
       client.put("data", PutOp.of("0/0", 7, "overwritten"));
       client.rename("data", "0/1", "renamed");
       for (int batch = 0; batch < batches / 2; batch++) {
@@ -110,7 +114,7 @@ class SmallDiskTest {
     }
   }
 
-  /** The nodes whose names start with {@code small} get small disks. */
+  /** The nodes whose folders have {@code small} in their names get small disks. */
   private SecureCluster start(String small) throws IOException {
     SecureCluster cluster =
         new SecureCluster(

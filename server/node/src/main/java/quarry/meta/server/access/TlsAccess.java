@@ -199,27 +199,22 @@ public final class TlsAccess implements Access {
   private void poll(CredentialLogger logger) {
     try {
       closeInvalid();
-      reloadSecret();
-      reloadAuthorities();
+      reloadFiles();
       logger.poll();
     } catch (RuntimeException e) {
       LOG.error("Cannot bring the credentials up to date, and will try again", e);
     }
   }
 
-  private void reloadAuthorities() {
-    try {
-      if (security.reloadAuthorities()) {
-        LOG.info("Now trusting the authorities in the new ca.pem");
-        admitted.forEach(
-            (channel, shown) -> {
-              if (!security.trusts(shown.certificate())) {
-                channel.close();
-              }
-            });
-      }
-    } catch (IOException e) {
-      LOG.warn("Keeping the old authorities: {}", e.toString());
+  private void reloadAuthorities() throws IOException {
+    if (security.reloadAuthorities()) {
+      LOG.info("Now trusting the authorities in the new ca.pem");
+      admitted.forEach(
+          (channel, shown) -> {
+            if (!security.trusts(shown.certificate())) {
+              channel.close();
+            }
+          });
     }
   }
 
@@ -242,7 +237,7 @@ public final class TlsAccess implements Access {
     return clock.millis() > shown.expiresMs();
   }
 
-  private void reloadSecret() {
+  private void reloadFiles() {
     String problem = "";
     try {
       if (security.reloadAccessKeys()) {
@@ -255,8 +250,9 @@ public final class TlsAccess implements Access {
       if (gatekeeper().isRetired(newest)) {
         problem = "The log does not accept the root secret " + newest + "; its keys are refused";
       }
+      reloadAuthorities();
     } catch (IOException | IllegalArgumentException e) {
-      problem = "Keeping the old secrets: " + e;
+      problem = "Keeping the old credentials: " + e;
     }
     if (!problem.isEmpty() && !problem.equals(lastSecretProblem)) {
       LOG.warn(problem);

@@ -134,6 +134,15 @@ class TlsAccessTest {
   }
 
   @Test
+  void anotherClustersCertificateIsRefusedEvenIfItsAuthorityIsShared() throws IOException {
+    Path other =
+        Authority.create(temp.resolve("other"), "other").add("admin", Role.ADMIN, List.of(), DAY);
+
+    assertThat(access.admit(new EmbeddedChannel(), new CredentialFolder(other).certificate(), null))
+        .contains("another cluster's");
+  }
+
+  @Test
   void aNodeThatHasNotCaughtUpServesOnlyItsStatus() throws IOException {
     cluster.caughtUp = false;
     assertThat(http("writer", STAT)).isEqualTo(503);

@@ -1,0 +1,75 @@
+package quarry.meta.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.CredentialFolder;
+
+class AuthorityChangeTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir Path temp;
+  private Authority authority;
+  private AuthorityChange change;
+  private CredentialFolder node;
+
+  @BeforeEach
+  void create() throws IOException {
+    authority = Authority.create(temp.resolve("ours"), "ours");
+    change = new AuthorityChange(authority);
+    node = new CredentialFolder(authority.add("voter-1", Role.VOTER, List.of(), DAY));
+  }
+
+  @Test
+  void stepsOutOfOrderAreRefusedAndRepeatsAreHarmless() throws IOException {
+    X509Certificate old = node.certificate();
+    assertThatThrownBy(() -> change.issue(DAY)).hasMessageContaining("'trust'");
+    change.trustNew();
+    List<X509Certificate> both = node.authorities();
+    change.trustNew();
+    assertThat(node.authorities()).isEqualTo(both).hasSize(2);
+    assertThatThrownBy(change::retire).hasMessageContaining("'issue'");
+    change.issue(DAY);
+    change.issue(DAY);
+    assertThatThrownBy(change::trustNew).hasMessageContaining("'retire'");
+    change.retire();
+    change.retire();
+
+    NodeSecurity restarted = new NodeSecurity(node.path());
+    assertThat(restarted.trusts(node.certificate())).isTrue();
+    assertThat(restarted.trusts(old)).isFalse();
+  }
+
+  @Test
+  void filesThatCannotSignChangeNothing() throws IOException {
+    Path company = Authority.create(temp.resolve("company"), "company").own().path();
+    Path nodesKey = node.path().resolve("key.pem");
+
+    assertThatThrownBy(() -> change.trust(company.resolve("ca.pem"), nodesKey))
+        .hasMessageContaining("is not the RSA or EC key");
+    assertThatThrownBy(() -> change.trust(node.path().resolve("certificate.pem"), nodesKey))
+        .hasMessageContaining("may not sign");
+    assertThatThrownBy(() -> change.trust(company.resolve("ca.pem"), company.resolve("ca.pem")))
+        .hasMessageContaining("unencrypted private key");
+    assertThat(node.authorities()).hasSize(1);
+  }
+
+  @Test
+  void aRunningNodeTakesRevocationsFromTheNewAuthority() throws Exception {
+    NodeSecurity running = new NodeSecurity(node.path());
+    authority.add("leaked", Role.READ, List.of(), DAY);
+    change.trustNew();
+    assertThat(running.reloadAuthorities()).isTrue();
+    change.issue(DAY);
+
+    assertThat(running.adopt(authority.revoke("leaked").text())).isTrue();
+  }
+}
