@@ -88,6 +88,9 @@ final class ReplicaParts {
     if (space.isShort() != applier.space().isShort()) {
       tree.reportSoon();
     }
+    if (space.isShort()) {
+      source.dropIdleCheckpoints();
+    }
     applier.onSpace(space);
   }
 

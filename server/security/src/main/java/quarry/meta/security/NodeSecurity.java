@@ -75,7 +75,7 @@ public final class NodeSecurity {
     List<X509Certificate> found = folder.authorities();
     X509Certificate certificate = folder.certificate();
     // Otherwise a renewal would wait for the next caller, and so would its date in the status.
-    nativeTls.get();
+    var _ = nativeTls.get();
     boolean changed = !found.equals(authorities) && CredentialFolder.isSignedBy(found, certificate);
     if (changed) {
       // Peers would refuse the list under a retired authority's signature, and so would a restart.

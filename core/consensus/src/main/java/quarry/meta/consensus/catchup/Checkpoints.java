@@ -26,6 +26,9 @@ final class Checkpoints {
   /** For files that only wait for the receivers that are just behind this node. */
   private static final long RETIRED_LINGER_NANOS = SECONDS.toNanos(5);
 
+  /** Long enough for a new checkpoint to be given to the receiver that asked for it. */
+  private static final long SHORT_LINGER_NANOS = SECONDS.toNanos(1) / 5;
+
   /** More than the receivers served at once, so that the one to go is never in use. */
   private static final int MAX_KEPT = SnapshotSource.MAX_PLACES + 1;
 
@@ -155,6 +158,15 @@ final class Checkpoints {
 
   void discard(long snapshotId) {
     removeIf(offer -> offer.manifest.getId() == snapshotId);
+  }
+
+  /** For a disk that is short of space: keeps no files for receivers that have yet to ask. */
+  void dropIdle(long now) {
+    removeIf(
+        offer ->
+            offer.download == null
+                && offer.unfinished.isEmpty()
+                && (offer.retired || now - offer.usedNanos > SHORT_LINGER_NANOS));
   }
 
   void expire(long now) {

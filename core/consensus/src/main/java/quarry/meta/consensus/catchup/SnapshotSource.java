@@ -100,6 +100,11 @@ public final class SnapshotSource {
     return checkpoints.unfinishedReceivers();
   }
 
+  /** Frees the files that no receiver needs. */
+  public void dropIdleCheckpoints() {
+    checkpoints.dropIdle(host.clock().nanos());
+  }
+
   public long bytesSent() {
     return bytesSent;
   }

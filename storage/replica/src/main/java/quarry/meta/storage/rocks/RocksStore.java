@@ -134,6 +134,10 @@ public final class RocksStore implements DiskStore {
   public void setShortOfSpace(boolean isShort) {
     synchronized (measuring) {
       try {
+        if (!closed && isShort) {
+          // Idle ones hold on to files that have been compacted away.
+          cursors.clear();
+        }
         if (!closed && isShort != compactsAtOnce) {
           int files = isShort ? 1 : CompactionPace.COMPACT_AT_FILES;
           db.setOptions(
