@@ -36,3 +36,7 @@ check for retries, so a write that was taken keeps its answer.
 Deletes free nothing in a write buffer or in RocksDB's first level, and no new keys come to push them down. A short node
 therefore flushes every second, and compacts at one file. The ballast covers another program taking the reserve. It is written only under
 4 GiB free, since most nodes never need it. A program that keeps writing takes that room too.
+
+Refilling a listener from short voters failed the test twice more. The listener's first merge found no room beside the checkpoint that it
+had just converted, which it kept for 5 s. And deletes freed too little on the voters for two minutes, while a kept checkpoint and idle
+RocksDB cursors could both hold replaced files; which one did was not isolated. A short node now drops both.
