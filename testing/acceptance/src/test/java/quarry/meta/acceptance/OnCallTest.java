@@ -44,12 +44,16 @@ class OnCallTest {
               .getSocketFactory()
               .createSocket("127.0.0.1", cluster.listenerPort() + 1)) {
         String head =
-            "POST /v1/put HTTP/1.1\r\n"
-                + "Host: 127.0.0.1\r\n"
-                + "Content-Type: application/json\r\n"
-                + "Authorization: Bearer %s\r\n"
-                + "Content-Length: %d\r\n\r\n";
-        slow.getOutputStream().write(head.formatted(token, body.length()).getBytes(UTF_8));
+            """
+            POST /v1/put HTTP/1.1\r
+            Host: 127.0.0.1\r
+            Content-Type: application/json\r
+            Authorization: Bearer %s\r
+            Content-Length: %d\r
+            \r
+            """
+                .formatted(token, body.length());
+        slow.getOutputStream().write(head.getBytes(UTF_8));
 
         cluster.process("listener").destroy();
 
