@@ -95,9 +95,10 @@ final class ListenerCommand implements Callable<Integer> {
         : name.substring(0, 55) + "-" + Integer.toHexString(address.hashCode());
   }
 
-  private String ownAddress() throws IOException, InterruptedException {
+  private String ownAddress() throws InterruptedException {
     InetSocketAddress bound = Addresses.parse(listen != null ? listen : "0.0.0.0:7100");
-    if (listen != null && !InetAddress.getByName(bound.getHostString()).isAnyLocalAddress()) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(bound.getHostString());
+    if (listen != null && (literal == null || !literal.isAnyLocalAddress())) {
       return listen;
     }
     return NetUtil.toSocketAddressString(new InetSocketAddress(towardSeeds(), bound.getPort()));

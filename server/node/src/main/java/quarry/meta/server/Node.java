@@ -1,6 +1,7 @@
 package quarry.meta.server;
 
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.Dialing;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
@@ -98,19 +100,37 @@ public final class Node {
                   stopped.join();
                 }));
     try {
+      node.awaitOwnAddress();
       // The operator vouched for the disk as it was, not as a later failure leaves it.
       for (boolean trust = trustDisk; !node.stopAsked.isDone(); trust = false) {
         NodeConfig config = node.currentConfig();
         node.live(config, trust).ifPresent(failure -> node.notice.show(config, failure));
-        node.stopAsked
-            .copy()
-            .completeOnTimeout(false, REOPEN_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
-            .join();
+        node.pause();
       }
     } finally {
       node.notice.withdraw();
       stopped.complete(true);
     }
+  }
+
+  /** A new machine's name may be published only after its processes have started. */
+  private void awaitOwnAddress() {
+    while (!stopAsked.isDone()) {
+      try {
+        Dialing.lookUp(firstConfig.listen());
+        return;
+      } catch (UnknownHostException e) {
+        LOG.warn("Cannot listen on {} until its name has an address", firstConfig.listen());
+        pause();
+      }
+    }
+  }
+
+  private void pause() {
+    stopAsked
+        .copy()
+        .completeOnTimeout(false, REOPEN_PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private NodeConfig currentConfig() throws IOException {

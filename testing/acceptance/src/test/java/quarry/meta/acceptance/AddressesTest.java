@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static quarry.meta.acceptance.MixedCluster.PATIENCE;
 import static quarry.meta.acceptance.NamedCluster.VOTERS;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,8 +13,11 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.server.NodeConfig;
 
@@ -102,6 +106,9 @@ class AddressesTest {
       await()
           .atMost(PATIENCE)
           .until(() -> VOTERS.stream().allMatch(id -> cluster.log(id).contains("UnknownHost")));
+      cluster.startListener("listener", "own.test", cluster.at(NAMES[1]));
+      await().atMost(PATIENCE).until(() -> cluster.log("listener").contains("until its name"));
+      cluster.name("own.test", "127.0.0.31");
       for (int i = 0; i < VOTERS.size(); i++) {
         // One address where nobody is, and one where another voter is.
         cluster.name(NAMES[i], "127.0.0.99", FIRST[(i + 1) % FIRST.length], FIRST[i]);
@@ -128,6 +135,38 @@ class AddressesTest {
         cluster.awaitReady(SECOND[i]);
       }
       awaitCalls(cluster, program);
+      cluster.awaitReady("127.0.0.31");
+    }
+  }
+
+  @Test
+  void aVoterMovesAtTheFirstLevelAndAnOldVoterFollows() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, 3, 0)) {
+      cluster.stop("voter-2");
+      cluster.start("voter-2", Build.NEW);
+      cluster.awaitReady("voter-2");
+      cluster.client.admin().transferLeader("voter-2");
+      cluster.stop("voter-1");
+      ClusterFile.Node moving = cluster.file.node("voter-1");
+      String address = moving.address().replace("127.0.0.1", SECOND[0]);
+      Path config = Path.of(moving.command().get(moving.command().indexOf("--config") + 1));
+      JsonMapper json = new JsonMapper();
+      ObjectNode settings = json.readValue(config.toFile(), ObjectNode.class);
+      json.writeValue(config.toFile(), settings.put("listen", address).put("advertise", address));
+
+      cluster.start("voter-1", Build.NEW);
+
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptionsInstanceOf(QuarryException.class)
+          .untilAsserted(
+              () -> {
+                assertThat(cluster.client.admin().status(address).getReady()).isTrue();
+                assertThat(cluster.status("voter-3").getVoters(0).getAddress()).isEqualTo(address);
+              });
+      cluster.client.admin().transferLeader("voter-3");
+      cluster.stop("voter-2");
+      cluster.client.createBucket("needs-the-moved-voter");
     }
   }
 
