@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +38,8 @@ class SilenceTest {
 
         // Each has the client's default ten seconds.
         client.createBucket("after");
-        assertThat(client.at(proxies.get("listener-1")).statBucket("after")).isPresent();
+        assertThat(client.at(Objects.requireNonNull(proxies.get("listener-1"))).statBucket("after"))
+            .isPresent();
       } finally {
         cluster.discard();
       }
