@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of {@code quarry-meta faults}. A failure leaves its logs and history behind. */
+@Tag("slow")
 class FaultsTest {
   private static final String RUN =
       "faults run --voters 3 --listeners 2 --rate 2000 --seed 1 --seconds 0 --faults 8 --only "
