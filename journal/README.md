@@ -22,6 +22,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [read-checks](read-checks.md) | Top listeners gather a check's quorum themselves, and entries travel before they commit | Yes |
 | [one-read-path](one-read-path.md) | Every read is linearizable unless it has a bound or a pin, on one path that the simulator runs | Yes |
 | [relay-tree](relay-tree.md) | The tree's shape and repair, ranks against loops, and pacing small listeners | Yes |
+| [packed-pages](packed-pages.md) | Listings go to the Java client in a packed form | Yes |
 | [greedy-clients](greedy-clients.md) | Each connection gets a fair share of the read workers | Yes |
 | [memory-budget](memory-budget.md) | One budget bounds what callers hold on all three ports | Yes |
 | [node-threads](node-threads.md) | Which thread owns what, and reopening the folder after a failure | Mostly. Listeners no longer keep all rows in memory, and parked reads now have a timer |
@@ -67,6 +68,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [freeing-blobs](freeing-blobs.md) | How the example store frees each blob once | Yes |
 | [credentials](credentials.md) | Roles live in certificates, and access keys are derived | Mostly. Revocations are now logged too |
 | [logged-credentials](logged-credentials.md) | Revocations and secrets' fingerprints go in the log | Yes |
+| [on-call](on-call.md) | Sampling to find the busiest callers, and replacing the authority in three steps | Yes |
 | [tenants](tenants.md) | A credential carries its own limit to buckets | Yes |
 
 ## Ledgerview
