@@ -38,7 +38,10 @@ class SilenceTest {
 
         // Each has the client's default ten seconds.
         client.createBucket("after");
-        assertThat(client.at(Objects.requireNonNull(proxies.get("listener-1"))).statBucket("after"))
+        assertThat(
+                client
+                    .at(Objects.requireNonNull(Objects.requireNonNull(proxies.get("listener-1"))))
+                    .statBucket("after"))
             .isPresent();
       } finally {
         cluster.discard();
