@@ -43,7 +43,7 @@ class SmallDiskTest {
   @TempDir Path temp;
 
   @ParameterizedTest
-  @ValueSource(strings = {"voter", "listener", ""})
+  @ValueSource(strings = {"voter", ""})
   void aClusterThatRunsShortRefusesNewKeysUntilSomeAreDeleted(String small) throws Exception {
     try (SecureCluster cluster = start(small);
         QuarryClient client = cluster.client("admin")) {
@@ -67,6 +67,22 @@ class SmallDiskTest {
 
       awaitNewKey(client);
       assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
+    }
+  }
+
+  @Test
+  void aListenerThatRunsOutOfDiskBlocksNoWrite() throws Exception {
+    try (SecureCluster cluster = start("listener");
+        QuarryClient client = cluster.client("admin")) {
+      client.createBucket("data");
+      int batches = (int) (SMALL_BYTES / (BATCH_KEYS * BODY_BYTES)) + 1;
+
+      for (int batch = 0; batch < batches; batch++) {
+        client.batch("data", puts(batch));
+      }
+
+      assertThat(cluster.logs()).contains("now short of space");
+      assertThat(client.stat("data", (batches - 1) + "/0").exists()).isTrue();
     }
   }
 

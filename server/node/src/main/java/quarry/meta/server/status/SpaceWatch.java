@@ -3,12 +3,12 @@ package quarry.meta.server.status;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
@@ -102,23 +102,19 @@ public final class SpaceWatch implements AutoCloseable {
     }
   }
 
-  /** Whether losing the nodes that are short would cost the quorum, or most listeners. */
+  /** Whether losing the voters that are short would cost the quorum. */
   static boolean isShort(List<NodeInfo> nodes, int voters) {
-    Map<Boolean, List<NodeInfo>> isListener =
-        nodes.stream()
-            .collect(Collectors.partitioningBy(node -> node.getRole() == NodeInfo.Role.LISTENER));
-    List<NodeInfo> heard = isListener.getOrDefault(false, List.of());
-    List<NodeInfo> listeners = isListener.getOrDefault(true, List.of());
-    return (countShort(heard) > 0 && heard.size() - countShort(heard) <= voters / 2)
-        || countShort(listeners) > listeners.size() / 2;
+    long roomy = votersAmong(nodes).filter(voter -> !voter.getShortOfSpace()).count();
+    return votersAmong(nodes).anyMatch(NodeInfo::getShortOfSpace) && roomy <= voters / 2;
   }
 
-  private static long countShort(List<NodeInfo> nodes) {
-    return nodes.stream().filter(NodeInfo::getShortOfSpace).count();
+  /** No fault of a listener may block a write (P1). One that fills up stops by itself. */
+  private static Stream<NodeInfo> votersAmong(List<NodeInfo> nodes) {
+    return nodes.stream().filter(node -> node.getRole() != NodeInfo.Role.LISTENER);
   }
 
   private static String describe(List<NodeInfo> nodes) {
-    return nodes.stream()
+    return votersAmong(nodes)
         .filter(NodeInfo::getShortOfSpace)
         .map(NodeInfo::getId)
         .sorted()

@@ -16,11 +16,12 @@ class SpaceWatchTest {
     "VVVvv,true",
     "Vvv,true",
     "vv,false",
-    "vvvvvLll,false",
-    "vvvvvLl,false",
-    "vvvvvLLl,true"
+    "vvvvvL,false",
+    "vvvvvLLl,false",
+    "VVvvvLLL,false",
+    "VVVvvlll,true"
   })
-  void aClusterOfFiveIsShortWhenItCannotDoWithoutItsShortNodes(String letters, boolean isShort) {
+  void aClusterOfFiveIsShortWhenItCannotDoWithoutItsShortVoters(String letters, boolean isShort) {
     List<NodeInfo> nodes =
         letters
             .chars()
