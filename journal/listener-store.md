@@ -59,7 +59,10 @@ An idle 32-core EPYC virtual machine, 50 million keys, the mix, 20,000 writes/s,
 | Enough memory, one listener: 100,000 | 7.1 | 13.2 | |
 | Enough memory, three: 240,000; 300,000 | | 385 at 300,000 | 9.7; 41, while profiled |
 
-The store took a third of the listener's CPU, or 4.6 µs a read. We then timed it alone, in batches of 32. Rows compare only within one line,
+Four later runs at `a3a818a` gave 10.4 and 23 at 40,000 in 800 MiB, 10.6 at 270,000 and 9.1 at 300,000. So both floors lie within the noise
+of these runs. In 800 MiB the p99 is near 12 at both 40,000 and 50,000, so something other than CPU sets it; we did not find what.
+
+At `1b669bf` the store took a third of the listener's CPU, or 4.6 µs a read. We then timed it alone, in batches of 32. Rows compare only within one line,
 whose two sides ran at the same time. The machine was heavily loaded except in the last.
 
 | Change | µs before → after | |
@@ -81,4 +84,5 @@ One fault showed only in a whole listener. When the disk was busy, small lists q
 - After all three listeners were killed at 200,000 reads/s, the p99 was within 10 ms again after 19 s in one run and 26 s in another. Reads failed for the first
   seven, while the JVMs started and replayed their logs.
 - A list of records over 1 KiB reads their overflow pages, though it returns only their heads.
+- Flat, long and unstructured keys, other scripts and full-size records are tested, but not timed.
 - ARM64 has its system call numbers, but has not been run.
