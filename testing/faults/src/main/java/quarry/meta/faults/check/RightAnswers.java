@@ -3,6 +3,7 @@ package quarry.meta.faults.check;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
@@ -13,15 +14,29 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /** P6: whatever has happened to a node, its answer is exactly what the log gives at its index. */
 final class RightAnswers extends Checker {
+  /** Any other error tells the caller that a valid read is wrong. Over HTTP, silence is unknown. */
+  private static final Set<ErrorCode> REFUSALS =
+      Set.of(
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.OUTCOME_UNKNOWN,
+          ErrorCode.PIN_LOST,
+          ErrorCode.CURSOR_COMPACTED,
+          // The check of the change stream objects to this one.
+          ErrorCode.CURSOR_AHEAD);
+
   RightAnswers(Facts facts) {
     super("P6 right answers", facts);
   }
 
   @Override
   void see(Event event) {
-    if (!(event instanceof Event.Read read)
-        || !read.call().answered()
-        || read.call().index() > facts.log.end()) {
+    if (!(event instanceof Event.Read read) || read.call().index() > facts.log.end()) {
+      return;
+    }
+    if (!read.call().answered()) {
+      if (!REFUSALS.contains(read.call().outcome())) {
+        violated("no fault excuses this error: " + read);
+      }
       return;
     }
     long index = read.call().index();

@@ -18,6 +18,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** The S3 endpoint of one node at a time. Nothing is retried. */
 final class S3Api implements Api {
   private static final int MD5_CHARS = 32;
+  private static final String CONTENT_TYPE = "text/plain";
 
   private final S3Transport transport;
   private final Duration timeout;
@@ -79,6 +80,7 @@ final class S3Api implements Api {
     }
     HttpResponse<String> response;
     if (item != null) {
+      headers.put("content-type", CONTENT_TYPE);
       headers.put("x-amz-storage-class", item.storageClass());
       response = send("PUT", path, Map.of(), headers, body);
     } else if (steps.size() == 1) {
@@ -98,6 +100,10 @@ final class S3Api implements Api {
     try {
       HttpResponse<String> head = send("HEAD", bucket + "/" + key, Map.of(), Map.of(), "");
       if (isInline(head)) {
+        // The history has no place for types, and every inline object was put with the same one.
+        if (!head.headers().allValues("content-type").equals(List.of(CONTENT_TYPE))) {
+          throw JsonTransport.failure(ErrorCode.INTERNAL, S3Transport.index(head));
+        }
         try {
           HttpResponse<String> got = send("GET", bucket + "/" + key, Map.of(), Map.of(), "");
           // Another client may have replaced it with an empty object, whose etag is no hash.

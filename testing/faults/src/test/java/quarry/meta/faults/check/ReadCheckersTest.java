@@ -28,6 +28,7 @@ import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.history.Step;
 import quarry.meta.faults.history.Usage;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** Each test adds to a history of three puts, first legally where it can, and then not. */
 class ReadCheckersTest {
@@ -62,6 +63,18 @@ class ReadCheckersTest {
         .singleElement()
         .returns("P6 right answers", Report.Verdict::name)
         .returns(2L, Report.Verdict::violations);
+  }
+
+  @Test
+  void aValidReadMayBeRefusedButNotCalledWrong() throws IOException {
+    Consumer<ErrorCode> fail =
+        code ->
+            story.add(
+                new Event.Stat(story.call(code, 0), DEFAULT, BUCKET, List.of("f/a"), List.of()));
+    fail.accept(ErrorCode.UNAVAILABLE);
+    assertThat(story.broken()).isEmpty();
+    fail.accept(ErrorCode.UPGRADE_REQUIRED);
+    assertThat(story.broken()).containsExactly("P6");
   }
 
   @Test
