@@ -5,6 +5,9 @@ package quarry.meta.protocol;
  * every level up to its newest, and writes only what the cluster's level allows.
  */
 public final class FormatLevel {
+  /** For a node that is behind, and so cannot tell. Never stored or sent. */
+  public static final int UNKNOWN = 0;
+
   /** That of release 0.1.0. */
   public static final int FIRST = 1;
 

@@ -17,7 +17,7 @@ public final class S3Api {
    *
    * @param hosts the names, {@code *.wildcards} and addresses that the node was given; asked for
    *     each connection, so that a renewed certificate takes effect
-   * @param formatLevel the cluster's, as the node has applied it
+   * @param formatLevel the cluster's, or 0 while the node cannot tell
    */
   public record Node(String id, Supplier<List<String>> hosts, IntSupplier formatLevel) {}
 

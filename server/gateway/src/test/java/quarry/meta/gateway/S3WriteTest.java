@@ -77,6 +77,13 @@ class S3WriteTest extends S3Fixture {
   }
 
   @Test
+  void aNodeThatCannotTellWhetherTypesAreStoredRefusesAPut() {
+    formatLevel.set(FormatLevel.UNKNOWN);
+    assertError(() -> put(s3, r -> r.contentType("text/csv")), 503, "ServiceUnavailable");
+    assertThat(node.requests).isEmpty();
+  }
+
+  @Test
   void beforeTheUpgradeAPutLeavesOutItsContentType() {
     formatLevel.set(FormatLevel.FIRST);
     put(s3, r -> r.contentType("application/x-directory"));

@@ -50,6 +50,7 @@ final class FrontEnds {
   private final NodeMetrics metrics;
   private final ChangeFeed changes;
   private final EventLoopGroup loops;
+  private final ClusterLevel level;
   private final Dispatcher dispatcher;
   private final Budget budget;
   private final Ports ports;
@@ -82,7 +83,7 @@ final class FrontEnds {
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
     Busiest buckets = new Busiest(System::nanoTime);
-    ClusterLevel level = new ClusterLevel(replica, host.peers);
+    level = new ClusterLevel(replica, host.peers);
     Dispatcher.Parts parts =
         new Dispatcher.Parts(
             replica.gate(),
@@ -152,7 +153,7 @@ final class FrontEnds {
     return new S3Api.Node(
         config.id(),
         () -> Stream.concat(own.stream(), access.hosts().stream()).toList(),
-        host.replica::formatLevel);
+        level::known);
   }
 
   private static BiConsumer<ChannelPipeline, ConnectionBudget> http(

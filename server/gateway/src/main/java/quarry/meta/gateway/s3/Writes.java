@@ -91,6 +91,9 @@ final class Writes {
   }
 
   private ObjectRecord record(byte[] body, int formatLevel) {
+    if (formatLevel == FormatLevel.UNKNOWN) {
+      throw new Refusal(503, "ServiceUnavailable", "this node is catching up; nothing was done");
+    }
     // SDKs send a type unasked. To refuse it where it cannot be stored would stop every put.
     String contentType =
         formatLevel < FormatLevel.SECOND ? "" : request.getOrEmpty(Member.CONTENT_TYPE);

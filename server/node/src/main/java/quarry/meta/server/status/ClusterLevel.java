@@ -19,8 +19,8 @@ import quarry.meta.server.net.PeerNetwork;
 
 /** The cluster's format level: keeps requests within it, and raises it when an operator asks. */
 public final class ClusterLevel {
-  private static final Reply RAISING =
-      Replies.unavailable("this node has yet to apply the cluster's new format level");
+  private static final Reply BEHIND =
+      Replies.unavailable("this node has yet to apply the cluster's format level");
 
   private final Replica replica;
   private final PeerNetwork peers;
@@ -30,13 +30,25 @@ public final class ClusterLevel {
     this.peers = peers;
   }
 
+  /**
+   * Returns the level, or {@link FormatLevel#UNKNOWN}. An empty or old folder is at the first level
+   * whatever the cluster's is, so only a node that is current may believe that. Safe on any thread.
+   */
+  public int known() {
+    boolean isCurrent = replica.gate().isServing();
+    int applied = replica.formatLevel();
+    return applied == FormatLevel.NEWEST || (isCurrent && peers.requiredLevel() <= applied)
+        ? applied
+        : FormatLevel.UNKNOWN;
+  }
+
   /** Returns the refusal of a request that needs a higher level, or null. Safe on any thread. */
   public @Nullable Reply refusalOf(Request request) {
     if (replica.formatLevel() == FormatLevel.NEWEST) {
       return null;
     }
     Reply refusal = NewFields.refusalOf(request, "the cluster is at 1; run 'quarry-meta upgrade'");
-    return refusal != null && peers.requiredLevel() == FormatLevel.NEWEST ? RAISING : refusal;
+    return refusal == null || known() == FormatLevel.FIRST ? refusal : BEHIND;
   }
 
   /**
