@@ -3,6 +3,7 @@ package quarry.meta.namespace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 
 /**
  * Random writes and reads against {@link Model}, with the steps of the pipeline in random order,
@@ -135,7 +137,7 @@ class NamespaceModelTest {
         if (sent.reply.isDone()) {
           long number = sent.request.getWriteId().getSequence();
           assertThat(sent.reply.join().getError()).isEqualTo(outcomes.get(number));
-          assertThat(sent.reply.join().getIndex()).isGreaterThanOrEqualTo(indexes.get(number));
+          assertThat(sent.reply.join().getIndex()).isEqualTo(indexes.get(number));
           unanswered.remove(number);
         }
       }
@@ -144,10 +146,36 @@ class NamespaceModelTest {
     private void follow(SessionEvent event) {
       if (event instanceof SessionEvent.Answered answered) {
         long number = answered.sequence();
-        ErrorCode outcome = model.write(requireNonNull(unanswered.get(number)).request.getWrite());
+        Write write = requireNonNull(unanswered.get(number)).request.getWrite();
+        unanswered.headMap(number).forEach((earlier, sent) -> checkOrder(earlier, sent, write));
+        ErrorCode outcome = model.write(write);
         assertThat(outcomes.put(number, outcome)).as("decided once").isNull();
         indexes.put(number, modelByIndex.lastKey() + 1);
       }
+    }
+
+    /** A write may pass an earlier one only if each names keys, and they share none. */
+    private void checkOrder(long earlier, Sent sent, Write later) {
+      if (!outcomes.containsKey(earlier)) {
+        assertThat(keysOf(later)).isNotEmpty();
+        assertThat(keysOf(sent.request.getWrite()))
+            .as("the keys of write %d, which was passed", earlier)
+            .isNotEmpty()
+            .doesNotContainAnyElementsOf(keysOf(later));
+      }
+    }
+
+    private static List<ByteString> keysOf(Write write) {
+      return switch (write.getKindCase()) {
+        case PUT -> List.of(write.getPut().getRecord().getKey());
+        case DELETE -> List.of(write.getDelete().getKey());
+        case RENAME -> List.of(write.getRename().getKey(), write.getRename().getTo());
+        case BATCH ->
+            write.getBatch().getOpsList().stream()
+                .map(op -> op.hasPut() ? op.getPut().getRecord().getKey() : op.getDelete().getKey())
+                .toList();
+        default -> List.of();
+      };
     }
 
     private Model modelFor(Reply reply) {

@@ -8,6 +8,7 @@ import static quarry.meta.namespace.Requests.request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
@@ -26,6 +27,28 @@ class SlowReadTest {
     node.pipeline.poll();
 
     assertThat(node.reads).hasSize(45);
+  }
+
+  @Test
+  void aBatchIsDecidedOnlyOnceAllItsRowsAreRead() {
+    TestNode cold = new TestNode(WriteLimits.DEFAULT, 0);
+    cold.write(Requests.createBucket());
+    cold.write(put("k0", "old"));
+    cold.flushAndRestart();
+    cold.write(put("caches the bucket", "e"));
+    Batch.Builder batch = Batch.newBuilder();
+    IntStream.range(0, 5)
+        .forEach(i -> batch.addOpsBuilder().setPut(Requests.putOf("k" + i, "e").setIfAbsent(true)));
+    var reply = cold.submit(request(Requests.write().setBatch(batch)));
+    assertThat(cold.reads).hasSize(5);
+
+    Runnable slowest = cold.reads.removeFirst();
+    cold.settle();
+    assertThat(reply).isNotDone();
+    slowest.run();
+    cold.settle();
+
+    assertThat(reply.join().getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }
 
   @Test

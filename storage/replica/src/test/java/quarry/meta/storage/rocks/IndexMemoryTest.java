@@ -49,6 +49,38 @@ class IndexMemoryTest {
     }
   }
 
+  /** The top level of an index is outside the cache, and only the gauge warns of it. */
+  @Test
+  void theWorstKeysOutgrowTheRoomByWhatTheGaugeShows() throws IOException, RocksDBException {
+    try (RocksStore store = RocksStore.create(folder, TIGHT)) {
+      store.write(IntStream.range(0, ROWS).mapToObj(row -> new Row(key(row, 4), VALUE)).toList());
+      store.flush();
+    }
+
+    try (StoreFolder.Opened opened = StoreFolder.open(folder, TIGHT)) {
+      RocksDB db = opened.db();
+      long held = db.getLongProperty("rocksdb.estimate-table-readers-mem");
+      long indexes =
+          db.getPropertiesOfAllTables().values().stream().mapToLong(t -> t.getIndexSize()).sum();
+      assertThat(held).isGreaterThan(ROOM_BYTES).isLessThan(indexes / 4);
+      assertThat(IndexMemory.heldBytes(db)).isCloseTo(held, withinPercentage(5));
+      assertThat(IndexMemory.usedShare(db, ROOM_BYTES)).isGreaterThan((double) held / ROOM_BYTES);
+    }
+  }
+
+  @Test
+  void theGaugePassesOneWhenTheFiltersOutgrowTheirHalf() throws IOException {
+    StoreOptions byteAKey = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, 2 * ROWS);
+    try (RocksStore store = RocksStore.create(folder, byteAKey)) {
+      store.write(
+          IntStream.range(0, ROWS)
+              .mapToObj(row -> new Row(ByteBuffer.allocate(4).putInt(row).array(), new byte[] {1}))
+              .toList());
+      store.flush();
+      assertThat(store.indexShare()).as("a filter has 1.25 bytes a key").isBetween(1.2, 1.4);
+    }
+  }
+
   @Test
   void theCacheLeavesRoomForTheWholeIndexesOfAnOldRelease() throws IOException, RocksDBException {
     RocksDB.loadLibrary();
@@ -77,6 +109,10 @@ class IndexMemoryTest {
   }
 
   private static byte[] key(int row) {
-    return ByteBuffer.allocate(1023).putInt(row / 400).putInt(1019, row).array();
+    return key(row, 400);
+  }
+
+  private static byte[] key(int row, int rowsPerPrefix) {
+    return ByteBuffer.allocate(1023).putInt(row / rowsPerPrefix).putInt(1019, row).array();
   }
 }
