@@ -26,7 +26,8 @@ A share of the disk, such as 5%, was rejected: it refuses writes with 50 GB free
 |---|---|
 | The leader's own disk | Listeners with smaller disks all die, and reads with them |
 | Any node | One bad disk among 25 stops the cluster |
-| The leader, the quorum, or most listeners | Chosen. A leader that alone is short hands over after 2 s |
+| The leader, the quorum, or most listeners | Built, and removed in `39c897c`. It broke P1: a sole listener's disk stopped all new keys |
+| The leader or the quorum | Chosen. A leader that alone is short hands over after 2 s. Listeners whose disks are too small all stop, and the voters then take the reads |
 
 The refusal is `UNAVAILABLE` with a cause, and not a new code, so clients of 0.1.0 still know that nothing happened. It comes after the
 check for retries, so a write that was taken keeps its answer.
