@@ -11,6 +11,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.gateway.http.Drain;
@@ -51,12 +52,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean broken;
   private boolean draining;
 
-  ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests) {
+  ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests, Duration replyHold) {
     this.channel = channel;
     this.budget = budget;
     this.requests = requests;
     this.reader = new RequestReader(budget, this);
-    this.replies = new ReplyWriter(channel, budget);
+    this.replies = new ReplyWriter(channel, budget, replyHold, () -> inFlight > 0);
     // The reads that a closed connection left behind must finish, to give back their memory.
     this.share =
         new FairShare(
@@ -172,7 +173,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
       }
       finish(reply);
       budget.requests.give(cost);
-      inFlight--;
+      if (--inFlight == 0) {
+        replies.onAllAnswered();
+      }
       if (paused) {
         throttle();
       }
