@@ -74,7 +74,7 @@ class Machine:
         try:
             pid, began = (self.data / f"{job}.pid").read_text().split()
             return int(pid) if began_at(pid) == began else None
-        except (FileNotFoundError, ProcessLookupError):
+        except (FileNotFoundError, ProcessLookupError, ValueError):  # A power cut can empty the file.
             return None
 
     def spawn(self, job, *command):
@@ -152,7 +152,9 @@ def start(machine, args, options):
         config = machine.credentials(machine.name) / "node.json"
         settings = json.loads(config.read_text())
         first = settings["dataDir"] != str(state)
-        config.write_text(json.dumps({**settings, "dataDir": str(state)}))
+        if first:
+            config.write_text(json.dumps({**settings, "dataDir": str(state)}))
+            os.sync()  # Or a power cut would leave the voter without it.
         node = ["node", "--config", config, *(["--create"] if first else [])]
     else:
         node = ["listener", "--credentials", machine.credentials("listener"), "--seeds", machine.seeds,

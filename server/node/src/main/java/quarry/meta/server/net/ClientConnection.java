@@ -10,8 +10,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.gateway.http.Drain;
@@ -52,7 +52,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean broken;
   private boolean draining;
 
-  ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests, Duration replyHold) {
+  ClientConnection(
+      Channel channel, ConnectionBudget budget, RequestHandler requests, Duration replyHold) {
     this.channel = channel;
     this.budget = budget;
     this.requests = requests;

@@ -49,7 +49,12 @@ public final class NativePort {
   private final Duration replyHold;
 
   public NativePort(
-      String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers, Access access, Duration replyHold) {
+      String clusterId,
+      String nodeId,
+      RequestHandler requests,
+      PeerNetwork peers,
+      Access access,
+      Duration replyHold) {
     this.replyHold = replyHold;
     this.welcome =
         Welcome.newBuilder()
