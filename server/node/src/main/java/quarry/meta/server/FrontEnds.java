@@ -122,13 +122,7 @@ final class FrontEnds {
     lifetime.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
-        new NativePort(
-            config.clusterId(),
-            config.id(),
-            requests,
-            host.peers,
-            access,
-            new Sizing(config).replyHold());
+        new NativePort(config.clusterId(), config.id(), requests, host.peers, access);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
     ports.open(

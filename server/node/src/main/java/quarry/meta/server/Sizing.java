@@ -35,9 +35,6 @@ final class Sizing {
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
 
-  /** Long enough for most reads of the disk, each of whose replies would else take a packet. */
-  private static final Duration ONE_CORE_REPLY_HOLD = Duration.ofMillis(3);
-
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
   private final long limitBytes = machineBytes();
@@ -50,14 +47,6 @@ final class Sizing {
 
   boolean isVoter() {
     return config.role() == NodeConfig.Role.VOTER;
-  }
-
-  private boolean isSmallListener() {
-    return !isVoter() && Runtime.getRuntime().availableProcessors() == 1;
-  }
-
-  Duration replyHold() {
-    return isSmallListener() ? ONE_CORE_REPLY_HOLD : Duration.ZERO;
   }
 
   StorageOptions storage() {
@@ -107,7 +96,9 @@ final class Sizing {
         tuning.maxChildren(),
         tuning.snapshotBytesPerSecond(),
         ReplicaSettings.DEFAULT_BATCH_BYTES,
-        isSmallListener() ? ONE_CORE_PACE : Duration.ZERO,
+        !isVoter() && Runtime.getRuntime().availableProcessors() == 1
+            ? ONE_CORE_PACE
+            : Duration.ZERO,
         ReplicaSettings.DEFAULT_PROBES_PER_SECOND);
   }
 

@@ -10,7 +10,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,13 +51,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
   private boolean broken;
   private boolean draining;
 
-  ClientConnection(
-      Channel channel, ConnectionBudget budget, RequestHandler requests, Duration replyHold) {
+  ClientConnection(Channel channel, ConnectionBudget budget, RequestHandler requests) {
     this.channel = channel;
     this.budget = budget;
     this.requests = requests;
     this.reader = new RequestReader(budget, this);
-    this.replies = new ReplyWriter(channel, budget, replyHold, () -> inFlight > 0);
+    this.replies = new ReplyWriter(channel, budget);
     // The reads that a closed connection left behind must finish, to give back their memory.
     this.share =
         new FairShare(
@@ -174,9 +172,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
       }
       finish(reply);
       budget.requests.give(cost);
-      if (--inFlight == 0) {
-        replies.onAllAnswered();
-      }
+      inFlight--;
       if (paused) {
         throttle();
       }

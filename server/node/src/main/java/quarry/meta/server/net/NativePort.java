@@ -13,7 +13,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -46,16 +45,9 @@ public final class NativePort {
   private final RequestHandler requests;
   private final PeerNetwork peers;
   private final Access access;
-  private final Duration replyHold;
 
   public NativePort(
-      String clusterId,
-      String nodeId,
-      RequestHandler requests,
-      PeerNetwork peers,
-      Access access,
-      Duration replyHold) {
-    this.replyHold = replyHold;
+      String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers, Access access) {
     this.welcome =
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
@@ -199,7 +191,7 @@ public final class NativePort {
       } else {
         channel
             .pipeline()
-            .addLast(new ClientConnection(channel, budget, handlerFor(channel, hello), replyHold));
+            .addLast(new ClientConnection(channel, budget, handlerFor(channel, hello)));
       }
       // This passes on whatever followed the Hello.
       channel.pipeline().remove(decoder);

@@ -3,10 +3,6 @@ package quarry.meta.server.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.budget.BudgetLimits;
@@ -23,10 +19,7 @@ final class ReplyWriter {
 
   private final Channel channel;
   private final ConnectionBudget budget;
-  private final long holdNanos;
-  private final BooleanSupplier owesMore;
-  private final Runnable flushTask = this::flushOrHold;
-  private @Nullable Future<?> hold;
+  private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf buffer;
   private boolean flushPending;
 
@@ -34,12 +27,7 @@ final class ReplyWriter {
   private long handedBytes;
   private long paidBytes;
 
-  /**
-   * @param hold how long replies may wait for others that are still owed, to share their packet
-   */
-  ReplyWriter(Channel channel, ConnectionBudget budget, Duration hold, BooleanSupplier owesMore) {
-    this.holdNanos = hold.toNanos();
-    this.owesMore = owesMore;
+  ReplyWriter(Channel channel, ConnectionBudget budget) {
     this.channel = channel;
     this.budget = budget;
   }
@@ -56,28 +44,8 @@ final class ReplyWriter {
     }
   }
 
-  /** Nothing more is owed, so nothing is worth waiting for. */
-  void onAllAnswered() {
-    if (hold != null) {
-      flush();
-    }
-  }
-
-  private void flushOrHold() {
-    // A full buffer has nothing to gain, and the budget counts it until it is sent.
-    if (holdNanos == 0 || handedBytes > 0 || !owesMore.getAsBoolean()) {
-      flush();
-    } else if (hold == null) {
-      hold = channel.eventLoop().schedule(this::flush, holdNanos, TimeUnit.NANOSECONDS);
-    }
-  }
-
   /** The socket nearly always takes everything at once, and then no listener is needed. */
   void flush() {
-    if (hold != null) {
-      hold.cancel(false);
-      hold = null;
-    }
     flushPending = false;
     handOver();
     long handed = handedBytes;

@@ -7,12 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,30 +117,7 @@ class ClientConnectionTest {
     assertThat(replies.get(1)).isEqualTo(page.toBuilder().setId(2).build());
   }
 
-  @Test
-  void aHeldReplyLeavesWithTheLastThatIsOwedOrWhenItsTimeIsUp() {
-    Duration hold = Duration.ofMillis(3);
-    EmbeddedChannel held = connect(hold);
-    held.freezeTime();
-    send(held, frames(stat(1, 1), stat(2, 1), stat(3, 1)), READ_BYTES);
-
-    unanswered.remove().accept(Replies.ok(9));
-    assertThat(replies(held)).isEmpty();
-    held.advanceTimeBy(hold.toNanos(), TimeUnit.NANOSECONDS);
-    assertThat(replies(held)).extracting(Reply::getId).containsExactly(1L);
-
-    unanswered.remove().accept(Replies.ok(9));
-    assertThat(replies(held)).isEmpty();
-    unanswered.remove().accept(Replies.ok(9));
-    assertThat(replies(held)).extracting(Reply::getId).containsExactly(2L, 3L);
-    assertThat(budget.usedBytes()).isZero();
-  }
-
   private EmbeddedChannel connect() {
-    return connect(Duration.ZERO);
-  }
-
-  private EmbeddedChannel connect(Duration replyHold) {
     EmbeddedChannel fresh = new EmbeddedChannel();
     fresh
         .pipeline()
@@ -153,8 +128,7 @@ class ClientConnectionTest {
                 (request, done) -> {
                   received.add(request);
                   unanswered.add(done);
-                },
-                replyHold));
+                }));
     return fresh;
   }
 
