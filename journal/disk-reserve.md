@@ -18,6 +18,10 @@ well under half its size. The test's bound on what must fit went from two fifths
 26 MiB that fit by the same sum if the log is never trimmed. The 2 GiB is reasoned from RocksDB's first level (eight files of up to 128 MiB, over
 256 MiB), and has not been measured on a large store. A longer merge near the limit can make a node short for its duration.
 
+The test then failed in two runs of seven, with new keys refused at 27 to 29 MB. We guessed at a merge that outlasted the second. A listing at
+the moment of the refusal showed otherwise: in one measurement, a compaction of a 26.6 MB store took free space from 41.7 MB to 9.0, under the floor
+of 12.6, and a dip under the floor was never overlooked. Now only the floor's last quarter counts at once.
+
 A share of the disk, such as 5%, was rejected: it refuses writes with 50 GB free on a terabyte.
 
 ## Who can stop new keys

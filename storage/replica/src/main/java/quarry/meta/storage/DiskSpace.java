@@ -92,7 +92,9 @@ public final class DiskSpace {
       recentlySpare.removeFirst();
     }
     recentlySpare.add(free - reserve);
-    long spare = free < floor ? free - reserve : Collections.max(recentlySpare);
+    // A merge and the flushes beside it may dip into the floor. Only the last of it is no dip.
+    boolean nearlyFull = free < floor / 4;
+    long spare = nearlyFull ? free - reserve : Collections.max(recentlySpare);
     // A node stays short until it has a margin, or it would change its mind at every flush.
     boolean isShort = spare < (latest.isShort() ? floor / 4 : 0);
     if (isShort != latest.isShort()) {
@@ -102,7 +104,7 @@ public final class DiskSpace {
           free >> 20);
     }
     latest = new Reading(total, free, reserve, spare, isShort);
-    tendBallast(free, floor, spare);
+    tendBallast(nearlyFull, free, spare > floor);
     return latest;
   }
 
@@ -114,17 +116,18 @@ public final class DiskSpace {
    * The ballast is a file of no use but to be deleted. It lets a node flush and trim its log when
    * something else has taken the reserve.
    */
-  private void tendBallast(long free, long floor, long spare) throws IOException {
-    if (free < floor / 4) {
+  private void tendBallast(boolean nearlyFull, long free, boolean hasRoom) throws IOException {
+    if (nearlyFull) {
       Files.deleteIfExists(ballast);
-    } else if (spare > floor
+    } else if (hasRoom
         && free < BALLAST_BELOW_BYTES
         && formatLevel.getAsInt() >= FormatLevel.SECOND
         && Files.notExists(ballast)) {
       // Random, since a file system that compresses would store no zeros.
       byte[] block = new byte[64 << 10];
       try (OutputStream out = Files.newOutputStream(ballast)) {
-        for (long left = Math.min(floor / 2, MAX_BALLAST_BYTES); left > 0; left -= block.length) {
+        long bytes = Math.min(floorOf(latest.totalBytes()) / 2, MAX_BALLAST_BYTES);
+        for (long left = bytes; left > 0; left -= block.length) {
           ThreadLocalRandom.current().nextBytes(block);
           out.write(block);
         }
