@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
-import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -33,7 +33,7 @@ final class LedgerviewExportCommand extends LedgerviewSubcommand {
   private Path folder;
 
   @Option(names = "--format", defaultValue = "CSV", description = "csv (the default) or json.")
-  private ExportFormat format;
+  private ViewExportFormat format;
 
   @Override
   int run() throws IOException {

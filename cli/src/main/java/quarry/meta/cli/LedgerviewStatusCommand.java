@@ -29,7 +29,8 @@ final class LedgerviewStatusCommand extends LedgerviewSubcommand {
     if (views.stream().anyMatch(view -> view.lagEntries() == null)) {
       askForLag(clusterId, views);
     }
-    Table table = new Table().row("VIEW", "STATE", "INDEX", "LAG (ENTRIES)", "LAG (MS)", "BUILD");
+    TextTable table =
+        new TextTable().row("VIEW", "STATE", "INDEX", "LAG (ENTRIES)", "LAG (MS)", "BUILD");
     StringBuilder problems = new StringBuilder();
     for (ViewStatus v : views) {
       table.row(

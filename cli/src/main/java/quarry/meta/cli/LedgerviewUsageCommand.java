@@ -10,9 +10,9 @@ import picocli.CommandLine.Option;
 import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.host.ClientSource;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
@@ -84,7 +84,7 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
   private List<Line> lines(RowCursor rows) {
     // All are read first, since damage shows only at their end.
     List<List<String>> chosen = new ArrayList<>();
-    for (Row row = rows.next(); row != null; row = rows.next()) {
+    for (ViewRow row = rows.next(); row != null; row = rows.next()) {
       if (bucket == null || bucket.equals(row.key().getFirst())) {
         chosen.add(row.cells().stream().map(Object::toString).toList());
       }
@@ -97,7 +97,7 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
   private void printUsage(long index, List<Line> lines) {
     BigInteger objects = lines.stream().map(Line::objects).reduce(BigInteger.ZERO, BigInteger::add);
     BigInteger bytes = lines.stream().map(Line::bytes).reduce(BigInteger.ZERO, BigInteger::add);
-    Table table = new Table().row("BUCKET", "STORAGE CLASS", "OBJECTS", "BYTES");
+    TextTable table = new TextTable().row("BUCKET", "STORAGE CLASS", "OBJECTS", "BYTES");
     lines.forEach(l -> table.row(l.bucket(), l.storageClass(), l.objects(), l.bytes()));
     print(
         new Usage(index, objects, bytes, lines),

@@ -15,11 +15,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Snapshot;
-import quarry.meta.ledgerview.audit.ExportFormat;
 import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.ClientSource;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
@@ -81,11 +81,11 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
 
   private void printDifference(Verifier.Difference difference) {
     Table table = difference.table();
-    Row either = difference.stored() != null ? difference.stored() : difference.expected();
+    ViewRow either = difference.stored() != null ? difference.stored() : difference.expected();
     WrongRow row =
         new WrongRow(
             table.name(),
-            ExportFormat.named(table.key(), Objects.requireNonNull(either).key()),
+            ViewExportFormat.named(table.key(), Objects.requireNonNull(either).key()),
             values(table, difference.stored()),
             values(table, difference.expected()));
     print(
@@ -94,8 +94,8 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
             .formatted(row.view(), text(row.key()), text(row.stored()), text(row.expected())));
   }
 
-  private static @Nullable Map<String, Object> values(Table table, @Nullable Row row) {
-    return row == null ? null : ExportFormat.named(table.values(), row.values());
+  private static @Nullable Map<String, Object> values(Table table, @Nullable ViewRow row) {
+    return row == null ? null : ViewExportFormat.named(table.values(), row.values());
   }
 
   private static String text(@Nullable Map<String, Object> cells) {

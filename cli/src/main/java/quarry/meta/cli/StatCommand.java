@@ -41,9 +41,9 @@ final class StatCommand extends ClientCommand {
     return ExitCode.OK;
   }
 
-  static Table describe(ObjectInfo object) {
-    Table table =
-        new Table()
+  static TextTable describe(ObjectInfo object) {
+    TextTable table =
+        new TextTable()
             .row("key", object.key())
             .row("size", object.size())
             .row("etag", object.etag())

@@ -13,7 +13,7 @@ import quarry.meta.protocol.wire.RequestRate;
 /** Draws a report for a terminal, with each listener under the node that feeds it. */
 final class StatusText {
   private final ClusterReport report;
-  private final Table table = new Table();
+  private final TextTable table = new TextTable();
   private final Set<String> drawn = new HashSet<>();
   private final Map<String, List<Survey.Node>> children;
 
@@ -53,7 +53,7 @@ final class StatusText {
     NodeStatus authority = report.authority();
     int tolerance = report.failureTolerance();
     long ready = report.listeners().stream().filter(Survey.Node::isReady).count();
-    return new Table()
+    return new TextTable()
         .row("Cluster", authority.getClusterId())
         .row("Leader", report.leader().orElse("none") + " (term " + authority.getTerm() + ")")
         .row("Committed", authority.getCommitIndex())

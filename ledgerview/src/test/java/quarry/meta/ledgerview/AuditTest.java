@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
-import quarry.meta.ledgerview.audit.ExportFormat;
 import quarry.meta.ledgerview.audit.Verifier;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 
 /** Cuts, exports and verification. */
@@ -39,7 +39,7 @@ class AuditTest extends OnEachEngine {
     Export.Manifest manifest;
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
       Cut cut = new Cut(snapshot, Rig.VIEWS, new SourceReader(cluster), index);
-      manifest = Export.write(cut, Rig.VIEWS, ExportFormat.JSON, out);
+      manifest = Export.write(cut, Rig.VIEWS, ViewExportFormat.JSON, out);
     }
 
     assertThat(manifest.index()).isEqualTo(index);
@@ -55,14 +55,14 @@ class AuditTest extends OnEachEngine {
           .containsExactlyInAnyOrderElementsOf(
               Replay.rows(view.view(), view.definition(), objects));
     }
-    assertThatThrownBy(() -> export(ExportFormat.CSV, out)).hasMessageContaining("not empty");
+    assertThatThrownBy(() -> export(ViewExportFormat.CSV, out)).hasMessageContaining("not empty");
   }
 
   @Test
   void csvQuotesTextAndDisarmsFormulas() throws Exception {
     cluster.write(put("=sum(\"a\",b)/k", 1), put("'q/k", 2), put("two\nlines/k", 3));
     rig.settle(rig.start());
-    export(ExportFormat.CSV, folder.resolve("cut"));
+    export(ViewExportFormat.CSV, folder.resolve("cut"));
     assertThat(Files.readString(folder.resolve("cut/prefix_usage.csv")))
         .isEqualTo(
             """
@@ -132,7 +132,7 @@ class AuditTest extends OnEachEngine {
     }
   }
 
-  private Export.Manifest export(ExportFormat format, Path out) throws IOException {
+  private Export.Manifest export(ViewExportFormat format, Path out) throws IOException {
     return rig.export(cluster, format, out);
   }
 
@@ -141,7 +141,7 @@ class AuditTest extends OnEachEngine {
         row -> differences.add(cells(row.stored()) + " for " + cells(row.expected())), folder);
   }
 
-  private static String cells(@Nullable Row row) {
+  private static String cells(@Nullable ViewRow row) {
     return row == null ? "null" : row.cells().toString();
   }
 }

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.ledgerview.audit.ExportFormat;
 import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.ChecksumAudit;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.Database;
 
 /** Totals that no mirror wrote, and databases that release 0.1.0 did. */
@@ -67,7 +67,7 @@ class DamageTest extends OnEachEngine {
     assertThat(rig.verify(found::add, folder).passed()).isFalse();
     assertThat(found)
         .extracting(Verifier.Difference::stored)
-        .containsExactly(new Row(List.of("logs", "STANDARD"), List.of(0L, 1L)));
+        .containsExactly(new ViewRow(List.of("logs", "STANDARD"), List.of(0L, 1L)));
   }
 
   @Test
@@ -154,6 +154,6 @@ class DamageTest extends OnEachEngine {
   }
 
   private void export() throws IOException {
-    rig.export(cluster, ExportFormat.CSV, folder.resolve("cut"));
+    rig.export(cluster, ViewExportFormat.CSV, folder.resolve("cut"));
   }
 }

@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quarry.meta.ledgerview.audit.ExportFormat;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.View;
@@ -43,7 +43,7 @@ class HistoryTest extends OnEachEngine {
     for (View view : Rig.VIEWS) {
       assertRefused(other, view);
     }
-    assertThatThrownBy(() -> rig.export(other, ExportFormat.CSV, folder.resolve("cut")))
+    assertThatThrownBy(() -> rig.export(other, ViewExportFormat.CSV, folder.resolve("cut")))
         .isInstanceOf(WrongDatabaseException.class);
     assertThat(rig.step()).isEqualTo(before);
     rig.traffic(5, built);
@@ -56,7 +56,7 @@ class HistoryTest extends OnEachEngine {
     rig.traffic(5, mirror);
     rig.settle(mirror);
     FakeCluster other = another(0, (int) cluster.head());
-    assertThatThrownBy(() -> rig.export(other, ExportFormat.CSV, folder.resolve("cut")))
+    assertThatThrownBy(() -> rig.export(other, ViewExportFormat.CSV, folder.resolve("cut")))
         .hasMessageContaining("another history");
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.Table;
@@ -13,7 +13,7 @@ import quarry.meta.ledgerview.view.Table;
 /** The plainest store that keeps the contract, for mirrors that all have one definition. */
 final class MemoryViewStore implements ViewStore {
   private final Table table;
-  private final Map<Long, Map<List<Object>, Row>> generations = new HashMap<>();
+  private final Map<Long, Map<List<Object>, ViewRow>> generations = new HashMap<>();
   private ViewState state = ViewState.EMPTY;
 
   MemoryViewStore(Table table) {
@@ -21,7 +21,7 @@ final class MemoryViewStore implements ViewStore {
   }
 
   /** What an SQL reader would see. */
-  List<Row> publishedRows() {
+  List<ViewRow> publishedRows() {
     return List.copyOf(rows(Objects.requireNonNull(state.published())).values());
   }
 
@@ -37,7 +37,7 @@ final class MemoryViewStore implements ViewStore {
   }
 
   @Override
-  public boolean commit(Generation expected, Generation next, List<Row> changes) {
+  public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
     Generation shown = state.published();
     boolean goesBack = next.published() && shown != null && shown.index() > next.index();
     if (goesBack || !(expected.standsWith(shown) || expected.standsWith(state.building()))) {
@@ -48,7 +48,7 @@ final class MemoryViewStore implements ViewStore {
     return true;
   }
 
-  private Map<List<Object>, Row> rows(Generation generation) {
+  private Map<List<Object>, ViewRow> rows(Generation generation) {
     return generations.computeIfAbsent(generation.number(), _ -> new HashMap<>());
   }
 

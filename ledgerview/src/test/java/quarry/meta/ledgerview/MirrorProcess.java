@@ -16,8 +16,8 @@ import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseLink;
 import quarry.meta.ledgerview.sql.Dialect;
-import quarry.meta.ledgerview.sql.Link;
 import quarry.meta.ledgerview.view.View;
 
 /** One run of the mirror, stepped by the test, with a hook at every step of every transaction. */
@@ -105,7 +105,7 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
               }
               return switch (result) {
                 case Dialect inventory -> hooked(Dialect.class, inventory);
-                case Link link -> hooked(Link.class, link);
+                case DatabaseLink link -> hooked(DatabaseLink.class, link);
                 case Connection connection -> hooked(Connection.class, connection);
                 case PreparedStatement statement -> hooked(PreparedStatement.class, statement);
                 case null, default -> result;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
@@ -130,9 +130,9 @@ class PostgresTest {
   @Test
   void aWriterThatStallsInMidBatchLosesItsLocksAndGivesUpItsConnection() throws Exception {
     mirrorInto(direct);
-    List<Row> rows =
+    List<ViewRow> rows =
         IntStream.range(0, 100_000)
-            .mapToObj(i -> new Row(List.of("b".repeat(200) + i, "COLD"), List.of(1L, 1L)))
+            .mapToObj(i -> new ViewRow(List.of("b".repeat(200) + i, "COLD"), List.of(1L, 1L)))
             .toList();
     try (StallingProxy proxy = new StallingProxy(direct);
         Database first = new Database(Dialect.of(proxy.url()));

@@ -16,8 +16,8 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
-import quarry.meta.ledgerview.audit.ExportFormat;
 import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -139,7 +139,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** Exports the views at the head of a cluster's log. */
-  Export.Manifest export(FakeCluster from, ExportFormat format, Path out) throws IOException {
+  Export.Manifest export(FakeCluster from, ViewExportFormat format, Path out) throws IOException {
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect())) {
       Cut cut = new Cut(snapshot, VIEWS, new SourceReader(from), from.head());
       return Export.write(cut, VIEWS, format, out);

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.RoutingOptions;
-import quarry.meta.client.transport.Lanes;
+import quarry.meta.client.transport.IoThreads;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -167,7 +167,8 @@ public final class QuarryClient extends Session implements AutoCloseable {
       RoutingOptions options =
           new RoutingOptions(seeds, readNodes, maxListeners, perThread, hedging);
       Scope.positiveNanos(timeout);
-      return new QuarryClient(new Scope(new Lanes(options, ioThreads, maxInFlight, tls), timeout));
+      return new QuarryClient(
+          new Scope(new IoThreads(options, ioThreads, maxInFlight, tls), timeout));
     }
 
     private static List<String> addresses(String what, List<String> addresses) {

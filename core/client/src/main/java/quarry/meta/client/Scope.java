@@ -7,8 +7,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.client.transport.Exchange;
-import quarry.meta.client.transport.Lanes;
+import quarry.meta.client.transport.IoThreads;
+import quarry.meta.client.transport.PendingCall;
 import quarry.meta.client.transport.PendingResult;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -23,7 +23,7 @@ import quarry.meta.protocol.wire.Request;
  * @param node if not null, the only node that reads go to
  */
 record Scope(
-    Lanes lanes,
+    IoThreads lanes,
     AtomicLong index,
     Cursor origin,
     long timeoutNanos,
@@ -35,7 +35,7 @@ record Scope(
     T decode(Reply reply, String address) throws InvalidProtocolBufferException;
   }
 
-  Scope(Lanes lanes, Duration timeout) {
+  Scope(IoThreads lanes, Duration timeout) {
     this(lanes, new AtomicLong(), Cursor.ANYWHERE, positiveNanos(timeout), -1, null, true);
   }
 
@@ -118,7 +118,7 @@ record Scope(
   private <T> CompletableFuture<T> start(
       Request request, long seen, Decoder<T> decoder, boolean decodeErrors) {
     return lanes.start(
-        new Exchange<T>(request, timeoutNanos, node, retry) {
+        new PendingCall<T>(request, timeoutNanos, node, retry) {
           @Override
           protected T decode(Reply reply, String address) throws InvalidProtocolBufferException {
             if (reply.getIndex() < seen && reply.getIndex() != 0) {

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.protocol.FormatLevel;
 
 /**
@@ -28,8 +28,8 @@ final class Applier {
   private final StateMachine stateMachine;
   private final Snapshots snapshots;
   private Space space;
-  private Basis submitted;
-  private volatile Basis applied;
+  private StateMetadata submitted;
+  private volatile StateMetadata applied;
   private int outstanding;
   private boolean fetching;
   private long bytesSinceFlush;
@@ -42,7 +42,7 @@ final class Applier {
     this.log = host.log();
     this.stateMachine = host.stateMachine();
     this.snapshots = host.snapshots();
-    this.submitted = stateMachine.basis();
+    this.submitted = stateMachine.stateMetadata();
     this.applied = submitted;
     this.nextCompactionNanos = host.clock().nanos();
     this.nextFlushNanos = nextCompactionNanos;
@@ -51,7 +51,7 @@ final class Applier {
 
   /** Goes on from the checkpoint that has just been installed. */
   void restart() {
-    submitted = stateMachine.basis();
+    submitted = stateMachine.stateMetadata();
     applied = submitted;
     joinLogToState();
   }
@@ -65,12 +65,12 @@ final class Applier {
   }
 
   /** What readers can see. */
-  Basis applied() {
+  StateMetadata applied() {
     return applied;
   }
 
   /** The data that this replica has to lose, which readers cannot see while it is converted. */
-  Basis held() {
+  StateMetadata held() {
     return Objects.requireNonNullElse(snapshots.unfinishedConversion(), applied);
   }
 
@@ -131,7 +131,8 @@ final class Applier {
   }
 
   private void submit(List<Entry> entries) {
-    Basis.Builder next = submitted.toBuilder().setPosition(Chain.positionOf(entries.getLast()));
+    StateMetadata.Builder next =
+        submitted.toBuilder().setPosition(Chain.positionOf(entries.getLast()));
     for (Entry entry : entries) {
       bytesSinceFlush += entry.getSerializedSize();
       switch (entry.getKind()) {
@@ -143,7 +144,7 @@ final class Applier {
                     .formatted(entry.getIndex(), entry.getKindValue()));
       }
     }
-    Basis after = next.build();
+    StateMetadata after = next.build();
     submitted = after;
     outstanding++;
     stateMachine.apply(

@@ -3,10 +3,10 @@ package quarry.meta.consensus;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * Keeps apart the replicas of two histories that share a cluster id. Each message names the history
@@ -18,10 +18,10 @@ final class HistoryFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFence.class);
 
   private final Transport transport;
-  private final Supplier<Basis> held;
+  private final Supplier<StateMetadata> held;
   private boolean fencedOut;
 
-  HistoryFence(Transport transport, Supplier<Basis> held) {
+  HistoryFence(Transport transport, Supplier<StateMetadata> held) {
     this.transport = transport;
     this.held = held;
   }
@@ -38,7 +38,7 @@ final class HistoryFence implements Transport {
       fencedOut |= fromVoter && message.equals(PeerMessage.getDefaultInstance());
       return !mayReplaceWithOther(message, held.get());
     }
-    Basis own = held.get();
+    StateMetadata own = held.get();
     boolean other = isOther(message.getHistory(), own);
     if (fromVoter) {
       if (other && !fencedOut) {
@@ -73,10 +73,10 @@ final class HistoryFence implements Transport {
    * A node that is still copying its first checkpoint names no history, yet passes on its log's
    * position and that checkpoint. Either would make a replica give up its data.
    */
-  private static boolean mayReplaceWithOther(PeerMessage unnamed, Basis own) {
+  private static boolean mayReplaceWithOther(PeerMessage unnamed, StateMetadata own) {
     boolean ownHasId = own.getMembership().hasHistory();
     if (unnamed.getCatchUp().hasManifest()) {
-      var theirs = unnamed.getCatchUp().getManifest().getBasis().getMembership();
+      var theirs = unnamed.getCatchUp().getManifest().getStateMetadata().getMembership();
       return theirs.hasHistory() ? isOther(theirs.getHistory(), own) : ownHasId;
     }
     FeedRefusal refusal = unnamed.getRelay().getRefusal();
@@ -85,7 +85,7 @@ final class HistoryFence implements Transport {
         && (ownHasId || refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0);
   }
 
-  private static boolean isOther(History theirs, Basis own) {
+  private static boolean isOther(History theirs, StateMetadata own) {
     if (own.getMembership().hasHistory()) {
       return own.getMembership().getHistory().getId() != theirs.getId();
     }

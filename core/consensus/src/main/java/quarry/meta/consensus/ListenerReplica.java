@@ -4,9 +4,9 @@ import java.util.concurrent.TimeUnit;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * A replica that never votes or leads. It is fed through the relay tree, and its log holds only
@@ -28,9 +28,9 @@ public final class ListenerReplica extends AbstractReplica {
     this.host = host;
     this.applier = new Applier(settings, host);
     // Its seeds may all have been replaced since it was configured.
-    Basis basis = applier.held();
+    StateMetadata stateMetadata = applier.held();
     KnownVoters voters = new KnownVoters();
-    voters.learn(0, "", basis.getMembership(), basis.getPosition().getTerm());
+    voters.learn(0, "", stateMetadata.getMembership(), stateMetadata.getPosition().getTerm());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
   }

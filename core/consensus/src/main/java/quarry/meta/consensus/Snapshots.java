@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * Checkpoints of the state machine, as files. Every replica may be both a source and a receiver.
@@ -50,9 +50,9 @@ public interface Snapshots {
 
   /**
    * Verifies and syncs the staged files, then replaces the state machine's data with them in one
-   * durable step, so that {@link StateMachine#basis} and its flushed index are the checkpoint's. No
-   * apply is outstanding meanwhile. The checkpoint is then kept, like one made here, until it is
-   * released.
+   * durable step, so that {@link StateMachine#stateMetadata} and its flushed index are the
+   * checkpoint's. No apply is outstanding meanwhile. The checkpoint is then kept, like one made
+   * here, until it is released.
    *
    * @param done takes false if a file was damaged; it is then deleted, and the state is unchanged
    */
@@ -70,7 +70,7 @@ public interface Snapshots {
    * Where the checkpoint stands whose conversion was found unfinished at the start, or else null.
    * {@link #install} finishes it, and this is null again from when that calls back.
    */
-  default @Nullable Basis unfinishedConversion() {
+  default @Nullable StateMetadata unfinishedConversion() {
     return null;
   }
 

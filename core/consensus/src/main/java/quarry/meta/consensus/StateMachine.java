@@ -1,19 +1,19 @@
 package quarry.meta.consensus;
 
 import java.util.List;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /** What committed entries are applied to. */
 public interface StateMachine {
   /** Where it stood when it was opened, or when a checkpoint was last installed. */
-  Basis basis();
+  StateMetadata stateMetadata();
 
   /**
    * Applies the next entries, of any kind, and stores {@code after} with them, atomically. Calls
    * back, in order, once readers can see them. Several calls may be outstanding.
    */
-  void apply(List<Entry> entries, Basis after, Runnable done);
+  void apply(List<Entry> entries, StateMetadata after, Runnable done);
 
   /** The index that would survive a power cut. The log is needed from here on. */
   long flushedIndex();

@@ -8,18 +8,18 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.raft.Verdict;
 import quarry.meta.consensus.service.Service;
 import quarry.meta.consensus.service.ServiceWatch;
 import quarry.meta.consensus.service.WriteReads;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * A replica that takes part in Raft. It also answers checks, feeds listeners and serves reads.
@@ -28,8 +28,8 @@ import quarry.meta.consensus.wire.Position;
  * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
  */
 public final class VoterReplica extends AbstractReplica {
-  private static final Verdict CATCHING_UP =
-      new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is catching up");
+  private static final AdminResult CATCHING_UP =
+      new AdminResult(AdminResult.Outcome.NOT_LEADER, "this voter is catching up");
 
   private final Host host;
   private final VoterStore store;
@@ -95,16 +95,16 @@ public final class VoterReplica extends AbstractReplica {
     writesWaiting = waiting;
   }
 
-  public Verdict addVoter(Peer peer) {
+  public AdminResult addVoter(Peer peer) {
     return raft == null ? CATCHING_UP : raft.addVoter(peer);
   }
 
-  public Verdict removeVoter(String id) {
+  public AdminResult removeVoter(String id) {
     return raft == null ? CATCHING_UP : raft.removeVoter(id);
   }
 
   /** Hands over to the given voter, or with null to the one that is furthest along. */
-  public Verdict transferLeadership(@Nullable String id) {
+  public AdminResult transferLeadership(@Nullable String id) {
     return raft == null ? CATCHING_UP : raft.transferLeadership(id);
   }
 
@@ -235,7 +235,7 @@ public final class VoterReplica extends AbstractReplica {
   private void joinRaft() {
     syncingToJoin = false;
     voters.setCaller(null);
-    Basis basis = applier.applied();
+    StateMetadata stateMetadata = applier.applied();
     if (suspended == null) {
       raft =
           new Raft(
@@ -245,9 +245,9 @@ public final class VoterReplica extends AbstractReplica {
               clocks.stamping(parts.fence()),
               host.log(),
               store,
-              basis);
+              stateMetadata);
     } else {
-      suspended.resume(basis);
+      suspended.resume(stateMetadata);
       raft = suspended;
       suspended = null;
     }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /** What a replica takes from a node that has applied nothing, and so names no history. */
 class HistoryFenceTest {
@@ -22,20 +22,21 @@ class HistoryFenceTest {
   })
   void aCheckpointThatIsPassedOnSpeaksForItself(
       long ownId, long ownIndex, long offeredId, boolean admitted) {
-    HistoryFence fence = new HistoryFence((to, lane, sent) -> {}, () -> basis(ownId, ownIndex));
+    HistoryFence fence =
+        new HistoryFence((to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex));
     PeerMessage.Builder offer = PeerMessage.newBuilder();
-    offer.getCatchUpBuilder().getManifestBuilder().setBasis(basis(offeredId, 100));
+    offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(offeredId, 100));
 
     assertThat(fence.admits(new Peer("l2", "l2:1"), false, offer.build())).isEqualTo(admitted);
   }
 
-  private static Basis basis(long historyId, long index) {
-    Basis.Builder basis = Basis.newBuilder();
-    basis.getPositionBuilder().setIndex(index);
-    basis.getMembershipBuilder().setIndex(Math.min(index, 1));
+  private static StateMetadata stateMetadata(long historyId, long index) {
+    StateMetadata.Builder stateMetadata = StateMetadata.newBuilder();
+    stateMetadata.getPositionBuilder().setIndex(index);
+    stateMetadata.getMembershipBuilder().setIndex(Math.min(index, 1));
     if (historyId != 0) {
-      basis.getMembershipBuilder().getHistoryBuilder().setId(historyId).setSinceIndex(50);
+      stateMetadata.getMembershipBuilder().getHistoryBuilder().setId(historyId).setSinceIndex(50);
     }
-    return basis.build();
+    return stateMetadata.build();
   }
 }

@@ -5,9 +5,9 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.Position;
-import quarry.meta.namespace.state.View;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.state.NamespaceView;
+import quarry.meta.namespace.state.StorePosition;
+import quarry.meta.namespace.store.StoreCursor;
 
 /**
  * Checks one replica against the log: reads every bucket and object at one index, and compares
@@ -29,7 +29,7 @@ public final class Audit implements AutoCloseable {
 
   private final Pins pins;
   private final long pinId;
-  private final Position position;
+  private final StorePosition position;
   private byte[] from = Keys.first(Keys.BUCKET);
   private long digest;
   private long rows;
@@ -37,7 +37,7 @@ public final class Audit implements AutoCloseable {
 
   Audit(AppliedState state, Pins pins) {
     this.pins = pins;
-    try (View view = state.acquireLasting()) {
+    try (NamespaceView view = state.acquireLasting()) {
       this.position = view == null ? state.views().position() : view.position();
       this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
     }
@@ -59,7 +59,7 @@ public final class Audit implements AutoCloseable {
   /** Reads up to {@code maxRows} more rows. May wait for the disk. */
   public Verdict step(int maxRows) {
     if (verdict == Verdict.RUNNING) {
-      try (View view = pins.acquire(pinId)) {
+      try (NamespaceView view = pins.acquire(pinId)) {
         verdict = view == null ? Verdict.UNCHECKED : read(view, maxRows);
       }
     }
@@ -74,14 +74,14 @@ public final class Audit implements AutoCloseable {
     pins.release(pinId);
   }
 
-  private static boolean isFoundByKey(View view, Cursor row) {
+  private static boolean isFoundByKey(NamespaceView view, StoreCursor row) {
     byte[] value = view.rows().get(row.copyKey());
     return value != null
         && Arrays.equals(value, 0, value.length, row.valueBuffer(), 0, row.valueLength());
   }
 
-  private Verdict read(View view, int maxRows) {
-    try (Cursor cursor = view.rows().cursor(from, Keys.end(Keys.OBJECT))) {
+  private Verdict read(NamespaceView view, int maxRows) {
+    try (StoreCursor cursor = view.rows().cursor(from, Keys.end(Keys.OBJECT))) {
       for (int count = 0; cursor.next(); count++) {
         if (count == maxRows) {
           from = cursor.copyKey();

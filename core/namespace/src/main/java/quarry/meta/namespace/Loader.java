@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.Position;
 import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -53,9 +53,9 @@ public final class Loader {
   }
 
   /** Makes the store stand at an index. The caller must still flush it. */
-  public void finish(long index, byte[] basis) {
+  public void finish(long index, byte[] stateMetadata) {
     Totals totals = new Totals(0, 0, newestVersion + SERIAL_GAP, tally.objects(), tally.digest());
-    batch.add(new Position(index, basis, totals, 0).toRow());
+    batch.add(new StorePosition(index, stateMetadata, totals, 0).toRow());
     store.write(batch);
   }
 

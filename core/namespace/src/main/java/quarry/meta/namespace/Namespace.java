@@ -10,9 +10,9 @@ import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.Position;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
@@ -40,10 +40,13 @@ public final class Namespace implements AutoCloseable {
     this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
   }
 
-  /** Returns the basis in a store that no namespace has open; empty if nothing was ever applied. */
-  public static byte[] basisOf(OrderedStore store) {
+  /**
+   * Returns the state metadata in a store that no namespace has open; empty if nothing was ever
+   * applied.
+   */
+  public static byte[] stateMetadataOf(OrderedStore store) {
     try (StoreView view = store.view()) {
-      return Position.decode(view.get(Position.key())).basis();
+      return StorePosition.decode(view.get(StorePosition.key())).stateMetadata();
     }
   }
 
@@ -52,9 +55,9 @@ public final class Namespace implements AutoCloseable {
    * Readers see it by the time this returns.
    *
    * @param payloads those of the entries that came from a {@link WritePipeline}, in order
-   * @param basis opaque bytes to store with the step
+   * @param stateMetadata opaque bytes to store with the step
    */
-  public void apply(List<LoggedPayload> payloads, long lastIndex, byte[] basis) {
+  public void apply(List<LoggedPayload> payloads, long lastIndex, byte[] stateMetadata) {
     if (state.views().isClosed() || lastIndex < appliedIndex()) {
       throw new IllegalStateException(
           "cannot apply index " + lastIndex + ": closed, or already at " + appliedIndex());
@@ -64,7 +67,7 @@ public final class Namespace implements AutoCloseable {
       decoded.add(Map.entry(logged.index(), Payload.decode(logged.bytes())));
     }
     pins.expire();
-    state.apply(decoded, lastIndex, basis);
+    state.apply(decoded, lastIndex, stateMetadata);
   }
 
   /** Lets go of what only expired pins and old views hold, as an apply would. Any thread. */
@@ -83,8 +86,8 @@ public final class Namespace implements AutoCloseable {
   }
 
   /** Returns what the last {@link #apply} stored; empty if there has been none. */
-  public byte[] basis() {
-    return state.views().position().basis();
+  public byte[] stateMetadata() {
+    return state.views().position().stateMetadata();
   }
 
   /** Returns the object count and digest at {@link #appliedIndex}. */
@@ -102,14 +105,16 @@ public final class Namespace implements AutoCloseable {
 
   /** Returns an index that would survive a power cut; 0 once closed. May wait for the disk. */
   public long flushedIndex() {
-    try (View open = state.views().acquire()) {
-      return open == null ? 0 : Position.decode(state.store().getFlushed(Position.key())).index();
+    try (NamespaceView open = state.views().acquire()) {
+      return open == null
+          ? 0
+          : StorePosition.decode(state.store().getFlushed(StorePosition.key())).index();
     }
   }
 
   /** Asks for {@link #flushedIndex} to reach {@link #appliedIndex} soon. */
   public void requestFlush() {
-    try (View open = state.views().acquire()) {
+    try (NamespaceView open = state.views().acquire()) {
       if (open != null) {
         state.store().requestFlush();
       }

@@ -2,8 +2,8 @@ package quarry.meta.namespace;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.write.Attempt;
 import quarry.meta.namespace.write.Epoch;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.namespace.write.WriteReplies;
@@ -53,11 +53,11 @@ public final class WritePipeline {
    * @param done called exactly once; a NOT_LEADER reply has no body
    */
   public void submit(Request request, Consumer<Reply> done) {
-    submit(new Attempt(request, done));
+    submit(new PendingWrite(request, done));
   }
 
   /** The same, for a write that another thread has prepared. */
-  public void submit(Attempt attempt) {
+  public void submit(PendingWrite attempt) {
     if (epoch == null) {
       attempt.done().accept(WriteReplies.NOT_LEADER);
     } else {

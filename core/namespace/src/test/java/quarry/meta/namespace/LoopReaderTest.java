@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.read.Reads;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -135,9 +135,9 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     }
 
     @Override
-    public Cursor cursor(byte[] from, byte[] to) {
-      Cursor rows = view.cursor(from, to);
-      return new Cursor() {
+    public StoreCursor cursor(byte[] from, byte[] to) {
+      StoreCursor rows = view.cursor(from, to);
+      return new StoreCursor() {
         @Override
         public boolean next() {
           return !lacks() && rows.next();

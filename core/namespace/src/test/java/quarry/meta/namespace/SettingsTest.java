@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -31,9 +31,9 @@ class SettingsTest {
   @Test
   void anEditSeesThoseDecidedBeforeItAndIsAnsweredOnlyOnceCommitted() {
     CompletableFuture<Reply> first = new CompletableFuture<>();
-    node.pipeline.submit(new Attempt(now -> now.with("a/1", utf8("x")), first::complete));
+    node.pipeline.submit(new PendingWrite(now -> now.with("a/1", utf8("x")), first::complete));
     node.pipeline.submit(
-        new Attempt(now -> now.with("count", utf8("" + now.under("a/").size())), _ -> {}));
+        new PendingWrite(now -> now.with("count", utf8("" + now.under("a/").size())), _ -> {}));
     node.finishReads();
     assertThat(first).isNotDone();
     assertThat(node.namespace.settings().get("a/1")).isNull();

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
@@ -89,10 +89,10 @@ final class TestNode implements PipelineHost {
   }
 
   Reply edit(SettingsEdit edit) {
-    return attempt(done -> new Attempt(edit, done));
+    return attempt(done -> new PendingWrite(edit, done));
   }
 
-  Reply attempt(Function<Consumer<Reply>, Attempt> maker) {
+  Reply attempt(Function<Consumer<Reply>, PendingWrite> maker) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     pipeline.submit(maker.apply(reply::complete));
     settle();

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -244,12 +244,13 @@ class WritePipelineTest {
   void onlyAResetThatAMajorityOfClocksBacksTakesTheTimeBack() {
     node.wallMillis = 5;
     node.clocksAgree = false;
-    assertThat(node.attempt(Attempt::resetTime).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(node.attempt(PendingWrite::resetTime).getError())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
     assertThat(node.namespace.totals().timeMs()).isEqualTo(1_000);
 
     node.clocksAgree = true;
     node.pipeline.submit(request(Requests.createBucket().setBucket("before")), _ -> {});
-    assertThat(node.attempt(Attempt::resetTime).getMessage())
+    assertThat(node.attempt(PendingWrite::resetTime).getMessage())
         .contains("to 1970-01-01T00:00:00.005Z");
     node.flushAndRestart();
     node.write(put("k", "e"));

@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 
 /**
  * Holds large batches back at the leader, and lets them in at an even pace. Default reads wait
@@ -39,7 +39,7 @@ final class BulkPace {
   /** Time that a late poll has lost is made up, as far as this. */
   private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private final Deque<Attempt> held = new ArrayDeque<>();
+  private final Deque<PendingWrite> held = new ArrayDeque<>();
   private int keysInFlight;
   private long nextNanos;
   private long sharedUntilNanos;
@@ -53,7 +53,7 @@ final class BulkPace {
     countedSinceNanos = nowNanos;
   }
 
-  void add(Attempt batch) {
+  void add(PendingWrite batch) {
     held.add(batch);
   }
 
@@ -73,11 +73,11 @@ final class BulkPace {
   }
 
   /** Returns a batch that may go in now, if there is one. Call {@link #onAnswered} for it later. */
-  @Nullable Attempt take(long nowNanos) {
+  @Nullable PendingWrite take(long nowNanos) {
     if (!isWaitingForTime(nowNanos) || nowNanos - nextNanos < 0) {
       return null;
     }
-    Attempt next = held.remove();
+    PendingWrite next = held.remove();
     keysInFlight += next.weight();
     long lateNanos = Math.min(nowNanos - nextNanos, CATCH_UP_NANOS);
     nextNanos = nowNanos - lateNanos + next.weight() * SECOND_NANOS / keysPerSecond(nowNanos);
@@ -94,7 +94,7 @@ final class BulkPace {
   }
 
   /** Removes every batch that is held. */
-  void drain(Consumer<Attempt> to) {
+  void drain(Consumer<PendingWrite> to) {
     while (!held.isEmpty()) {
       to.accept(held.remove());
     }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.codec.Payload;
-import quarry.meta.namespace.write.Displaced;
+import quarry.meta.namespace.write.DisplacedRecords;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -44,7 +44,7 @@ final class DisplacedLookup {
 
   /** Passes the reply on, completed if it lacks the records and the log still has them. */
   void complete(Request request, Reply reply, Consumer<Reply> done) {
-    if (!Displaced.isGone(reply)) {
+    if (!DisplacedRecords.isGone(reply)) {
       done.accept(reply);
     } else if (lookups.incrementAndGet() > MAX_LOOKUPS) {
       lookups.decrementAndGet();
@@ -78,7 +78,9 @@ final class DisplacedLookup {
     for (Retry retry : retries) {
       lookups.decrementAndGet();
       retry.done.accept(
-          payload == null ? retry.reply : Displaced.recover(retry.request, retry.reply, payload));
+          payload == null
+              ? retry.reply
+              : DisplacedRecords.recover(retry.request, retry.reply, payload));
     }
     threads.core(
         () -> {

@@ -3,7 +3,7 @@ package quarry.meta.requests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 
 /**
  * Writes on their way to the pipeline, which has its own limits. Bulk ones have room of their own,
@@ -21,7 +21,7 @@ final class WriteInbox {
   private final AtomicLong bulkBytes = new AtomicLong();
 
   // Guarded by this.
-  private List<Attempt> arrived = new ArrayList<>();
+  private List<PendingWrite> arrived = new ArrayList<>();
   private long ordinaryBytes;
 
   /**
@@ -32,7 +32,7 @@ final class WriteInbox {
   }
 
   /** Returns false if there is no room. A bulk write keeps its room until {@link #release}. */
-  boolean offer(Attempt attempt) {
+  boolean offer(PendingWrite attempt) {
     boolean isFirst;
     synchronized (this) {
       if (!reserve(attempt)) {
@@ -47,14 +47,14 @@ final class WriteInbox {
     return true;
   }
 
-  synchronized List<Attempt> takeAll() {
-    List<Attempt> taken = arrived;
+  synchronized List<PendingWrite> takeAll() {
+    List<PendingWrite> taken = arrived;
     arrived = new ArrayList<>(taken.size());
     ordinaryBytes = 0;
     return taken;
   }
 
-  void release(Attempt bulk) {
+  void release(PendingWrite bulk) {
     bulkKeys.addAndGet(-bulk.weight());
     bulkBytes.addAndGet(-bulk.bytes());
   }
@@ -63,7 +63,7 @@ final class WriteInbox {
     return arrived.isEmpty() && bulkKeys.get() == 0;
   }
 
-  private boolean reserve(Attempt attempt) {
+  private boolean reserve(PendingWrite attempt) {
     if (!attempt.isBulk()) {
       boolean fits = ordinaryBytes < MAX_ORDINARY_BYTES;
       ordinaryBytes += fits ? attempt.bytes() : 0;

@@ -18,7 +18,7 @@ import quarry.meta.consensus.Log;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.namespace.write.WriteLimits;
@@ -138,23 +138,23 @@ public final class WritePath {
     if (!leading) {
       done.accept(NOT_LEADER);
     } else if (request.getWrite().getReturnPrevious()) {
-      offer(new Attempt(request, reply -> displaced.complete(request, reply, done)));
+      offer(new PendingWrite(request, reply -> displaced.complete(request, reply, done)));
     } else {
-      offer(new Attempt(request, done));
+      offer(new PendingWrite(request, done));
     }
   }
 
   /** As {@link #write}, to set the log's time back to the voters' clocks. */
   public void resetTime(Consumer<Reply> done) {
-    offer(Attempt.resetTime(done));
+    offer(PendingWrite.resetTime(done));
   }
 
   /** As {@link #write}, for the cluster's settings. Answers once the change is committed. */
   public void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
-    offer(new Attempt(edit, done));
+    offer(new PendingWrite(edit, done));
   }
 
-  private void offer(Attempt attempt) {
+  private void offer(PendingWrite attempt) {
     if (!leading) {
       attempt.done().accept(NOT_LEADER);
     } else if (!inbox.offer(attempt)) {
@@ -171,7 +171,7 @@ public final class WritePath {
       return pauseEndNanos;
     }
     int gathered = 0;
-    for (Attempt attempt : inbox.takeAll()) {
+    for (PendingWrite attempt : inbox.takeAll()) {
       admit(attempt, now);
       if (!attempt.isBulk() && ++gathered % WRITES_PER_POLL == 0) {
         pollPipeline();
@@ -179,7 +179,7 @@ public final class WritePath {
     }
     pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
     bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
-    for (Attempt batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
+    for (PendingWrite batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
       int keys = batch.weight();
       inbox.release(batch);
       batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
@@ -191,7 +191,7 @@ public final class WritePath {
     return bulk.deadlineOr(now, now + (awaitsUpgrade ? UPGRADE_POLL_NANOS : IDLE_POLL_NANOS));
   }
 
-  private void admit(Attempt attempt, long nowNanos) {
+  private void admit(PendingWrite attempt, long nowNanos) {
     if (attempt.isBulk()) {
       bulk.add(attempt);
       return;
@@ -202,7 +202,7 @@ public final class WritePath {
     submit(attempt);
   }
 
-  private void submit(Attempt attempt) {
+  private void submit(PendingWrite attempt) {
     if (pipeline == null) {
       attempt.done().accept(NOT_LEADER);
     } else {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Request;
@@ -14,7 +14,7 @@ import quarry.meta.protocol.wire.Write;
 class BulkPaceTest {
   private static final long MILLISECOND = 1_000_000;
   private static final int KEYS = 1000;
-  private static final Attempt BATCH =
+  private static final PendingWrite BATCH =
       write(
           Write.newBuilder()
               .setBatch(
@@ -96,7 +96,7 @@ class BulkPaceTest {
     return keys;
   }
 
-  private static Attempt write(Write.Builder write) {
-    return new Attempt(Request.newBuilder().setWrite(write).build(), _ -> {});
+  private static PendingWrite write(Write.Builder write) {
+    return new PendingWrite(Request.newBuilder().setWrite(write).build(), _ -> {});
   }
 }

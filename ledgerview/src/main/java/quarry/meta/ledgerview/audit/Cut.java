@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.Table;
@@ -29,7 +29,7 @@ public final class Cut {
 
   private final DatabaseSnapshot snapshot;
   private final long index;
-  private final Map<String, List<Row>> missing = new HashMap<>();
+  private final Map<String, List<ViewRow>> missing = new HashMap<>();
 
   /**
    * Blocks while it reads the log.
@@ -73,15 +73,15 @@ public final class Cut {
   }
 
   private RowCursor withMissing(Table table, RowCursor stored) {
-    List<Row> changes = missing.get(table.name());
+    List<ViewRow> changes = missing.get(table.name());
     if (changes == null) {
       throw new IllegalArgumentException(table.name() + " is not in this cut");
     }
-    Iterator<Row> iterator = changes.iterator();
+    Iterator<ViewRow> iterator = changes.iterator();
     RowPairs pairs = new RowPairs(stored, () -> iterator.hasNext() ? iterator.next() : null);
     return () -> {
       for (RowPairs.Pair pair = pairs.next(); pair != null; pair = pairs.next()) {
-        Row row = merge(table, pair.left(), pair.right());
+        ViewRow row = merge(table, pair.left(), pair.right());
         if (row != null) {
           return row;
         }
@@ -90,7 +90,8 @@ public final class Cut {
     };
   }
 
-  private static @Nullable Row merge(Table table, @Nullable Row stored, @Nullable Row change) {
+  private static @Nullable ViewRow merge(
+      Table table, @Nullable ViewRow stored, @Nullable ViewRow change) {
     boolean damagedTotal =
         stored != null
             && table.kind() == Table.Kind.TOTALS
@@ -98,7 +99,7 @@ public final class Cut {
     return change == null || damagedTotal ? stored : change.appliedTo(stored, table);
   }
 
-  private List<Row> readMissing(View view, Generation stored, SourceReader source) {
+  private List<ViewRow> readMissing(View view, Generation stored, SourceReader source) {
     String name = view.table().name();
     if (!stored.definition().equals(view.definition())) {
       throw new IllegalStateException(

@@ -32,7 +32,7 @@ public final class Export {
    * Refuses a folder that is not empty, so that no earlier cut is overwritten or mixed in. A
    * failure leaves it empty.
    */
-  public static Manifest write(Cut cut, List<View> views, ExportFormat format, Path folder)
+  public static Manifest write(Cut cut, List<View> views, ViewExportFormat format, Path folder)
       throws IOException {
     try (Stream<Path> present = Files.list(Files.createDirectories(folder))) {
       if (present.findAny().isPresent()) {
@@ -49,8 +49,8 @@ public final class Export {
     }
   }
 
-  private static Manifest writeFiles(Cut cut, List<View> views, ExportFormat format, Path folder)
-      throws IOException {
+  private static Manifest writeFiles(
+      Cut cut, List<View> views, ViewExportFormat format, Path folder) throws IOException {
     List<ViewFile> files = new ArrayList<>();
     for (View view : views) {
       Table table = view.table();

@@ -10,8 +10,8 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
+import quarry.meta.ledgerview.mirror.ViewRow;
 
 /** Rows set aside in a temporary file, so that the transaction that read them can end. */
 final class RowFile implements RowCursor, AutoCloseable {
@@ -20,31 +20,33 @@ final class RowFile implements RowCursor, AutoCloseable {
           .enable(DeserializationFeature.USE_BIG_INTEGER_FOR_INTS)
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
-  private final MappingIterator<Row> rows;
+  private final MappingIterator<ViewRow> rows;
 
   RowFile(Path file) throws IOException {
-    rows = JSON.readerFor(Row.class).readValues(file.toFile());
+    rows = JSON.readerFor(ViewRow.class).readValues(file.toFile());
   }
 
   static void write(Path file, RowCursor rows) throws IOException {
     try (SequenceWriter writer = JSON.writer().writeValues(file.toFile())) {
-      for (Row row = rows.next(); row != null; row = rows.next()) {
+      for (ViewRow row = rows.next(); row != null; row = rows.next()) {
         writer.write(row);
       }
     }
   }
 
   @Override
-  public @Nullable Row next() {
+  public @Nullable ViewRow next() {
     if (!rows.hasNext()) {
       return null;
     }
-    Row row = rows.next();
-    return new Row(narrow(row.key()), narrow(row.values()));
+    ViewRow row = rows.next();
+    return new ViewRow(narrow(row.key()), narrow(row.values()));
   }
 
   private static List<Object> narrow(List<Object> cells) {
-    return cells.stream().map(cell -> cell instanceof BigInteger n ? Row.narrow(n) : cell).toList();
+    return cells.stream()
+        .map(cell -> cell instanceof BigInteger n ? ViewRow.narrow(n) : cell)
+        .toList();
   }
 
   @Override

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.Pacing;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -45,7 +45,7 @@ public final class Verifier {
   public record PinnedScan(long index, Function<ByteString, Future<ScanPage>> pages) {}
 
   /** A row that is wrong. {@code stored} is null if it is missing, {@code expected} if extra. */
-  public record Difference(Table table, @Nullable Row stored, @Nullable Row expected) {}
+  public record Difference(Table table, @Nullable ViewRow stored, @Nullable ViewRow expected) {}
 
   /**
    * The outcome.

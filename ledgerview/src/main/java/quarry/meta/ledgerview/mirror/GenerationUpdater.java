@@ -20,7 +20,7 @@ import quarry.meta.protocol.wire.ScanPage;
  */
 final class GenerationUpdater {
   /** The rows to commit, and where the generation then stands. */
-  record Batch(Generation next, List<Row> rows, long oldestEntryMs, int changes) {}
+  record Batch(Generation next, List<ViewRow> rows, long oldestEntryMs, int changes) {}
 
   private final SourceReader source;
   private final Pacing pacing;

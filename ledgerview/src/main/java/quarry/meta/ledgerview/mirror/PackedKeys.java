@@ -11,8 +11,8 @@ import quarry.meta.ledgerview.view.Column;
 
 /**
  * Numbers the distinct keys of a table's rows from 0. All are kept in one array, in a form whose
- * bytes sort as {@link Row#compareKeys} does, so a large batch gives the collector nothing to trace
- * and the sort no pointer to follow. For one thread.
+ * bytes sort as {@link ViewRow#compareKeys} does, so a large batch gives the collector nothing to
+ * trace and the sort no pointer to follow. For one thread.
  */
 final class PackedKeys {
   /** Text ends with 0, and its bytes are raised by one to make room. UTF-8 never uses 0xFF. */

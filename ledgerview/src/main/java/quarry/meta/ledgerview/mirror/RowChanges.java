@@ -26,12 +26,12 @@ public final class RowChanges {
 
   private final Map<List<Object>, List<Object>> objects = new HashMap<>();
 
-  private Totals totals;
+  private ViewTotals totals;
 
   public RowChanges(View view) {
     this.view = view;
     this.table = view.table();
-    this.totals = new Totals(table);
+    this.totals = new ViewTotals(table);
   }
 
   /** Adds every object of a page, and returns how many there were. */
@@ -66,18 +66,18 @@ public final class RowChanges {
   }
 
   /** Returns the changes in key order, which keeps a B-tree's pages warm, and forgets them. */
-  public List<Row> drain() {
+  public List<ViewRow> drain() {
     if (table.kind() == Table.Kind.TOTALS) {
-      Totals batch = totals;
-      totals = new Totals(table);
+      ViewTotals batch = totals;
+      totals = new ViewTotals(table);
       return batch.rows();
     }
-    List<Row> rows = new ArrayList<>(size());
-    objects.forEach((key, values) -> rows.add(new Row(key, values)));
+    List<ViewRow> rows = new ArrayList<>(size());
+    objects.forEach((key, values) -> rows.add(new ViewRow(key, values)));
 
     objects.clear();
 
-    rows.sort((a, b) -> Row.compareKeys(a.key(), b.key()));
+    rows.sort((a, b) -> ViewRow.compareKeys(a.key(), b.key()));
     return rows;
   }
 

@@ -2,9 +2,9 @@ package quarry.meta.ledgerview.mirror;
 
 import org.jspecify.annotations.Nullable;
 
-/** Rows in the order of {@link Row#compareKeys}. */
+/** Rows in the order of {@link ViewRow#compareKeys}. */
 @FunctionalInterface
 public interface RowCursor {
   /** Returns null at the end, and must not be called after that. */
-  @Nullable Row next();
+  @Nullable ViewRow next();
 }

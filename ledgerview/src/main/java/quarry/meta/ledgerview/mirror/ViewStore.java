@@ -30,7 +30,7 @@ public interface ViewStore {
    * @return false, with nothing changed, if the generation does not {@linkplain
    *     Generation#standsWith stand with} {@code expected}, or would replace one at a higher index
    */
-  boolean commit(Generation expected, Generation next, List<Row> changes);
+  boolean commit(Generation expected, Generation next, List<ViewRow> changes);
 
   /** Deletes some rows of retired generations, and returns whether more may remain. */
   boolean deleteRetired();

@@ -9,7 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
 
@@ -34,8 +34,9 @@ record Cells(Dialect dialect) {
   }
 
   /** Reads a row whose results are the table's columns. */
-  Row read(ResultSet row, Table table) throws SQLException {
-    return new Row(read(row, 1, table.key()), read(row, 1 + table.key().size(), table.values()));
+  ViewRow read(ResultSet row, Table table) throws SQLException {
+    return new ViewRow(
+        read(row, 1, table.key()), read(row, 1 + table.key().size(), table.values()));
   }
 
   /** Reads the columns from result {@code first} on. */
@@ -64,7 +65,7 @@ record Cells(Dialect dialect) {
   /** A cell that was edited into something else is kept as text, for verification to report. */
   private static Object wholeNumberOrText(String cell) {
     try {
-      return Row.narrow(new BigInteger(cell));
+      return ViewRow.narrow(new BigInteger(cell));
     } catch (NumberFormatException e) {
       return cell;
     }

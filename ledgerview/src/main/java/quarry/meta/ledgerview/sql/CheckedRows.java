@@ -3,8 +3,8 @@ package quarry.meta.ledgerview.sql;
 import java.math.BigInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.ledgerview.mirror.Row;
 import quarry.meta.ledgerview.mirror.RowCursor;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.BuiltInViews;
 import quarry.meta.protocol.Texts;
 
@@ -29,8 +29,8 @@ final class CheckedRows implements RowCursor {
   }
 
   @Override
-  public @Nullable Row next() {
-    Row row = rows.next();
+  public @Nullable ViewRow next() {
+    ViewRow row = rows.next();
     if (row != null) {
       checksum.add(row);
       if (damage == null && !isPossible(row)) {
@@ -47,7 +47,7 @@ final class CheckedRows implements RowCursor {
     return null;
   }
 
-  private boolean isPossible(Row row) {
+  private boolean isPossible(ViewRow row) {
     return row.values().getFirst() instanceof Long objects
         && objects > 0
         && row.values().stream().allMatch(this::isPossible);

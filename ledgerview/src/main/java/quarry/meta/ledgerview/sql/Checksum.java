@@ -3,7 +3,7 @@ package quarry.meta.ledgerview.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.zip.CRC32C;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 
 /**
  * A checksum of a generation of totals: its index, and each amount times a hash of its row's key
@@ -26,7 +26,7 @@ final class Checksum {
     sum = index * INDEX_WEIGHT;
   }
 
-  void add(Row row) {
+  void add(ViewRow row) {
     hash.reset();
     for (Object cell : row.key()) {
       hash.update(cell.toString().getBytes(UTF_8));

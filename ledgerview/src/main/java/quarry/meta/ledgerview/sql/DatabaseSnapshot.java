@@ -26,7 +26,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private static final int FETCH_ROWS = 10_000;
 
   private final Dialect database;
-  private final List<Link> links = new ArrayList<>();
+  private final List<DatabaseLink> links = new ArrayList<>();
   private final Map<String, StoredGeneration> publishedRows = new HashMap<>();
   private final Map<String, ViewState> states = new TreeMap<>();
   private final Map<String, Sql> homes = new HashMap<>();
@@ -53,7 +53,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   private void add(Dialect dialect) {
     try {
-      Link link = dialect.connectReader();
+      DatabaseLink link = dialect.connectReader();
       links.add(link);
       link.begin();
       Sql sql = new Sql(link.jdbc(), dialect);
@@ -165,7 +165,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   @Override
   public void close() {
-    for (Link link : links) {
+    for (DatabaseLink link : links) {
       try {
         link.close();
       } catch (SQLException e) {

@@ -10,10 +10,10 @@ import quarry.meta.ledgerview.view.Column;
 /** All that differs between the databases. Its {@code toString} names one without its password. */
 public interface Dialect {
   /** Connects, for short write transactions. */
-  Link connectWriter() throws SQLException;
+  DatabaseLink connectWriter() throws SQLException;
 
   /** Connects, for transactions that see one snapshot and block no writer. Creates nothing. */
-  Link connectReader() throws SQLException;
+  DatabaseLink connectReader() throws SQLException;
 
   /**
    * Where the tables with a row per object are kept, with a catalog of their own; null if they are

@@ -28,12 +28,12 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public Link connectWriter() throws SQLException {
+  public DatabaseLink connectWriter() throws SQLException {
     return new PostgresLink(url, PostgresLink.Use.WRITE, this);
   }
 
   @Override
-  public Link connectReader() throws SQLException {
+  public DatabaseLink connectReader() throws SQLException {
     return new PostgresLink(url, PostgresLink.Use.READ, this);
   }
 

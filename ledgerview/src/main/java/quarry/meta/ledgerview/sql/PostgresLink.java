@@ -14,7 +14,7 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
  * A connection to PostgreSQL. Each transaction makes its own settings, so it depends neither on the
  * role's defaults nor on a pooler's choice of backend, and leaves nothing to the pool's next user.
  */
-final class PostgresLink implements Link {
+final class PostgresLink implements DatabaseLink {
   /** What a connection is for. */
   enum Use {
     /**

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
 
@@ -96,10 +96,11 @@ final class RowTable {
   }
 
   /**
-   * Has the effect of {@link Row#appliedTo} on each row, unless it was damaged. Adds changes of
+   * Has the effect of {@link ViewRow#appliedTo} on each row, unless it was damaged. Adds changes of
    * totals to the checksum.
    */
-  void apply(Sql sql, long generation, List<Row> changes, Checksum checksum) throws SQLException {
+  void apply(Sql sql, long generation, List<ViewRow> changes, Checksum checksum)
+      throws SQLException {
     if (changes.isEmpty()) {
       return;
     }
@@ -107,7 +108,7 @@ final class RowTable {
         PreparedStatement deletes = sql.connection().prepareStatement(deleteIfGone)) {
       RowBatch upserted = dialect.batch(upserts, generation, table.columns());
       RowBatch deleted = dialect.batch(deletes, generation, table.key());
-      for (Row change : changes) {
+      for (ViewRow change : changes) {
         if (isTotals()) {
           checksum.add(change);
         }
@@ -126,7 +127,7 @@ final class RowTable {
   /** Reads the whole generation. */
   long checksum(Sql sql, Generation generation) throws SQLException {
     Checksum checksum = new Checksum(generation.index());
-    List<Row> page = readPage(sql, generation.number(), List.of());
+    List<ViewRow> page = readPage(sql, generation.number(), List.of());
     for (; !page.isEmpty(); page = readPage(sql, generation.number(), page.getLast().key())) {
       page.forEach(checksum::add);
     }
@@ -139,7 +140,7 @@ final class RowTable {
    * more than it deletes for a range of keys, or for a search from the start past dead rows.
    */
   List<Object> deleteSome(Sql sql, long generation, List<Object> after) throws SQLException {
-    List<Row> page = readPage(sql, generation, after);
+    List<ViewRow> page = readPage(sql, generation, after);
     if (page.isEmpty()) {
       // Normally nothing, but the database may have been restored since the last call.
       sql.update("DELETE FROM " + name + " WHERE generation = ?", generation);
@@ -147,7 +148,7 @@ final class RowTable {
     }
     try (PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
       RowBatch deleted = dialect.batch(deletes, generation, table.key());
-      for (Row row : page) {
+      for (ViewRow row : page) {
         deleted.add(row.key());
       }
       deleted.execute();
@@ -155,14 +156,14 @@ final class RowTable {
     return page.getLast().key();
   }
 
-  private List<Row> readPage(Sql sql, long generation, List<Object> after) throws SQLException {
+  private List<ViewRow> readPage(Sql sql, long generation, List<Object> after) throws SQLException {
     String key = names(table.key());
     String behind =
         after.isEmpty() ? "" : "AND (%s) > (%s)".formatted(key, Sql.parameters(after.size()));
     String select =
         "SELECT %s FROM %s WHERE generation = ? %s ORDER BY %s LIMIT %s"
             .formatted(names(table.columns()), name, behind, key, PAGE_ROWS);
-    List<Row> page = new ArrayList<>();
+    List<ViewRow> page = new ArrayList<>();
     try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
       statement.setLong(1, generation);
       cells.bind(statement, 2, table.key(), after);
@@ -175,7 +176,7 @@ final class RowTable {
     return page;
   }
 
-  /** A query for what readers see, in the order of {@link Row#compareKeys}. */
+  /** A query for what readers see, in the order of {@link ViewRow#compareKeys}. */
   static String selectPublished(Table table) {
     return "SELECT %s FROM \"%s\" ORDER BY %s"
         .formatted(names(table.columns()), table.name(), names(table.key()));

@@ -4,7 +4,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 
@@ -82,7 +82,7 @@ final class SqlViewStore implements ViewStore {
   }
 
   @Override
-  public boolean commit(Generation expected, Generation next, List<Row> changes) {
+  public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
     return own.transact(
         sql -> {
           Catalog catalog = new Catalog(sql, view);

@@ -10,7 +10,7 @@ import java.util.List;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 
 /** SQLite in WAL mode, where readers see a snapshot and never block the one writer. */
@@ -58,7 +58,7 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public Link connectWriter() throws SQLException {
+  public DatabaseLink connectWriter() throws SQLException {
     SQLiteConfig config = config();
     config.setPageSize(pageBytes);
     config.setCacheSize(-CACHE_KIB);
@@ -83,7 +83,7 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public Link connectReader() throws SQLException {
+  public DatabaseLink connectReader() throws SQLException {
     return new Reader(connectExisting());
   }
 
@@ -192,7 +192,7 @@ final class SqliteDialect implements Dialect {
     return file.toString();
   }
 
-  private record Reader(Connection jdbc) implements Link {
+  private record Reader(Connection jdbc) implements DatabaseLink {
     @Override
     public void begin() throws SQLException {
       jdbc.setAutoCommit(false);
@@ -208,7 +208,7 @@ final class SqliteDialect implements Dialect {
   private static final class BigSum extends Function {
     @Override
     protected void xFunc() throws SQLException {
-      Object sum = Row.narrow(new BigInteger(value_text(0)).add(new BigInteger(value_text(1))));
+      Object sum = ViewRow.narrow(new BigInteger(value_text(0)).add(new BigInteger(value_text(1))));
       if (sum instanceof Long small) {
         result(small);
       } else {

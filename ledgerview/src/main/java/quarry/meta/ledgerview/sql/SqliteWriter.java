@@ -17,7 +17,7 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
  * A writer's connection to an SQLite file. SQLite would go on writing to a file that has been
  * deleted or replaced, where no reader finds it, so each transaction first looks for that.
  */
-final class SqliteWriter implements Link {
+final class SqliteWriter implements DatabaseLink {
   private final Connection connection;
   private final Checkpointer checkpointer;
   private final Map<Path, @Nullable Object> fileKeys = new LinkedHashMap<>();

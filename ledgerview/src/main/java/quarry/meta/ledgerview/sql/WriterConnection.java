@@ -25,7 +25,7 @@ final class WriterConnection implements AutoCloseable {
 
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
-  private @Nullable Link link;
+  private @Nullable DatabaseLink link;
 
   /** Kept, so that the next thread does not create a file again that has just been deleted. */
   private @Nullable WrongDatabaseException refusal;
@@ -77,7 +77,7 @@ final class WriterConnection implements AutoCloseable {
   @Override
   public void close() {
     turn.lock();
-    try (Link _ = link) {
+    try (DatabaseLink _ = link) {
       link = null;
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);

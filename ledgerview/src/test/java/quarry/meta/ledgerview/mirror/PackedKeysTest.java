@@ -21,7 +21,7 @@ class PackedKeysTest {
     Random random = new Random(1);
     PackedKeys keys =
         new PackedKeys(List.of(Column.anyText("a"), Column.anyText("b"), Column.number("c")));
-    Map<List<Object>, Integer> expected = new TreeMap<>(Row::compareKeys);
+    Map<List<Object>, Integer> expected = new TreeMap<>(ViewRow::compareKeys);
 
     for (int i = 0; i < 20_000; i++) {
       List<Object> key =

@@ -25,14 +25,14 @@ import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
-import quarry.meta.server.request.Dispatcher;
 import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
+import quarry.meta.server.request.RequestDispatcher;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.status.Busiest;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
-import quarry.meta.server.status.Discovery;
+import quarry.meta.server.status.DiscoveryReplies;
 import quarry.meta.server.status.LoggedAdmin;
 import quarry.meta.server.status.NodeMetrics;
 import quarry.meta.server.status.StatusReporter;
@@ -46,12 +46,12 @@ final class FrontEnds {
   private final NodeConfig config;
   private final ReplicaHost host;
   private final Lifetime lifetime;
-  private final Discovery discovery;
+  private final DiscoveryReplies discovery;
   private final NodeMetrics metrics;
   private final ChangeFeed changes;
   private final EventLoopGroup loops;
   private final ClusterLevel level;
-  private final Dispatcher dispatcher;
+  private final RequestDispatcher dispatcher;
   private final Budget budget;
   private final Ports ports;
 
@@ -64,7 +64,7 @@ final class FrontEnds {
     StatusReporter reporter = new StatusReporter(config.clusterId(), replica);
     RequestCounters counters = new RequestCounters();
     ReadWorkers workers = lifetime.keep(new ReadWorkers());
-    discovery = new Discovery(replica, config.self());
+    discovery = new DiscoveryReplies(replica, config.self());
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor, host.peers::sentBytes);
     budget = new Budget(new Sizing(config).budget());
@@ -84,8 +84,8 @@ final class FrontEnds {
     ports = new Ports(config.listen(), loops, budget);
     Busiest buckets = new Busiest(System::nanoTime);
     level = new ClusterLevel(replica, host.peers);
-    Dispatcher.Parts parts =
-        new Dispatcher.Parts(
+    RequestDispatcher.Parts parts =
+        new RequestDispatcher.Parts(
             replica.gate(),
             () -> host.core.execute(replica::requestCheck),
             host.state,
@@ -105,7 +105,7 @@ final class FrontEnds {
             counters,
             host.latencies,
             buckets);
-    dispatcher = new Dispatcher(config.clusterId(), parts, loops);
+    dispatcher = new RequestDispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.
     lifetime.keep(host.core::halt);
   }

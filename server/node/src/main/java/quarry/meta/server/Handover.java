@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.server.loop.PolledLoop;
 
 /** Passes the leadership on before a clean stop, so that the stop costs no election timeout. */
@@ -43,7 +43,7 @@ final class Handover {
    */
   static void beginIfClockIsWrong(VoterReplica voter) {
     for (String id : voter.clocks().fitterToLead()) {
-      if (voter.transferLeadership(id).outcome() == Verdict.Outcome.ACCEPTED) {
+      if (voter.transferLeadership(id).outcome() == AdminResult.Outcome.ACCEPTED) {
         LOG.warn("This leader's clock is wrong, so it hands over to {}", id);
         return;
       }
@@ -52,13 +52,13 @@ final class Handover {
 
   /** Returns whether there is nothing more to wait for. On the core thread. */
   private boolean step() {
-    Verdict.Outcome outcome = voter.transferLeadership(null).outcome();
-    if (outcome == Verdict.Outcome.NOT_LEADER) {
+    AdminResult.Outcome outcome = voter.transferLeadership(null).outcome();
+    if (outcome == AdminResult.Outcome.NOT_LEADER) {
       // The successor may still need this voter's vote.
       Peer successor = voter.status().leader();
       return !begun || successor != null;
     }
     begun = true;
-    return outcome == Verdict.Outcome.REFUSED;
+    return outcome == AdminResult.Outcome.REFUSED;
   }
 }

@@ -15,14 +15,14 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.server.access.ClusterState;
-import quarry.meta.server.status.Discovery;
+import quarry.meta.server.status.DiscoveryReplies;
 
 /**
  * A running replica, as access control sees it.
  *
  * @param client calls other nodes under this node's credential
  */
-record HostedClusterState(ReplicaHost host, Discovery discovery, QuarryClient client)
+record HostedClusterState(ReplicaHost host, DiscoveryReplies discovery, QuarryClient client)
     implements ClusterState {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 

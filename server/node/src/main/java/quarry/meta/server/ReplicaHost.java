@@ -24,7 +24,7 @@ import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.Rehearsal;
 import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 import quarry.meta.server.status.Latencies;
 import quarry.meta.server.status.SpaceWatch;
 import quarry.meta.storage.DiskStore;
@@ -36,7 +36,7 @@ final class ReplicaHost {
 
   final PolledLoop core;
   final ReplicaStorage storage;
-  final LiveState state;
+  final CurrentNamespace state;
   final WritePath writes;
   final PeerNetwork peers;
   final Replica replica;
@@ -59,7 +59,7 @@ final class ReplicaHost {
                 new ReplicaStorage.Host(core, this::install, this::fail),
                 latencies.timedDisk()));
     try {
-      state = lifetime.keep(new LiveState(storage.store(), sizing.namespace(), this::fail));
+      state = lifetime.keep(new CurrentNamespace(storage.store(), sizing.namespace(), this::fail));
     } catch (StoreException e) {
       condemnIfDamaged(e);
       throw e;

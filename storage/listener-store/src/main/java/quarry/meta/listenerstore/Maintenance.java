@@ -18,8 +18,8 @@ import quarry.meta.listenerstore.read.WaitingPages;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.MergedEntries;
-import quarry.meta.listenerstore.run.Pages;
 import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.listenerstore.run.StoreLimits;
@@ -44,7 +44,7 @@ final class Maintenance {
   private final Contents contents;
   private final RunFiles files;
   private final LastingViews lasting;
-  private final Pages pages;
+  private final RunPages pages;
   private final Preload preload;
   private @Nullable Job job;
 

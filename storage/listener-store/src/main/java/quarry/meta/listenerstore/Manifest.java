@@ -9,12 +9,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.meta.listenerstore.io.Folder;
-import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.FileChecksum;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
@@ -59,7 +59,7 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
     if (length < MAGIC.length
         || !Keys.startsWith(bytes, length, MAGIC, MAGIC.length)
         || ByteBuffer.wrap(bytes).getLong(length) != checksum(bytes, length)) {
-      throw Failures.damaged(name + " in " + folder + " fails its checksum");
+      throw StoreFailures.damaged(name + " in " + folder + " fails its checksum");
     }
     try {
       ByteReader in = new ByteReader(bytes, length);
@@ -69,7 +69,7 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
       return new Manifest(
           Stream.generate(() -> readLevel(in)).limit(RunSet.LEVELS).toList(), complete);
     } catch (MalformedException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 

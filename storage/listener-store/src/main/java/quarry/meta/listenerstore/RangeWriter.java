@@ -8,10 +8,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.page.PagePool;
-import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row.Prior;
@@ -55,7 +55,7 @@ public final class RangeWriter implements AutoCloseable {
         writer.resume();
       }
     } catch (IOException e) {
-      throw Failures.of("resume " + writer.name, e);
+      throw StoreFailures.of("resume " + writer.name, e);
     }
     return writer;
   }
@@ -79,7 +79,7 @@ public final class RangeWriter implements AutoCloseable {
       }
       Manifest.read(folder, Manifest.NAME).deleteOthers(folder);
     } catch (IOException e) {
-      throw Failures.of("assemble " + folder, e);
+      throw StoreFailures.of("assemble " + folder, e);
     }
   }
 
@@ -113,7 +113,7 @@ public final class RangeWriter implements AutoCloseable {
       }
       writer.add(key, keyLength, Prior.ABSENT, value, valueLength);
     } catch (IOException e) {
-      throw Failures.of("write " + name, e);
+      throw StoreFailures.of("write " + name, e);
     }
   }
 
@@ -122,7 +122,7 @@ public final class RangeWriter implements AutoCloseable {
     try {
       endRun(true);
     } catch (IOException e) {
-      throw Failures.of("finish " + name, e);
+      throw StoreFailures.of("finish " + name, e);
     }
   }
 

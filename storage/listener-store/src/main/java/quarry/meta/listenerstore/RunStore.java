@@ -16,12 +16,12 @@ import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LayerView;
 import quarry.meta.listenerstore.read.WaitingPages;
-import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.Level;
-import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
 import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -72,7 +72,7 @@ public final class RunStore implements OrderedStore {
     this.folder = folder;
     this.readOnly = readOnly;
     this.files = new RunFiles(folder, pool, limits, random);
-    ThreadLocal<Pages> waiting =
+    ThreadLocal<RunPages> waiting =
         ThreadLocal.withInitial(() -> new WaitingPages(pool, new SparePages()));
     try {
       Manifest manifest = Manifest.read(folder, Manifest.NAME);
@@ -98,7 +98,7 @@ public final class RunStore implements OrderedStore {
     try {
       return folder.list().contains(Manifest.NAME);
     } catch (IOException e) {
-      throw Failures.of("list " + folder, e);
+      throw StoreFailures.of("list " + folder, e);
     }
   }
 
@@ -123,7 +123,7 @@ public final class RunStore implements OrderedStore {
     try {
       return Manifest.read(folder, Manifest.NAME).files();
     } catch (IOException e) {
-      throw Failures.of("describe " + folder, e);
+      throw StoreFailures.of("describe " + folder, e);
     }
   }
 
@@ -237,7 +237,7 @@ public final class RunStore implements OrderedStore {
       manifest.write(target, Manifest.NAME);
       return manifest.files();
     } catch (IOException e) {
-      throw Failures.of("write a checkpoint", e);
+      throw StoreFailures.of("write a checkpoint", e);
     } finally {
       working.unlock();
     }
@@ -320,8 +320,8 @@ public final class RunStore implements OrderedStore {
   private static StoreException asFailure(String action, Exception cause) {
     return switch (cause) {
       case StoreException known -> known;
-      case IOException io -> Failures.of(action, io);
-      default -> Failures.malformed((RuntimeException) cause);
+      case IOException io -> StoreFailures.of(action, io);
+      default -> StoreFailures.malformed((RuntimeException) cause);
     };
   }
 }

@@ -26,8 +26,8 @@ import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** Runs generated operations against the store and RocksDB, and compares every answer. */
@@ -161,7 +161,7 @@ class AgainstRocksDbTest {
     /** Skips the keys that share their first {@code depth} bytes, as a delimiter would. */
     static List<String> list(StoreView rows, byte[] from, byte[] to, int limit, int depth) {
       List<String> found = new ArrayList<>();
-      try (Cursor cursor = rows.cursor(from, to)) {
+      try (StoreCursor cursor = rows.cursor(from, to)) {
         for (boolean more = cursor.next(); more && found.size() < limit; ) {
           found.add(Changes.text(cursor));
           byte[] target = skip(cursor.copyKey(), depth);

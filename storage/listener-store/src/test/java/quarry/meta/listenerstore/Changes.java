@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.ByteWriter;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.Row.Prior;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** Draws batches of changes of every legal shape, and knows the rows that they add up to. */
@@ -49,7 +49,7 @@ final class Changes {
 
   static List<String> text(StoreView view) {
     List<String> rows = new ArrayList<>();
-    try (Cursor cursor = view.cursor(new byte[0], end())) {
+    try (StoreCursor cursor = view.cursor(new byte[0], end())) {
       while (cursor.next()) {
         rows.add(text(cursor));
       }
@@ -57,7 +57,7 @@ final class Changes {
     return rows;
   }
 
-  static String text(Cursor cursor) {
+  static String text(StoreCursor cursor) {
     return text(cursor.copyKey(), Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength()));
   }
 

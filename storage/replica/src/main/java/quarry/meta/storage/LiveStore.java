@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Namespace;
@@ -13,11 +13,11 @@ import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.Tables;
 import quarry.meta.storage.runs.ListenerStore;
 import quarry.meta.storage.runs.RunOptions;
-import quarry.meta.storage.snapshot.LiveState;
+import quarry.meta.storage.snapshot.CheckpointedStore;
 import quarry.meta.storage.snapshot.StateFolder;
 
 /** The store that the state folder's pointer names, kept open across installs. */
-final class LiveStore implements LiveState, AutoCloseable {
+final class LiveStore implements CheckpointedStore, AutoCloseable {
   private final StateFolder folder;
   private final StorageOptions options;
   private final ReplicaStorage.Host host;
@@ -49,7 +49,8 @@ final class LiveStore implements LiveState, AutoCloseable {
     this.pool = options.runs() == null ? null : new PagePool(options.runs().poolBytes());
     this.store = open(folder.live());
     try {
-      this.openedAt = Basis.parseFrom(Namespace.basisOf(store)).getPosition().getIndex();
+      this.openedAt =
+          StateMetadata.parseFrom(Namespace.stateMetadataOf(store)).getPosition().getIndex();
     } catch (StoreException e) {
       store.close();
       throw DiskStore.asIoException(e);
@@ -90,9 +91,9 @@ final class LiveStore implements LiveState, AutoCloseable {
   }
 
   @Override
-  public Basis basisOf(Path checkpoint) throws IOException {
+  public StateMetadata stateMetadataOf(Path checkpoint) throws IOException {
     try (DiskStore closed = inspect(checkpoint)) {
-      return Basis.parseFrom(Namespace.basisOf(closed));
+      return StateMetadata.parseFrom(Namespace.stateMetadataOf(closed));
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
     }

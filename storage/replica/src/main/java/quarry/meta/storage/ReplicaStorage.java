@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.VoterStore;
-import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
@@ -189,7 +189,7 @@ public final class ReplicaStorage implements AutoCloseable {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
     FileLog.Host logHost =
         new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
-    Basis converting = snapshots.unfinishedConversion();
+    StateMetadata converting = snapshots.unfinishedConversion();
     long stateIndex = converting == null ? state.openedAt() : converting.getPosition().getIndex();
     LogOptions sizes = options.log().within(space.latest().maxUnflushedBytes());
     return openPart(

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.rocks.Tables;
 
@@ -68,7 +68,7 @@ public final class Calls {
     List<String> rows = new ArrayList<>();
     HexFormat hex = HexFormat.of();
     try (StoreView view = store.view();
-        Cursor row = view.cursor(new byte[0], new byte[] {-1})) {
+        StoreCursor row = view.cursor(new byte[0], new byte[] {-1})) {
       while (row.next()) {
         rows.add(
             hex.formatHex(row.copyKey())

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.consensus.Snapshots;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Loader;
 import quarry.meta.namespace.store.OrderedStore;
@@ -62,8 +62,9 @@ final class TestReplica implements AutoCloseable {
           ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8(name)).setEtag(name);
       loader.add(ByteString.copyFromUtf8("bucket"), object.setSize(i).setVersion(1).build());
     }
-    Basis basis = Basis.newBuilder().setPosition(Position.newBuilder().setIndex(INDEX)).build();
-    loader.finish(INDEX, basis.toByteArray());
+    StateMetadata stateMetadata =
+        StateMetadata.newBuilder().setPosition(Position.newBuilder().setIndex(INDEX)).build();
+    loader.finish(INDEX, stateMetadata.toByteArray());
   }
 
   private static StorageOptions options(Path folder, boolean voter) {

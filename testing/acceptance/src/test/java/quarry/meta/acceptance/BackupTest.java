@@ -21,7 +21,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -51,7 +51,8 @@ class BackupTest {
     }
     BackupInfo info = BackupReader.verify(file);
     Path dir = temp.resolve("restored");
-    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 3, "--base-port", Ports.findFree(18));
+    Cli.PLAIN.ok(
+        "restore", file, "--dir", dir, "--voters", 3, "--base-port", LoopbackPorts.findFree(18));
 
     LocalCluster cluster =
         LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
@@ -128,7 +129,8 @@ class BackupTest {
     Path file = temp.resolve("backup.qmb");
     Cli.PLAIN.ok("backup", file, "--dir", old.dir());
     Path dir = temp.resolve("restored");
-    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(3));
+    Cli.PLAIN.ok(
+        "restore", file, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
     Path live = StateFolder.liveIn(dir.resolve("voter-1/data/state"));
     try (RocksStore store = RocksStore.open(live, StoreOptions.SMALL)) {
       byte[] key = Keys.object(ByteString.copyFromUtf8(bucket), ByteString.copyFromUtf8("lost"));

@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -24,7 +24,7 @@ class EmptyNodeTest {
     ClusterSpec spec = new ClusterSpec(dir).voters(1).listeners(1).small().withoutLedgerview();
     try (LocalCluster cluster = LocalCluster.start(spec)) {
       ClusterFile.Node listener = cluster.describe().listeners().getFirst();
-      cluster.processes().forEach(Child::kill);
+      cluster.processes().forEach(ChildProcess::kill);
       Disk.deleteTree(Path.of(listener.dataDir()));
       cluster.process(listener.id()).restart();
 

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.VoterStore;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.Audit;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
@@ -78,7 +78,9 @@ class FixtureTest {
         assertThat(storage.voterStore().initial().getVerified()).isTrue();
       }
       try (Namespace stored = open(storage.store())) {
-        assertThat(Chain.holds(storage.log(), Basis.parseFrom(stored.basis()).getPosition()))
+        assertThat(
+                Chain.holds(
+                    storage.log(), StateMetadata.parseFrom(stored.stateMetadata()).getPosition()))
             .isTrue();
         assertContents(stored);
       }

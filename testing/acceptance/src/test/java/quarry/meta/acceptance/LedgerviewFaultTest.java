@@ -27,7 +27,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 
 /**
  * A real mirror process on a real cluster, under traffic. The ledgerview module tries each crash
@@ -105,7 +105,7 @@ class LedgerviewFaultTest {
     private final String url;
     private final Cli cli = new Cli(dir.resolve("cluster"));
     private final Path log = dir.resolve("mirror.log");
-    private final int metricsPort = Ports.findFree(1);
+    private final int metricsPort = LoopbackPorts.findFree(1);
 
     Story(LocalCluster cluster, SteadyWriter writer, String url) throws Exception {
       this.cluster = cluster;

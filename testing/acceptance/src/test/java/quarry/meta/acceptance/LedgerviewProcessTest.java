@@ -26,7 +26,7 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 
@@ -104,7 +104,7 @@ class LedgerviewProcessTest {
 
   @Test
   void theMetricsSayNotFollowingWhileTheClusterIsDownFromTheStart() throws IOException {
-    int port = Ports.findFree(2);
+    int port = LoopbackPorts.findFree(2);
     start("--seeds", "127.0.0.1:" + (port + 1), "--metrics-port", port);
     String metrics =
         await().atMost(PATIENCE).ignoreExceptions().until(() -> metrics(port), _ -> true);
@@ -119,7 +119,8 @@ class LedgerviewProcessTest {
     Path dir = folder.resolve("c");
     Cli cli = new Cli(dir);
     Cli.PLAIN.ok("backup", backup, "--dir", cluster.dir());
-    Cli.PLAIN.ok("restore", backup, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(3));
+    Cli.PLAIN.ok(
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
     LocalCluster restored =
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     ClusterFile.Node voter = restored.describe().voters().getFirst();

@@ -17,7 +17,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeStatus;
 
 /**
@@ -53,7 +53,7 @@ final class MixedCluster implements AutoCloseable {
         .isZero();
     String options =
         "--voters %d --listeners %d --small --log-retention 64k --base-port %d"
-            .formatted(voters, listeners, Ports.findFree(3 * (voters + listeners)));
+            .formatted(voters, listeners, LoopbackPorts.findFree(3 * (voters + listeners)));
     up = old("up", ("up --dir " + dir.resolve("c") + " " + options).split(" "));
     await().atMost(PATIENCE).until(() -> Files.exists(ClusterFile.in(dir.resolve("c"))));
     file = ClusterFile.read(dir.resolve("c"));

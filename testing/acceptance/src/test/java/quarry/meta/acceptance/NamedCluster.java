@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.security.Authority;
 import quarry.meta.storage.StorageOptions;
 
@@ -34,7 +34,7 @@ final class NamedCluster implements AutoCloseable {
   static final List<String> VOTERS = List.of("voter-1", "voter-2", "voter-3");
   private static final JsonMapper JSON = new JsonMapper();
 
-  final int port = Ports.findFree(3);
+  final int port = LoopbackPorts.findFree(3);
   private final Path dir;
   private final Map<String, Process> processes = new HashMap<>();
   private final Map<String, List<String>> names = new TreeMap<>();

@@ -28,7 +28,7 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -89,7 +89,7 @@ class ObjectStoreExampleTest {
     collector = startCollector();
     for (int round = 0; round < 2; round++) {
       killCollector();
-      Child leader = cluster.awaitLeader();
+      ChildProcess leader = cluster.awaitLeader();
       collector = startCollector();
       awaitCollector();
       leader.kill();

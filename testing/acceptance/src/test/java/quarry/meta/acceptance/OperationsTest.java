@@ -31,7 +31,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 
@@ -61,7 +61,7 @@ class OperationsTest {
   void aRollingRestartUnderLoadFailsNoRequest() throws Exception {
     Traffic traffic = new Traffic(client, "rolling");
     try (traffic) {
-      for (Child node : cluster.processes()) {
+      for (ChildProcess node : cluster.processes()) {
         traffic.awaitMore(200);
         node.stop().join();
         node.restart();
@@ -73,7 +73,7 @@ class OperationsTest {
 
   @Test
   void aLeaderThatCannotWriteStopsAnsweringAndReturnsByItselfOnceItCan() throws Exception {
-    Child leader = cluster.awaitLeader();
+    ChildProcess leader = cluster.awaitLeader();
     Traffic traffic = new Traffic(client, "full");
     try (traffic) {
       traffic.awaitMore(100);
@@ -100,7 +100,7 @@ class OperationsTest {
     try (traffic) {
       traffic.awaitMore(2000);
     }
-    Child voter = cluster.process("voter-2");
+    ChildProcess voter = cluster.process("voter-2");
     voter.stop().join();
     Path data = Path.of(cluster.describe().node(voter.id()).dataDir());
     try (Stream<Path> files = Files.walk(data.resolve("state"))) {
@@ -125,7 +125,7 @@ class OperationsTest {
 
   @Test
   void aCursorAtEitherEndOfTheLogGetsItsDeleteOrAnErrorAndNeverAGap() throws Exception {
-    Child listener = cluster.process("listener-1");
+    ChildProcess listener = cluster.process("listener-1");
     client.createBucket("edges");
     // Every entry deletes a key, so the log is sure to be cut at a delete.
     NavigableMap<Long, String> deletedAt = new TreeMap<>();
@@ -149,7 +149,7 @@ class OperationsTest {
     assertEdgesOfTheLog(listener, deletedAt);
   }
 
-  private void assertEdgesOfTheLog(Child node, NavigableMap<Long, String> deletedAt) {
+  private void assertEdgesOfTheLog(ChildProcess node, NavigableMap<Long, String> deletedAt) {
     long base;
     List<String> found;
     do {
@@ -166,7 +166,7 @@ class OperationsTest {
   }
 
   /** The key of the first delete after a cursor, or the error. */
-  private String firstDelete(Child node, long afterIndex) {
+  private String firstDelete(ChildProcess node, long afterIndex) {
     ChangeStream stream = at(node).changesAfter(new Cursor(client.clusterId(), afterIndex));
     try {
       return Stream.generate(() -> stream.next(Duration.ofSeconds(1)))
@@ -182,19 +182,19 @@ class OperationsTest {
     }
   }
 
-  private long logBase(Child node) {
+  private long logBase(ChildProcess node) {
     return client.admin().status(cluster.describe().node(node.id()).address()).getFirstLogIndex()
         - 1;
   }
 
-  private Session at(Child node) {
+  private Session at(ChildProcess node) {
     return client.at(cluster.describe().node(node.id()).address());
   }
 
   private void assertEveryNodeHolds(String bucket, long keys) {
     List<ObjectInfo> expected = objects(client, bucket);
     assertThat(expected).hasSize((int) keys);
-    for (Child node : cluster.processes()) {
+    for (ChildProcess node : cluster.processes()) {
       assertThat(objects(at(node), bucket)).as(node.id()).isEqualTo(expected);
     }
   }
@@ -203,7 +203,7 @@ class OperationsTest {
     return session.listAll(ListQuery.of(bucket)).objects().toList();
   }
 
-  private static void limitFileSize(Child node, String bytes) throws Exception {
+  private static void limitFileSize(ChildProcess node, String bytes) throws Exception {
     Process limit =
         new ProcessBuilder("prlimit", "--pid", "" + node.handle().pid(), "--fsize=" + bytes + ":")
             .inheritIO()

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 
 /** Runs {@code status} and {@code voter} on a cluster that loses its voters one by one. */
 class OperatorCommandsTest {
@@ -32,7 +32,13 @@ class OperatorCommandsTest {
       assertThat(cli.run("status", "--json").json().path("leader").asText()).isEqualTo("voter-2");
       // A voter that never catches up is never reported as added.
       assertThat(
-              cli.run("voter", "add", "absent", "127.0.0.1:" + Ports.findFree(1), "--timeout", 3)
+              cli.run(
+                      "voter",
+                      "add",
+                      "absent",
+                      "127.0.0.1:" + LoopbackPorts.findFree(1),
+                      "--timeout",
+                      3)
                   .code())
           .isEqualTo(6);
       assertThat(cli.run("status").out()).contains("absent does not answer");

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 
 /** The files in deploy/, in a real Prometheus that scrapes a cluster with credentials. */
 @Tag("slow")
@@ -50,7 +50,7 @@ class PrometheusTest {
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
       cluster.awaitReady("listener");
-      port = Ports.findFree(2);
+      port = LoopbackPorts.findFree(2);
       start(
           Commands.small(
               "ledgerview",

@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.security.Authority;
 import quarry.meta.storage.StorageOptions;
 
@@ -43,7 +43,7 @@ final class ProxySite implements AutoCloseable {
 
   ProxySite(Path dir) throws IOException {
     this.dir = dir;
-    this.port = Ports.findFree(STORE + 8);
+    this.port = LoopbackPorts.findFree(STORE + 8);
     String hosts = "127.0.0.1," + DOMAIN + ",*." + DOMAIN;
     Cli.PLAIN.ok("init", folder(""), "--voters", address(0), "--host", hosts);
     Cli.PLAIN.ok("credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET);

@@ -34,7 +34,7 @@ import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
@@ -77,7 +77,7 @@ final class SecureCluster implements AutoCloseable {
   SecureCluster(Path temp, Build build, Sandbox sandbox) throws IOException {
     this.sandbox = sandbox;
     this.temp = temp;
-    this.port = Ports.findFree(3 * (VOTERS + 1));
+    this.port = LoopbackPorts.findFree(3 * (VOTERS + 1));
     Object[] init = {"init", folder(""), "--voters", seeds(), "--host", "127.0.0.1"};
     if (build == Build.OLD) {
       run(List.of(Build.NEW.root + "/.ci/build-release"));

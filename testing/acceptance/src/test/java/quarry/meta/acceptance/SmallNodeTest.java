@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -92,7 +92,7 @@ class SmallNodeTest {
       socket.close();
     }
     sockets.clear();
-    for (Child node : cluster.processes()) {
+    for (ChildProcess node : cluster.processes()) {
       assertThat(node.isAlive()).as(Files.readString(node.log())).isTrue();
     }
     for (ClusterFile.Node node : nodes) {

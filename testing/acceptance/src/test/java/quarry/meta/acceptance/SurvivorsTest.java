@@ -17,11 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.storage.Disk;
 
 /** Follows the runbook's steps for a cluster that has lost most of its voters. */
@@ -36,7 +36,7 @@ class SurvivorsTest {
             new ClusterSpec(temp.resolve("lost"))
                 .voters(3)
                 .listeners(1)
-                .basePort(Ports.findFree(12))
+                .basePort(LoopbackPorts.findFree(12))
                 .small()
                 .withoutLedgerview());
     Path file = temp.resolve("rescued.qmb");
@@ -60,7 +60,7 @@ class SurvivorsTest {
         client.delete("photos", "removed");
         acknowledged = OperationsTest.objects(client, "photos");
       }
-      lost.processes().forEach(Child::kill);
+      lost.processes().forEach(ChildProcess::kill);
 
       String newest =
           Stream.of(listenerData, voterData)
@@ -77,7 +77,8 @@ class SurvivorsTest {
 
     Path dir = temp.resolve("restored");
     Cli.PLAIN.ok("restore", file, "--check");
-    Cli.PLAIN.ok("restore", file, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(3));
+    Cli.PLAIN.ok(
+        "restore", file, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
     LocalCluster restored =
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     try (QuarryClient client = QuarryClient.builder(restored.describe().addresses()).build()) {

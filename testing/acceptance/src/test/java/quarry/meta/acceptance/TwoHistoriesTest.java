@@ -21,7 +21,7 @@ import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.Disk;
@@ -39,7 +39,8 @@ class TwoHistoriesTest {
     Path backup = temp.resolve("backup.qmb");
     Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
     Path dir = temp.resolve("c");
-    Cli.PLAIN.ok("restore", backup, "--dir", dir, "--voters", 1, "--base-port", Ports.findFree(6));
+    Cli.PLAIN.ok(
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
     LocalCluster cluster =
         LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
     ClusterFile.Node voter = cluster.describe().voters().getFirst();

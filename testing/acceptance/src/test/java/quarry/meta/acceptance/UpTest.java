@@ -15,7 +15,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.Ports;
+import quarry.meta.launcher.LoopbackPorts;
 
 @Timeout(300)
 class UpTest {
@@ -31,7 +31,7 @@ class UpTest {
 
   @Test
   void stopsItsProcessesOnSigtermAndLosesNothingOnARestart() throws Exception {
-    String port = Integer.toString(Ports.findFree(6));
+    String port = Integer.toString(LoopbackPorts.findFree(6));
     Process first = up("--voters", "1", "--listeners", "1", "--base-port", port);
     ClusterFile cluster = awaitReady(first);
     try (QuarryClient client = QuarryClient.connect(cluster.listeners().getFirst().address())) {

@@ -27,7 +27,7 @@ import quarry.meta.bench.report.Result;
 import quarry.meta.bench.report.Totals;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.routing.RoutingOptions;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -116,7 +116,7 @@ public final class DemoCommand implements Callable<Integer> {
     return second -> {
       if (second == KILL_SECOND) {
         try {
-          Child leader = cluster.awaitLeader();
+          ChildProcess leader = cluster.awaitLeader();
           out.printf("  %3d s: killing the leader, %s, with SIGKILL%n", second, leader.id());
           leader.kill();
         } catch (IOException e) {

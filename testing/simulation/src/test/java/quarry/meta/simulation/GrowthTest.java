@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.disk.DiskImage;
@@ -33,10 +33,10 @@ class GrowthTest {
       // Asked for before the leader knows that the configurations cannot be written.
       story.ask(founder, voter -> voter.addVoter(third.peer()));
       story.world.runFor(3 * SECONDS);
-      Verdict verdict = story.ask(founder, voter -> voter.addVoter(third.peer()));
+      AdminResult verdict = story.ask(founder, voter -> voter.addVoter(third.peer()));
 
       assertThat(story.cluster.voters()).hasSize(2);
-      assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+      assertThat(verdict.outcome()).isEqualTo(AdminResult.Outcome.REFUSED);
       assertThat(verdict.message()).contains("\"votersAdded\": 1", "v1, v2");
       story.cluster.voters().forEach(voter -> restartWith(voter, 1));
       restartWith(third, 1);
@@ -70,10 +70,10 @@ class GrowthTest {
     story.await(() -> story.cluster.voters().stream().allMatch(v -> node(v).isVerified()));
     story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
     story.world.runFor(3 * SECONDS);
-    Verdict verdict = story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
+    AdminResult verdict = story.ask(story.leader(), voter -> voter.addVoter(founder.peer()));
 
     assertThat(story.cluster.voters()).doesNotContain(founder);
-    assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.REFUSED);
+    assertThat(verdict.outcome()).isEqualTo(AdminResult.Outcome.REFUSED);
     assertThat(verdict.message()).contains("\"votersAdded\": 2", "configuration of v1,");
     restartWith(founder, 2);
     story.addVoter(founder);

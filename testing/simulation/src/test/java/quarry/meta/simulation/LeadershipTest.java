@@ -6,8 +6,8 @@ import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
-import quarry.meta.consensus.raft.Verdict;
-import quarry.meta.consensus.raft.Verdict.Outcome;
+import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.consensus.raft.AdminResult.Outcome;
 import quarry.meta.simulation.cluster.Machine;
 
 /** When leaders must change, how soon, and when they must not. All times are simulated. */
@@ -177,7 +177,7 @@ class LeadershipTest {
     Story story = new Story(seed, 5, 1);
     story.workload.start();
     for (Machine next : story.followers()) {
-      Verdict verdict = story.ask(story.leader(), voter -> voter.transferLeadership(next.id()));
+      AdminResult verdict = story.ask(story.leader(), voter -> voter.transferLeadership(next.id()));
       story.world.runFor(100 * MILLIS);
 
       assertThat(verdict.outcome()).isEqualTo(Outcome.ACCEPTED);

@@ -12,13 +12,13 @@ import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.consensus.wire.Vote;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.disk.Disk;
@@ -61,7 +61,7 @@ final class LoneVoter {
             (to, _, message) -> sent.add(new Sent(to.id(), message.getRaft())),
             log,
             store,
-            Basis.getDefaultInstance());
+            StateMetadata.getDefaultInstance());
     process.start(raft::poll);
     runFor(5);
   }

@@ -8,7 +8,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.raft.Verdict.Outcome;
+import quarry.meta.consensus.raft.AdminResult.Outcome;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -36,9 +36,9 @@ class ReplicationRulesTest {
     LoneVoter voter = LoneVoter.leading();
     voter.receive("v2", voter.ack("v2", "v2", 1));
 
-    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.BUSY);
+    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(AdminResult.Outcome.BUSY);
     voter.receive("v2", voter.ack("v2", "v2", 2));
-    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(Verdict.Outcome.PENDING);
+    assertThat(voter.raft.removeVoter("v3").outcome()).isEqualTo(AdminResult.Outcome.PENDING);
   }
 
   @Test

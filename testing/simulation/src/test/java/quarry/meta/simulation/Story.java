@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.raft.Verdict;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -109,8 +109,8 @@ final class Story {
     return answers(done -> workload.writeAt(node(machine), put, done), 3 * SECONDS);
   }
 
-  Verdict ask(Machine machine, Function<VoterReplica, Verdict> request) {
-    List<Verdict> verdicts = new ArrayList<>();
+  AdminResult ask(Machine machine, Function<VoterReplica, AdminResult> request) {
+    List<AdminResult> verdicts = new ArrayList<>();
     node(machine).process().run(() -> verdicts.add(request.apply(node(machine).voter())));
     return verdicts.getFirst();
   }
@@ -162,7 +162,7 @@ final class Story {
     }
   }
 
-  private void askUntil(Function<VoterReplica, Verdict> request, BooleanSupplier isDone) {
+  private void askUntil(Function<VoterReplica, AdminResult> request, BooleanSupplier isDone) {
     await(
         () -> {
           currentLeader().ifPresent(node -> ask(node.machine(), request));

@@ -44,7 +44,7 @@ final class ClusterFolder implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("a cluster is already running in " + spec.dir);
       }
-      Ports.requireFree(shape.basePort(), shape.nodes() * ClusterShape.PORTS_PER_NODE);
+      LoopbackPorts.requireFree(shape.basePort(), shape.nodes() * ClusterShape.PORTS_PER_NODE);
       Files.deleteIfExists(ClusterFile.in(spec.dir));
       folder.writeConfigs(spec);
       for (int voter = 0; !exists && voter < shape.voters(); voter++) {

@@ -50,7 +50,7 @@ record ClusterShape(
         UUID.randomUUID().toString(),
         voters,
         listeners,
-        port != null ? port : Ports.findFree(PORTS_PER_NODE * (voters + listeners)),
+        port != null ? port : LoopbackPorts.findFree(PORTS_PER_NODE * (voters + listeners)),
         requireNonNullElse(spec.logRetentionBytes, 0L));
   }
 
@@ -82,7 +82,7 @@ record ClusterShape(
 
   /** The address of a node's native port, or of one of the two after it. */
   String address(int node, int offset) {
-    return Ports.HOST + ":" + (basePort + PORTS_PER_NODE * node + offset);
+    return LoopbackPorts.HOST + ":" + (basePort + PORTS_PER_NODE * node + offset);
   }
 
   private static Path file(Path dir) {

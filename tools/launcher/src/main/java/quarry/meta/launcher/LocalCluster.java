@@ -35,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterFolder folder;
   private final ClusterShape shape;
   private final Readiness readiness;
-  private final List<Child> children = new CopyOnWriteArrayList<>();
+  private final List<ChildProcess> children = new CopyOnWriteArrayList<>();
   private boolean closed;
 
   private LocalCluster(ClusterFolder folder, ClusterSpec spec) {
@@ -74,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
   public ClusterFile describe() {
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (int node = 0; node < shape.nodes(); node++) {
-      Child child = children.get(node);
+      ChildProcess child = children.get(node);
       nodes.add(
           new ClusterFile.Node(
               child.id(),
@@ -86,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
               folder.data(child.id()).toString(),
               child.command()));
     }
-    Child mirror = mirror();
+    ChildProcess mirror = mirror();
     return new ClusterFile(
         nodes,
         mirror == null
@@ -97,12 +97,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Voters, then listeners, then Ledgerview. */
-  public List<Child> processes() {
+  public List<ChildProcess> processes() {
     return List.copyOf(children);
   }
 
   /** The process called {@code voter-1}, {@code listener-1}, {@link #LEDGERVIEW} and so on. */
-  public Child process(String id) {
+  public ChildProcess process(String id) {
     return children.stream()
         .filter(child -> child.id().equals(id))
         .findFirst()
@@ -115,17 +115,17 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Waits until a voter says that it leads, and returns its process. */
-  public Child awaitLeader() throws IOException, InterruptedException {
+  public ChildProcess awaitLeader() throws IOException, InterruptedException {
     return process(readiness.awaitLeader(addresses(shape.voters())));
   }
 
   /** Waits until every process is ready, and fails as soon as one has ended. */
   public void awaitReady() throws IOException, InterruptedException {
     for (int node = 0; node < shape.nodes(); node++) {
-      Child child = children.get(node);
+      ChildProcess child = children.get(node);
       readiness.awaitNode(child, shape.address(node, 0), folder.data(child.id()), children);
     }
-    Child mirror = mirror();
+    ChildProcess mirror = mirror();
     if (mirror != null) {
       readiness.awaitMirror(mirror, folder.ledgerviewDatabase());
     }
@@ -137,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    children.stream().map(Child::stop).toList().forEach(CompletableFuture::join);
+    children.stream().map(ChildProcess::stop).toList().forEach(CompletableFuture::join);
     readiness.close();
     try {
       folder.close();
@@ -148,7 +148,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Kills the processes and deletes the cluster's folder. */
   public void discard() throws IOException {
-    children.forEach(Child::kill);
+    children.forEach(ChildProcess::kill);
     close();
     folder.delete();
   }
@@ -197,10 +197,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void spawn(String id, List<String> command) throws IOException {
-    children.add(new Child(id, command, folder.log(id)));
+    children.add(new ChildProcess(id, command, folder.log(id)));
   }
 
-  private @Nullable Child mirror() {
+  private @Nullable ChildProcess mirror() {
     return children.size() > shape.nodes() ? children.getLast() : null;
   }
 

@@ -63,7 +63,7 @@ final class Readiness implements AutoCloseable {
   }
 
   /** A node can depend on any other to get ready, so the end of any is a failure. */
-  void awaitNode(Child node, String address, Path data, List<Child> all)
+  void awaitNode(ChildProcess node, String address, Path data, List<ChildProcess> all)
       throws IOException, InterruptedException {
     Patience patience = new Patience(node.id(), InstantSource.system(), show);
     for (NodeStatus status; (status = status(address)) == null || !status.getReady(); ) {
@@ -77,7 +77,7 @@ final class Readiness implements AutoCloseable {
     }
   }
 
-  void awaitMirror(Child mirror, Path database) throws IOException, InterruptedException {
+  void awaitMirror(ChildProcess mirror, Path database) throws IOException, InterruptedException {
     Patience patience = new Patience(mirror.id(), InstantSource.system(), show);
     while (query(database, VIEW_IS_BUILT) == 0) {
       patience.onStep("has scanned %,d objects".formatted(query(database, SCANNED_OBJECTS)));
@@ -118,9 +118,10 @@ final class Readiness implements AutoCloseable {
     }
   }
 
-  private static void pause(Child awaited, List<Child> needed, Patience patience, String problem)
+  private static void pause(
+      ChildProcess awaited, List<ChildProcess> needed, Patience patience, String problem)
       throws IOException, InterruptedException {
-    for (Child child : needed) {
+    for (ChildProcess child : needed) {
       if (!child.isAlive()) {
         throw new IOException(
             child.id() + " ended with code " + child.onExit().join() + "; " + child.logTail());

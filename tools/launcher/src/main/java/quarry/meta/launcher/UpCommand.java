@@ -97,7 +97,7 @@ public final class UpCommand implements Callable<Integer> {
             node.id(), node.address(), node.http(), node.s3());
       }
       out.println("Ready; see " + ClusterFile.in(spec.dir) + ". Press Ctrl-C to stop.");
-      for (Child child : cluster.processes()) {
+      for (ChildProcess child : cluster.processes()) {
         child.onExit().thenAccept(code -> out.println(child.id() + " ended with code " + code));
       }
       // Only a signal ends this, and the cluster's shutdown hook then stops the processes.

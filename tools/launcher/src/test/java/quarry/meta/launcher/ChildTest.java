@@ -14,7 +14,7 @@ class ChildTest {
   /** To wait for it now would be to wait for whoever has its process id next. */
   @Test
   void aChildThatHasEndedIsNotWaitedForAgain() throws IOException {
-    Child child = new Child("sleeper", List.of("sleep", "600"), dir.resolve("log"));
+    ChildProcess child = new ChildProcess("sleeper", List.of("sleep", "600"), dir.resolve("log"));
     child.kill();
     assertThat(child.stop().isDone()).isTrue();
     assertThat(child.onExit().getNow(-1)).isEqualTo(128 + 9);

@@ -83,10 +83,12 @@ final class Chunk {
   private Entry settle(Entry earlier, Entry later) {
     if (overwrite) {
       superseded++;
-      return Verdict.Age.of(later.state, earlier.state) == Verdict.Age.OLDER ? earlier : later;
+      return RowOutcome.Age.of(later.state, earlier.state) == RowOutcome.Age.OLDER
+          ? earlier
+          : later;
     }
-    Verdict verdict = Verdict.of(later.state, earlier.state);
-    if (verdict instanceof Verdict.Unsettled(String reason)) {
+    RowOutcome verdict = RowOutcome.of(later.state, earlier.state);
+    if (verdict instanceof RowOutcome.Unsettled(String reason)) {
       unsettled++;
       onUnsettled.accept(
           later.place.say(
@@ -95,7 +97,7 @@ final class Chunk {
       return earlier;
     }
     superseded++;
-    return verdict instanceof Verdict.Store(KeyState state)
+    return verdict instanceof RowOutcome.Store(KeyState state)
         ? new Entry(later.place, state, later.exported)
         : earlier;
   }

@@ -16,7 +16,7 @@ final class ChunkBuilder {
   private static final int MAX_CHARS = 32 << 20;
   private static final int ROWS_PER_GROUP = 1000;
 
-  private record Placed(Place place, Row row) {}
+  private record Placed(Place place, ImportRow row) {}
 
   private final RowDecoder decoder;
   private final Consumer<String> onBadRow;
@@ -34,7 +34,7 @@ final class ChunkBuilder {
     return rows >= MAX_ROWS || chars >= MAX_CHARS;
   }
 
-  void add(Place place, Row row) {
+  void add(Place place, ImportRow row) {
     rows++;
     chars += row.chars();
     group.add(new Placed(place, row));

@@ -74,7 +74,7 @@ final class ChunkReader implements Closeable {
   private boolean readRow(RowReader reader, ChunkBuilder chunk) throws IOException {
     boolean isNew = rowsInInput >= rowsToSkip;
     try {
-      Row row = reader.next();
+      ImportRow row = reader.next();
       if (row == null) {
         return false;
       } else if (isNew) {

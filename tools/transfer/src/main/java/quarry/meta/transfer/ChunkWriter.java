@@ -32,21 +32,21 @@ final class ChunkWriter {
   private final AsyncSession cluster;
   private final ClusterAdmin admin;
   private final Consumer<String> onNotice;
-  private final BatchWriter batches;
+  private final ImportWriter batches;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
   private final Set<String> knownBuckets = new HashSet<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private Tally tally = new Tally();
+  private ImportCounts tally = new ImportCounts();
 
   ChunkWriter(QuarryClient client, boolean overwrite, Consumer<String> onNotice) {
     this.admin = client.admin();
     this.onNotice = onNotice;
     this.cluster = client.async();
-    this.batches = new BatchWriter(cluster, overwrite, this::count);
+    this.batches = new ImportWriter(cluster, overwrite, this::count);
   }
 
   /** Returns once every row is durable, or has been left out. */
-  Tally write(Chunk chunk) {
+  ImportCounts write(Chunk chunk) {
     for (String bucket : chunk.objects.keySet()) {
       if (knownBuckets.add(bucket)) {
         start(1, () -> create(bucket, chunk.createdMs.getOrDefault(bucket, 0L)));
@@ -67,13 +67,13 @@ final class ChunkWriter {
    * The cluster is asked only now, since before an upgrade it takes classes that it cannot list.
    */
   private void retryRefused() {
-    List<BatchWriter.Refused> refused = batches.takeRefused();
+    List<ImportWriter.Refused> refused = batches.takeRefused();
     if (refused.isEmpty()) {
       return;
     }
     ClassAdmission classes = new ClassAdmission(admin, onNotice);
-    Tally leftOut = new Tally();
-    for (BatchWriter.Refused batch : refused) {
+    ImportCounts leftOut = new ImportCounts();
+    for (ImportWriter.Refused batch : refused) {
       List<Chunk.Entry> rows = classes.admit(batch.rows(), leftOut);
       if (!rows.isEmpty()) {
         start(rows.size(), () -> batches.store(batch.bucket(), rows));
@@ -81,19 +81,19 @@ final class ChunkWriter {
     }
     awaitAll();
     count(leftOut);
-    List<BatchWriter.Refused> again = batches.takeRefused();
+    List<ImportWriter.Refused> again = batches.takeRefused();
     if (!again.isEmpty()) {
       throw new CompletionException(again.getFirst().cause());
     }
   }
 
-  private synchronized void count(Tally more) {
+  private synchronized void count(ImportCounts more) {
     tally.add(more);
   }
 
-  private synchronized Tally takeTally() {
-    Tally full = tally;
-    tally = new Tally();
+  private synchronized ImportCounts takeTally() {
+    ImportCounts full = tally;
+    tally = new ImportCounts();
     return full;
   }
 

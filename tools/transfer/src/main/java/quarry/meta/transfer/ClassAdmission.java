@@ -31,7 +31,7 @@ final class ClassAdmission {
   }
 
   /** Returns the rows that the cluster will now take, and counts the others as bad. */
-  List<Chunk.Entry> admit(List<Chunk.Entry> rows, Tally tally) {
+  List<Chunk.Entry> admit(List<Chunk.Entry> rows, ImportCounts tally) {
     List<Chunk.Entry> admitted = new ArrayList<>();
     for (Chunk.Entry row : rows) {
       String name = StorageClasses.of(row.state().record());

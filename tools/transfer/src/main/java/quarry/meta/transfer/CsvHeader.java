@@ -47,11 +47,11 @@ record CsvHeader(String separator, List<String> names, int linesBefore) {
   }
 
   boolean hasKeyAndSize() {
-    return has(Column.KEY) && has(Column.SIZE);
+    return has(ImportColumn.KEY) && has(ImportColumn.SIZE);
   }
 
-  boolean has(Column column) {
-    return names.stream().anyMatch(name -> Column.named(name) == column);
+  boolean has(ImportColumn column) {
+    return names.stream().anyMatch(name -> ImportColumn.named(name) == column);
   }
 
   private static List<String> split(String line, String separator) throws IOException {

@@ -26,8 +26,8 @@ final class CsvRows implements RowReader {
           Pattern.CASE_INSENSITIVE);
 
   private final CsvHeader header;
-  private final Row.Dialect dialect;
-  private final List<@Nullable Column> columns = new ArrayList<>();
+  private final ImportRow.Dialect dialect;
+  private final List<@Nullable ImportColumn> columns = new ArrayList<>();
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final TextFile file;
@@ -41,7 +41,7 @@ final class CsvRows implements RowReader {
       TextFile file,
       Reader rest,
       CsvHeader header,
-      Row.Dialect dialect,
+      ImportRow.Dialect dialect,
       Consumer<String> unknownName)
       throws IOException {
     this.file = file;
@@ -49,7 +49,7 @@ final class CsvRows implements RowReader {
     this.dialect = dialect;
     int named = 0;
     for (String name : header.names()) {
-      Column column = Column.named(name);
+      ImportColumn column = ImportColumn.named(name);
       if (column != null && columns.contains(column)) {
         throw new IOException("the column " + Texts.quote(name) + " repeats an earlier one");
       }
@@ -65,7 +65,7 @@ final class CsvRows implements RowReader {
   }
 
   @Override
-  public @Nullable Row next() throws IOException, BadRow {
+  public @Nullable ImportRow next() throws IOException, BadRow {
     while (true) {
       line = header.linesBefore() + parser.getCurrentLineNumber() + 1;
       file.endRow();
@@ -93,21 +93,21 @@ final class CsvRows implements RowReader {
     }
   }
 
-  private Row toRow(String[] fields) throws BadRow {
+  private ImportRow toRow(String[] fields) throws BadRow {
     if (fields.length < namedColumns || !isBlankFrom(fields, namedColumns)) {
       throw new BadRow(
           "the row has %d fields, and the header %d, if separated by %s as the header is"
               .formatted(fields.length, namedColumns, Texts.quote(header.separator())));
     }
-    Row row = new Row(dialect);
+    ImportRow row = new ImportRow(dialect);
     for (int i = 0; i < namedColumns; i++) {
-      Column column = columns.get(i);
+      ImportColumn column = columns.get(i);
       // CSV cannot tell an empty field from a missing one.
       if (column != null && !fields[i].isEmpty()) {
         row.set(column, fields[i]);
       }
     }
-    if (dialect == Row.Dialect.PLAIN && isLineOfTotals(row)) {
+    if (dialect == ImportRow.Dialect.PLAIN && isLineOfTotals(row)) {
       throw new BadRow(
           "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
               + " give it an etag");
@@ -116,9 +116,10 @@ final class CsvRows implements RowReader {
   }
 
   /** Its size would be billed as an object's. */
-  private static boolean isLineOfTotals(Row row) {
-    Column label = row.exact(Column.KEY) != null ? Column.KEY : Column.BUCKET;
-    return row.text(Column.ETAG).isEmpty() && TOTALS.matcher(row.text(label)).matches();
+  private static boolean isLineOfTotals(ImportRow row) {
+    ImportColumn label =
+        row.exact(ImportColumn.KEY) != null ? ImportColumn.KEY : ImportColumn.BUCKET;
+    return row.text(ImportColumn.ETAG).isEmpty() && TOTALS.matcher(row.text(label)).matches();
   }
 
   private static boolean isBlankFrom(String[] fields, int first) {

@@ -75,7 +75,7 @@ public final class Importer {
   }
 
   private Checkpoint store(ChunkWriter writer, Chunk chunk, Checkpoint reached, Path stateFile) {
-    Tally tally = writer.write(chunk);
+    ImportCounts tally = writer.write(chunk);
     Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
     long bad = done.report().bad();
     // Before the checkpoint, since a resumed import does not meet these rows again.

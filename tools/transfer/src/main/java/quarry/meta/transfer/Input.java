@@ -62,7 +62,8 @@ record Input(Path file, ImportOptions.Format format, List<String> schema, String
     return switch (format) {
       case JSONL -> new JsonRows(text, unknown);
       case INVENTORY ->
-          new CsvRows(text, text, new CsvHeader(",", schema, 0), Row.Dialect.INVENTORY, _ -> {});
+          new CsvRows(
+              text, text, new CsvHeader(",", schema, 0), ImportRow.Dialect.INVENTORY, _ -> {});
       case CSV -> {
         BufferedReader lines = new BufferedReader(text);
         CsvHeader header = CsvHeader.find(lines);
@@ -70,7 +71,7 @@ record Input(Path file, ImportOptions.Format format, List<String> schema, String
           observer.onNotice(
               file + ": ignoring what is above the header in line " + header.linesBefore());
         }
-        yield new CsvRows(text, lines, header, Row.Dialect.PLAIN, unknown);
+        yield new CsvRows(text, lines, header, ImportRow.Dialect.PLAIN, unknown);
       }
     };
   }

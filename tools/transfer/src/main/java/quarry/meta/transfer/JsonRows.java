@@ -26,7 +26,7 @@ final class JsonRows implements RowReader {
   private final TextFile file;
   private final BufferedReader lines;
   private final Consumer<String> unknownName;
-  private final Map<String, Optional<Column>> columns = new HashMap<>();
+  private final Map<String, Optional<ImportColumn>> columns = new HashMap<>();
   private long line;
 
   /** Whether every line so far was blank. A program that failed often leaves such a file. */
@@ -42,7 +42,7 @@ final class JsonRows implements RowReader {
   }
 
   @Override
-  public @Nullable Row next() throws IOException, BadRow {
+  public @Nullable ImportRow next() throws IOException, BadRow {
     while (true) {
       line++;
       file.endRow();
@@ -99,8 +99,9 @@ final class JsonRows implements RowReader {
     }
   }
 
-  private Row parse(String text) throws IOException, BadRow {
-    Row row = new Row(exportRows < 0 ? Row.Dialect.PLAIN : Row.Dialect.EXPORT);
+  private ImportRow parse(String text) throws IOException, BadRow {
+    ImportRow row =
+        new ImportRow(exportRows < 0 ? ImportRow.Dialect.PLAIN : ImportRow.Dialect.EXPORT);
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new BadRow("the line is not a JSON object");
@@ -117,26 +118,26 @@ final class JsonRows implements RowReader {
     return row;
   }
 
-  private void readField(JsonParser parser, String name, Row row) throws IOException, BadRow {
+  private void readField(JsonParser parser, String name, ImportRow row) throws IOException, BadRow {
     JsonToken value = parser.nextToken();
-    Column column = column(name);
+    ImportColumn column = column(name);
     if (column == null || value == JsonToken.VALUE_NULL) {
       parser.skipChildren();
     } else if (value.isScalarValue()) {
       row.set(column, parser.getText());
-    } else if (column == Column.USER_METADATA) {
+    } else if (column == ImportColumn.USER_METADATA) {
       row.set(column, JSON.readTree(parser).toString());
     } else {
       throw new BadRow(Texts.quote(name) + " must be a string or a number");
     }
   }
 
-  private @Nullable Column column(String name) {
-    Optional<Column> known = columns.get(name);
+  private @Nullable ImportColumn column(String name) {
+    Optional<ImportColumn> known = columns.get(name);
     if (known != null) {
       return known.orElse(null);
     }
-    Column column = Column.named(name);
+    ImportColumn column = ImportColumn.named(name);
     if (columns.size() < MAX_NAMES) {
       columns.put(name, Optional.ofNullable(column));
       if (column == null) {

@@ -23,10 +23,10 @@ final class Plan {
   final List<Chunk.Entry> pending = new ArrayList<>();
 
   /** The rows that need no write. They are done with, whatever becomes of the others. */
-  final Tally settled = new Tally();
+  final ImportCounts settled = new ImportCounts();
 
   /** Counts once the writes have succeeded. */
-  final Tally ifStored = new Tally();
+  final ImportCounts ifStored = new ImportCounts();
 
   /** The first format level has neither {@code ifVersion} nor content types. */
   private final boolean firstLevel;
@@ -71,14 +71,14 @@ final class Plan {
 
   private void replace(Chunk.Entry row, ObjectRecord present) {
     KeyState stored = KeyState.stored(row.state().record().getKey(), present);
-    switch (Verdict.of(row.state(), stored)) {
-      case Verdict.Unchanged _ -> settled.unchanged();
-      case Verdict.Superseded _ -> settled.superseded();
-      case Verdict.Unsettled(String reason) -> settled.unsettled(row.place(), reason);
-      case Verdict.Store _ when firstLevel ->
+    switch (RowOutcome.of(row.state(), stored)) {
+      case RowOutcome.Unchanged _ -> settled.unchanged();
+      case RowOutcome.Superseded _ -> settled.superseded();
+      case RowOutcome.Unsettled(String reason) -> settled.unsettled(row.place(), reason);
+      case RowOutcome.Store _ when firstLevel ->
           settled.unsettled(
               row.place(), "at format level 1, a change could undo another write" + UPGRADE);
-      case Verdict.Store(KeyState state) ->
+      case RowOutcome.Store(KeyState state) ->
           add(
               row,
               state,

@@ -39,16 +39,16 @@ final class RowDecoder {
   }
 
   /** Returns what the row adds to a chunk. Thread-safe. */
-  Consumer<Chunk> decode(Place place, Row row) throws BadRow {
+  Consumer<Chunk> decode(Place place, ImportRow row) throws BadRow {
     String bucket = bucket(row);
-    if (row.exact(Column.CREATED_MS) != null && row.exact(Column.KEY) == null) {
-      long createdMs = number(row, Column.CREATED_MS, "createdMs");
+    if (row.exact(ImportColumn.CREATED_MS) != null && row.exact(ImportColumn.KEY) == null) {
+      long createdMs = number(row, ImportColumn.CREATED_MS, "createdMs");
       check(Validation.check(newBucket(bucket, createdMs)));
       return chunk -> chunk.addBucket(bucket, createdMs);
-    } else if (!flag(row, Column.IS_LATEST, true)) {
+    } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
       return Chunk::countSuperseded;
     }
-    boolean deleted = flag(row, Column.IS_DELETE_MARKER, false);
+    boolean deleted = flag(row, ImportColumn.IS_DELETE_MARKER, false);
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
     if (!deleted) {
       readObject(row, record);
@@ -58,7 +58,7 @@ final class RowDecoder {
     KeyState state = new KeyState(record.build(), modifiedMs.isPresent(), deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Chunk.Entry entry = new Chunk.Entry(place, state, row.dialect == Row.Dialect.EXPORT);
+    Chunk.Entry entry = new Chunk.Entry(place, state, row.dialect == ImportRow.Dialect.EXPORT);
     return chunk -> chunk.add(bucket, entry);
   }
 
@@ -75,8 +75,8 @@ final class RowDecoder {
     }
   }
 
-  private String bucket(Row row) throws BadRow {
-    String bucket = row.text(Column.BUCKET);
+  private String bucket(ImportRow row) throws BadRow {
+    String bucket = row.text(ImportColumn.BUCKET);
     if (!bucket.isEmpty()) {
       return bucket;
     } else if (options.bucket() == null) {
@@ -85,49 +85,51 @@ final class RowDecoder {
     return options.bucket();
   }
 
-  private static void readObject(Row row, ObjectRecord.Builder record) throws BadRow {
+  private static void readObject(ImportRow row, ObjectRecord.Builder record) throws BadRow {
     record
-        .setSize(number(row, Column.SIZE, "size"))
+        .setSize(number(row, ImportColumn.SIZE, "size"))
         .setEtag(etag(row))
-        .setContentType(row.text(Column.CONTENT_TYPE))
-        .setLocation(base64(row, Column.LOCATION, "location"));
-    String storageClass = row.text(Column.STORAGE_CLASS);
+        .setContentType(row.text(ImportColumn.CONTENT_TYPE))
+        .setLocation(base64(row, ImportColumn.LOCATION, "location"));
+    String storageClass = row.text(ImportColumn.STORAGE_CLASS);
     // An export leaves the standard class out. Elsewhere, a row without a class does not know it.
-    boolean implied = storageClass.isEmpty() && row.dialect == Row.Dialect.EXPORT;
+    boolean implied = storageClass.isEmpty() && row.dialect == ImportRow.Dialect.EXPORT;
     record.setStorageClass(implied ? StorageClasses.STANDARD : storageClass);
-    if (row.exact(Column.BODY) != null) {
-      record.setBody(base64(row, Column.BODY, "body"));
+    if (row.exact(ImportColumn.BODY) != null) {
+      record.setBody(base64(row, ImportColumn.BODY, "body"));
     }
-    addUserMetadata(row.text(Column.USER_METADATA), record);
+    addUserMetadata(row.text(ImportColumn.USER_METADATA), record);
   }
 
-  private OptionalLong modifiedMs(Row row) throws BadRow {
-    if (!row.text(Column.MODIFIED_MS).isEmpty()) {
-      return OptionalLong.of(number(row, Column.MODIFIED_MS, "modifiedMs"));
-    } else if (!row.text(Column.MODIFIED_UTC).isEmpty()) {
-      return OptionalLong.of(Times.parseMillis(row.text(Column.MODIFIED_UTC), ZoneOffset.UTC));
-    } else if (!row.text(Column.MODIFIED).isEmpty()) {
-      return OptionalLong.of(Times.parseMillis(row.text(Column.MODIFIED), options.timeZone()));
+  private OptionalLong modifiedMs(ImportRow row) throws BadRow {
+    if (!row.text(ImportColumn.MODIFIED_MS).isEmpty()) {
+      return OptionalLong.of(number(row, ImportColumn.MODIFIED_MS, "modifiedMs"));
+    } else if (!row.text(ImportColumn.MODIFIED_UTC).isEmpty()) {
+      return OptionalLong.of(
+          Times.parseMillis(row.text(ImportColumn.MODIFIED_UTC), ZoneOffset.UTC));
+    } else if (!row.text(ImportColumn.MODIFIED).isEmpty()) {
+      return OptionalLong.of(
+          Times.parseMillis(row.text(ImportColumn.MODIFIED), options.timeZone()));
     }
     return OptionalLong.empty();
   }
 
-  private static ByteString key(Row row) throws BadRow {
-    String key = Objects.requireNonNullElse(row.exact(Column.KEY), "");
+  private static ByteString key(ImportRow row) throws BadRow {
+    String key = Objects.requireNonNullElse(row.exact(ImportColumn.KEY), "");
     byte[] bytes = key.getBytes(UTF_8);
     try {
       return UnsafeByteOperations.unsafeWrap(
-          row.dialect == Row.Dialect.INVENTORY ? URLCodec.decodeUrl(bytes) : bytes);
+          row.dialect == ImportRow.Dialect.INVENTORY ? URLCodec.decodeUrl(bytes) : bytes);
     } catch (DecoderException e) {
       throw new BadRow(
           "the key " + Texts.quote(key) + " is not URL-encoded, as an inventory's are");
     }
   }
 
-  private static String etag(Row row) {
-    String etag = row.text(Column.ETAG);
+  private static String etag(ImportRow row) {
+    String etag = row.text(ImportColumn.ETAG);
     boolean quoted = etag.length() >= 2 && etag.startsWith("\"") && etag.endsWith("\"");
-    return quoted && row.dialect != Row.Dialect.EXPORT
+    return quoted && row.dialect != ImportRow.Dialect.EXPORT
         ? etag.substring(1, etag.length() - 1)
         : etag;
   }
@@ -135,7 +137,7 @@ final class RowDecoder {
   /**
    * Digits only: 1.234 and 1,234 mean different things in different places, and 1E+10 is rounded.
    */
-  private static long number(Row row, Column column, String name) throws BadRow {
+  private static long number(ImportRow row, ImportColumn column, String name) throws BadRow {
     String text = row.text(column);
     try {
       return Long.parseLong(text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
@@ -147,7 +149,7 @@ final class RowDecoder {
     }
   }
 
-  private static boolean flag(Row row, Column column, boolean ifEmpty) throws BadRow {
+  private static boolean flag(ImportRow row, ImportColumn column, boolean ifEmpty) throws BadRow {
     String text = row.text(column);
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "" -> ifEmpty;
@@ -157,7 +159,7 @@ final class RowDecoder {
     };
   }
 
-  private static ByteString base64(Row row, Column column, String name) throws BadRow {
+  private static ByteString base64(ImportRow row, ImportColumn column, String name) throws BadRow {
     String text = row.text(column);
     try {
       return text.isEmpty()

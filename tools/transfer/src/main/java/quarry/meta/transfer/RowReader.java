@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of one file, in order. An {@link IOException} means that the rest cannot be read. */
 interface RowReader {
   /** Returns the next row that is not blank, or null at the end. */
-  @Nullable Row next() throws IOException, BadRow;
+  @Nullable ImportRow next() throws IOException, BadRow;
 
   /** The line on which the latest row began, from 1. */
   long line();

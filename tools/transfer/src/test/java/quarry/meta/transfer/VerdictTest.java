@@ -39,7 +39,8 @@ class VerdictTest {
           deleted modified_ms:5000                                     | Unsettled
           """)
   void aRowThatIsNotProvablyNewerChangesNothing(String row, String verdict) throws IOException {
-    assertThat(Verdict.of(state(row), state(STORED)).getClass().getSimpleName()).isEqualTo(verdict);
+    assertThat(RowOutcome.of(state(row), state(STORED)).getClass().getSimpleName())
+        .isEqualTo(verdict);
   }
 
   @ParameterizedTest
@@ -56,8 +57,8 @@ class VerdictTest {
           """)
   void aNewerRowWinsAndARowForTheSameObjectKeepsWhatItLacks(String row, String result)
       throws IOException {
-    assertThat(Verdict.of(state(row), state(STORED)))
-        .isEqualTo(new Verdict.Store(state(result.replace("KEPT", KEPT))));
+    assertThat(RowOutcome.of(state(row), state(STORED)))
+        .isEqualTo(new RowOutcome.Store(state(result.replace("KEPT", KEPT))));
   }
 
   @ParameterizedTest
@@ -66,7 +67,7 @@ class VerdictTest {
       throws IOException {
     KeyState row = state("size:5 etag:'x' modified_ms:" + rowMs);
 
-    assertThat(Verdict.of(row, state(KEPT + "modified_ms:5000")).getClass().getSimpleName())
+    assertThat(RowOutcome.of(row, state(KEPT + "modified_ms:5000")).getClass().getSimpleName())
         .isEqualTo(verdict);
   }
 

@@ -103,7 +103,7 @@ public final class Dispatcher {
 
   /** Ends a call early. It is sent no more, and its outcome says whether it may have happened. */
   public void cancel(Call call, String why) {
-    call.finish(Verdict.giveUp(call, why), "");
+    call.finish(ReplyOutcome.giveUp(call, why), "");
   }
 
   /** The host has refused a call for having too many. */
@@ -202,9 +202,9 @@ public final class Dispatcher {
     Remote remote = attempt.link.remote;
     settle(attempt);
     router.leaderClock.onReply(reply, now);
-    Verdict verdict = Verdict.of(call, reply);
-    if (attempt.superseded && !Verdict.isDecided(reply.getError())) {
-      call.inDoubt |= verdict == Verdict.DOUBTFUL || verdict == Verdict.UNKNOWABLE;
+    ReplyOutcome verdict = ReplyOutcome.of(call, reply);
+    if (attempt.superseded && !ReplyOutcome.isDecided(reply.getError())) {
+      call.inDoubt |= verdict == ReplyOutcome.DOUBTFUL || verdict == ReplyOutcome.UNKNOWABLE;
       retryAfter(attempt, describe(remote, reply));
       return;
     }
@@ -277,7 +277,7 @@ public final class Dispatcher {
       call.lastProblem = why;
       router.hold(call);
     } else {
-      call.finish(Verdict.giveUp(call, why), "");
+      call.finish(ReplyOutcome.giveUp(call, why), "");
     }
   }
 

@@ -12,9 +12,9 @@ public final class PendingResult<T> extends CompletableFuture<T> {
   /** How long an interrupted writer waits to hear that its write had not left. */
   private static final long CANCEL_WAIT_MS = 100;
 
-  private final Exchange<T> call;
+  private final PendingCall<T> call;
 
-  PendingResult(Exchange<T> call) {
+  PendingResult(PendingCall<T> call) {
     this.call = call;
   }
 
@@ -23,7 +23,7 @@ public final class PendingResult<T> extends CompletableFuture<T> {
    * thread's interrupt status is kept.
    */
   public void await() {
-    Lane lane = call.lane;
+    IoThread lane = call.lane;
     if (lane == null) {
       return;
     }
@@ -37,7 +37,7 @@ public final class PendingResult<T> extends CompletableFuture<T> {
     }
   }
 
-  private void cancel(Lane lane) {
+  private void cancel(IoThread lane) {
     String why = "The thread was interrupted";
     lane.cancel(call, why);
     try {

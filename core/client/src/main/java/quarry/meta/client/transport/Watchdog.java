@@ -25,13 +25,13 @@ final class Watchdog implements Runnable {
   /** How long closing waits for the loops to end their calls. */
   private static final long CLOSE_WAIT_MS = 1000;
 
-  private final List<Lane> lanes;
+  private final List<IoThread> lanes;
   private final EventLoopGroup loops;
   private final ExecutorService helpers;
   private final Queue<Runnable> endings = new ConcurrentLinkedQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
 
-  Watchdog(List<Lane> lanes, EventLoopGroup loops, ExecutorService helpers) {
+  Watchdog(List<IoThread> lanes, EventLoopGroup loops, ExecutorService helpers) {
     this.lanes = lanes;
     this.loops = loops;
     this.helpers = helpers;
@@ -68,10 +68,10 @@ final class Watchdog implements Runnable {
 
   private void sweep(boolean all) {
     long now = System.nanoTime();
-    String why = all ? Lane.CLOSED : STUCK;
+    String why = all ? IoThread.CLOSED : STUCK;
     try {
       // Until the last ones have ended, the same calls would be found again.
-      for (Lane lane : endings.isEmpty() || all ? lanes : List.<Lane>of()) {
+      for (IoThread lane : endings.isEmpty() || all ? lanes : List.<IoThread>of()) {
         lane.forEachUnfinished(
             now,
             call -> {

@@ -58,7 +58,7 @@ final class Checkpoints {
 
     /** A stalled download is not offered, which also dissolves any loop of receivers. */
     boolean covers(long index, long now) {
-      return manifest.getBasis().getPosition().getIndex() >= index
+      return manifest.getStateMetadata().getPosition().getIndex() >= index
           && (download == null || !download.isStalled(now));
     }
   }

@@ -13,7 +13,6 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.ReplicaStatus;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -22,6 +21,7 @@ import quarry.meta.consensus.wire.SnapshotDelay;
 import quarry.meta.consensus.wire.SnapshotFinished;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.SnapshotRequest;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * One catch-up: finds a source, downloads a checkpoint that includes the log's base, and installs
@@ -111,7 +111,7 @@ public final class SnapshotReceiver {
     this.nextActionNanos = now;
     this.spoolHeldNanos = now;
     this.takesRuns = !progress.isVoter();
-    Basis converting = host.snapshots().unfinishedConversion();
+    StateMetadata converting = host.snapshots().unfinishedConversion();
     if (converting != null) {
       installing = converting.getPosition();
       host.snapshots().install(this::onConverted);
@@ -158,7 +158,7 @@ public final class SnapshotReceiver {
     LOG.info(
         "{} copies the checkpoint at {} from {}: {} bytes",
         settings.self().id(),
-        manifest.getBasis().getPosition().getIndex(),
+        manifest.getStateMetadata().getPosition().getIndex(),
         from.id(),
         started.totalBytes());
   }
@@ -210,7 +210,7 @@ public final class SnapshotReceiver {
   }
 
   private boolean joinsLog(SnapshotManifest manifest) {
-    return joinsLog(manifest.getBasis().getPosition());
+    return joinsLog(manifest.getStateMetadata().getPosition());
   }
 
   private boolean joinsLog(Position checkpoint) {
@@ -255,7 +255,7 @@ public final class SnapshotReceiver {
   }
 
   private void install(SnapshotManifest manifest) {
-    installing = manifest.getBasis().getPosition();
+    installing = manifest.getStateMetadata().getPosition();
     sendFinished(0);
     host.snapshots().install(intact -> onInstalled(manifest, intact));
     if (host.snapshots().converts(manifest)) {

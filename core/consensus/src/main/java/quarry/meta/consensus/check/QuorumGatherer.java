@@ -33,7 +33,7 @@ final class QuorumGatherer {
   private static final int MAX_REPORTS = 32;
 
   /** Then all are asked again, in case others have become quicker. */
-  private static final int THRIFTY_CHECKS = 64;
+  private static final int MAX_QUORUM_ONLY_CHECKS = 64;
 
   /** A good check, and the entry that reads which waited for it must see. */
   record Outcome(long checkId, Position commit) {}
@@ -77,10 +77,13 @@ final class QuorumGatherer {
   /**
    * Whom to probe. Any choice is safe, since only replies make a check good.
    *
-   * @param thrifty whether a bare quorum will do, since the next check can make up for a slow voter
+   * @param quorumOnly whether a bare quorum will do, since the next check can make up for a slow
+   *     voter
    */
-  List<Peer> votersToAsk(long checkId, boolean thrifty) {
-    if (thrifty && !promptVoters.isEmpty() && checkId - askedAllInCheckId < THRIFTY_CHECKS) {
+  List<Peer> votersToAsk(long checkId, boolean quorumOnly) {
+    if (quorumOnly
+        && !promptVoters.isEmpty()
+        && checkId - askedAllInCheckId < MAX_QUORUM_ONLY_CHECKS) {
       return promptVoters;
     }
     if (!promptVoters.isEmpty()) {

@@ -16,11 +16,11 @@ import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.CheckMessage;
 import quarry.meta.consensus.wire.CheckRequest;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * A replica's checks, from start to confirmation. A check is <em>answered</em> when the entry that
@@ -44,7 +44,7 @@ public final class ReadChecks {
   private final Peer self;
   private final Host host;
   private final long run;
-  private final long worryNanos;
+  private final long lateAfterNanos;
 
   /** Of the rows that were found half converted. They were applied before any check started. */
   private final long convertedIndex;
@@ -67,10 +67,10 @@ public final class ReadChecks {
     this.self = settings.self();
     this.host = host;
     this.run = host.random().nextLong();
-    Basis converting = host.snapshots().unfinishedConversion();
+    StateMetadata converting = host.snapshots().unfinishedConversion();
     this.convertedIndex = converting == null ? 0 : converting.getPosition().getIndex();
-    this.worryNanos = maxLagNanos / 4;
-    this.lastAnsweredNanos = host.clock().nanos() - worryNanos;
+    this.lateAfterNanos = maxLagNanos / 4;
+    this.lastAnsweredNanos = host.clock().nanos() - lateAfterNanos;
     this.gate = new ReadGate(host.clock(), settings.maxLag());
     this.pacer =
         new CheckPacer(
@@ -152,7 +152,7 @@ public final class ReadChecks {
   }
 
   /** Releases the reads whose check names an entry that is applied. */
-  public void confirm(Basis applied) {
+  public void confirm(StateMetadata applied) {
     long appliedIndex = applied.getPosition().getIndex();
     gate.identify(applied.getMembership().getHistory().getId());
     gate.applied(appliedIndex);
@@ -201,12 +201,12 @@ public final class ReadChecks {
 
   private void start(long now) {
     // Without a recent answer, hurry the parent; a top listener may be unable to reach the voters.
-    boolean worried = unansweredNanos(now) >= worryNanos;
-    boolean idle = !pacer.isAwaited() && !worried;
+    boolean late = unansweredNanos(now) >= lateAfterNanos;
+    boolean idle = !pacer.isAwaited() && !late;
     boolean asksVoters =
         route == CheckRoute.VOTERS
             || (route == CheckRoute.PARENT_THEN_VOTERS && !idle && isParentLate(now));
-    boolean thrifty =
+    boolean quorumOnly =
         pacer.isBusy() && (unanswered.isEmpty() || !pacer.isLate(unanswered.getFirst(), now));
     CheckStart check = gate.startCheck();
     pacer.started(check);
@@ -218,9 +218,9 @@ public final class ReadChecks {
         CheckMessage.newBuilder().setAskerRun(run).setCheckId(check.id());
     if (asksVoters) {
       CheckMessage probe = message.setProbe(gatherer.probe()).build();
-      gatherer.votersToAsk(check.id(), thrifty).forEach(voter -> sendDirect(voter, probe));
+      gatherer.votersToAsk(check.id(), quorumOnly).forEach(voter -> sendDirect(voter, probe));
     }
-    if (parent != null && (route != CheckRoute.VOTERS || worried)) {
+    if (parent != null && (route != CheckRoute.VOTERS || late)) {
       sendInStream(parent, message.setRequest(CheckRequest.newBuilder().setIdle(idle)).build());
     }
     if (!gate.isServing()) {

@@ -17,7 +17,7 @@ final class Follower implements Role {
   private final Voter voter;
   private @Nullable Peer leader;
   private ByteString leaderStartId = ByteString.EMPTY;
-  private long loyalUntil;
+  private long leaderLiveUntil;
   private long campaignAt;
   private boolean gaveWay;
   private boolean takeOver;
@@ -44,8 +44,8 @@ final class Follower implements Role {
   }
 
   /** Whether it has heard a leader so recently that it refuses pre-votes. */
-  boolean isLoyal() {
-    return voter.now() < loyalUntil;
+  boolean hasLiveLeader() {
+    return voter.now() < leaderLiveUntil;
   }
 
   @Nullable Position snapshotNeeded() {
@@ -57,8 +57,8 @@ final class Follower implements Role {
     leader = from;
     leaderStartId = message.getSender().getStartId();
     if (!message.getUnheard()) {
-      loyalUntil = voter.now() + voter.options().loyaltyNanos();
-      campaignAt = loyalUntil + voter.options().heartbeatNanos();
+      leaderLiveUntil = voter.now() + voter.options().leaderTimeoutNanos();
+      campaignAt = leaderLiveUntil + voter.options().heartbeatNanos();
       gaveWay = false;
     }
     if (message.hasAppend()) {
@@ -73,8 +73,8 @@ final class Follower implements Role {
 
   /** A closed connection most often means a dead process, so there is no need to wait. */
   void onDisconnected(Peer peer) {
-    if (leader != null && leader.id().equals(peer.id()) && isLoyal()) {
-      loyalUntil = 0;
+    if (leader != null && leader.id().equals(peer.id()) && hasLiveLeader()) {
+      leaderLiveUntil = 0;
       // The others need a moment to notice too.
       campaignAt = voter.now() + voter.options().heartbeatNanos() / 10;
     }

@@ -66,23 +66,23 @@ final class Leader implements Role {
   }
 
   /** A leader hands over before its own removal, so that one leader sees that through. */
-  Verdict remove(String id) {
+  AdminResult remove(String id) {
     if (!id.equals(voter.id())) {
       return reconfiguration.remove(id);
     }
     if (isVoter() && Members.voters(voter.log().membership()).size() == 1) {
-      return Verdict.refused(id + " is the last voter");
+      return AdminResult.refused(id + " is the last voter");
     }
-    return Verdict.busy(id + " leads, and must hand over first: " + handOver(null).message());
+    return AdminResult.busy(id + " leads, and must hand over first: " + handOver(null).message());
   }
 
   /** Starts a handover to the given voter, or to the best one (Raft thesis, 3.10). */
-  Verdict handOver(@Nullable String id) {
+  AdminResult handOver(@Nullable String id) {
     if (voter.id().equals(id)) {
-      return Verdict.accepted(id + " already leads");
+      return AdminResult.accepted(id + " already leads");
     }
     if (id != null && !Members.isVoter(voter.log().membership(), id)) {
-      return Verdict.refused(id + " is not a voter");
+      return AdminResult.refused(id + " is not a voter");
     }
     if (successor == null) {
       successor = bestSuccessor(id);
@@ -90,13 +90,13 @@ final class Leader implements Role {
       handoverEndsAt = voter.now() + voter.options().patienceNanos();
     }
     if (successor == null) {
-      return Verdict.refused(
+      return AdminResult.refused(
           (id == null ? "no other voter is" : id + " is not") + " up and verified");
     }
     String chosen = successor.peer().id();
     return id == null || id.equals(chosen)
-        ? Verdict.accepted("handing over to " + chosen)
-        : Verdict.busy("already handing over to " + chosen);
+        ? AdminResult.accepted("handing over to " + chosen)
+        : AdminResult.busy("already handing over to " + chosen);
   }
 
   @Override

@@ -12,7 +12,7 @@ final class PreCandidate implements Role {
   PreCandidate(Voter voter, int failedElections) {
     this.voter = voter;
     this.failedElections = failedElections;
-    this.campaign = new Campaign(voter, true, voter.options().loyaltyNanos());
+    this.campaign = new Campaign(voter, true, voter.options().leaderTimeoutNanos());
   }
 
   Campaign campaign() {

@@ -11,12 +11,12 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Ack;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.consensus.wire.Vote;
 import quarry.meta.consensus.wire.VoteRequest;
 
@@ -25,8 +25,8 @@ import quarry.meta.consensus.wire.VoteRequest;
  * feeds it inputs, calls {@link #poll}, and reads what has changed. Core thread only.
  */
 public final class Raft {
-  private static final Verdict NOT_LEADER =
-      new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is not the leader");
+  private static final AdminResult NOT_LEADER =
+      new AdminResult(AdminResult.Outcome.NOT_LEADER, "this voter is not the leader");
 
   private final Voter voter;
   private final VoterRecord record;
@@ -37,7 +37,7 @@ public final class Raft {
    * Starts as a follower.
    *
    * @param random must never repeat across starts, because start ids are drawn from it
-   * @param basis where the state machine stands, which the log must hold
+   * @param stateMetadata where the state machine stands, which the log must hold
    */
   public Raft(
       RaftOptions options,
@@ -46,9 +46,9 @@ public final class Raft {
       Transport transport,
       Log entries,
       VoterStore store,
-      Basis basis) {
+      StateMetadata stateMetadata) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    log = new RaftLog(entries, basis, Members.of(options.startupVoters()));
+    log = new RaftLog(entries, stateMetadata, Members.of(options.startupVoters()));
     record = new VoterRecord(store, options, log.membership(), random);
     voter = new Voter(options, awake, random, transport, record, log);
     role = new Follower(voter);
@@ -169,8 +169,8 @@ public final class Raft {
   }
 
   /** Takes the log back, once the state machine stands at a position that the log holds. */
-  public void resume(Basis basis) {
-    log.rebase(basis);
+  public void resume(StateMetadata stateMetadata) {
+    log.rebase(stateMetadata);
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
   }
@@ -187,16 +187,16 @@ public final class Raft {
     record.onConfigured(votersAdded, written);
   }
 
-  public Verdict addVoter(Peer peer) {
+  public AdminResult addVoter(Peer peer) {
     return role instanceof Leader leader ? leader.reconfiguration().add(peer) : NOT_LEADER;
   }
 
-  public Verdict removeVoter(String id) {
+  public AdminResult removeVoter(String id) {
     return role instanceof Leader leader ? leader.remove(id) : NOT_LEADER;
   }
 
   /** Hands over to the given voter, or with null to the one that is furthest along. */
-  public Verdict transferLeadership(@Nullable String id) {
+  public AdminResult transferLeadership(@Nullable String id) {
     return role instanceof Leader leader ? leader.handOver(id) : NOT_LEADER;
   }
 
@@ -289,7 +289,7 @@ public final class Raft {
   }
 
   private boolean hasLiveLeader() {
-    return isLeader() || (role instanceof Follower follower && follower.isLoyal());
+    return isLeader() || (role instanceof Follower follower && follower.hasLiveLeader());
   }
 
   private @Nullable Campaign campaign() {

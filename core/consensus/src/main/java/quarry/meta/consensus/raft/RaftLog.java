@@ -6,10 +6,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.Log;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /** The log with what Raft tracks beside it: how much is durable and committed, and who votes. */
 final class RaftLog {
@@ -25,22 +25,22 @@ final class RaftLog {
   /** What the running sync will make durable, or -1 if none is running. */
   private long syncingIndex = -1;
 
-  RaftLog(Log log, Basis basis, Membership startupMembership) {
+  RaftLog(Log log, StateMetadata stateMetadata, Membership startupMembership) {
     this.log = log;
     this.startupMembership = startupMembership;
-    rebase(basis);
+    rebase(stateMetadata);
   }
 
   /** Continues from a state machine's position. */
-  void rebase(Basis basis) {
-    long index = basis.getPosition().getIndex();
-    if (!Chain.holds(log, basis.getPosition())) {
+  void rebase(StateMetadata stateMetadata) {
+    long index = stateMetadata.getPosition().getIndex();
+    if (!Chain.holds(log, stateMetadata.getPosition())) {
       throw new IllegalArgumentException("the log does not hold the state at index " + index);
     }
     commitIndex = index;
     memberships.clear();
-    boolean named = basis.getMembership().getMembersCount() > 0;
-    memberships.put(index, named ? basis.getMembership() : startupMembership);
+    boolean named = stateMetadata.getMembership().getMembersCount() > 0;
+    memberships.put(index, named ? stateMetadata.getMembership() : startupMembership);
     for (Entry entry : log.membershipEntries()) {
       if (entry.getIndex() > index) {
         memberships.put(entry.getIndex(), Chain.membershipOf(entry));

@@ -65,7 +65,7 @@ public record RaftOptions(
   }
 
   /** How long a follower stands by its leader. Others may have last heard it a heartbeat sooner. */
-  long loyaltyNanos() {
+  long leaderTimeoutNanos() {
     return electionNanos() - heartbeatNanos;
   }
 

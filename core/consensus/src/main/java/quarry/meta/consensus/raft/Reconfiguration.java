@@ -26,7 +26,7 @@ final class Reconfiguration {
   /** Every member costs the leader a copy of the log; read capacity comes from listeners. */
   private static final int MAX_MEMBERS = 9;
 
-  private static final Verdict BUSY = Verdict.busy("an earlier change has yet to commit");
+  private static final AdminResult BUSY = AdminResult.busy("an earlier change has yet to commit");
 
   private final Voter voter;
   private final Followers followers;
@@ -78,20 +78,20 @@ final class Reconfiguration {
   }
 
   /** Adds a member that receives the log, and is promoted once it is caught up and verified. */
-  Verdict add(Peer peer) {
+  AdminResult add(Peer peer) {
     if (peer.id().isEmpty() || peer.address().isEmpty()) {
-      return Verdict.refused("a voter needs an id and an address");
+      return AdminResult.refused("a voter needs an id and an address");
     }
     Member member = Members.find(membership(), peer.id());
     for (Member other : membership().getMembersList()) {
       if (other.getId().equals(peer.id()) != other.getAddress().equals(peer.address())) {
-        return Verdict.refused(other.getId() + " is already a member at " + other.getAddress());
+        return AdminResult.refused(other.getId() + " is already a member at " + other.getAddress());
       }
     }
     if (member != null && member.getLeaving()) {
       return BUSY;
     }
-    Verdict refusal = member == null || member.getJoining() ? refusalToGrow(peer.id()) : null;
+    AdminResult refusal = member == null || member.getJoining() ? refusalToGrow(peer.id()) : null;
     if (refusal != null) {
       return refusal;
     }
@@ -100,21 +100,21 @@ final class Reconfiguration {
       return onceSettled(member.getJoining() ? joins : peer.id() + " is already a member");
     }
     if (membership().getMembersCount() >= MAX_MEMBERS) {
-      return Verdict.refused("a cluster has at most " + MAX_MEMBERS + " voters");
+      return AdminResult.refused("a cluster has at most " + MAX_MEMBERS + " voters");
     }
     if (!mayChange()) {
       return BUSY;
     }
     append(Members.with(membership(), Members.member(peer).setJoining(true).build()));
-    return Verdict.pending(joins);
+    return AdminResult.pending(joins);
   }
 
-  Verdict remove(String id) {
+  AdminResult remove(String id) {
     Member member = Members.find(membership(), id);
     if (member == null) {
       return onceSettled(id + " is not a member");
     }
-    Verdict removing = Verdict.pending("removing " + id);
+    AdminResult removing = AdminResult.pending("removing " + id);
     if (member.getLeaving()) {
       return removing;
     }
@@ -126,8 +126,8 @@ final class Reconfiguration {
       List<Member> voters = Members.voters(rest);
       long up = voters.stream().filter(each -> !followers.isDown(each.getId())).count();
       return 2 * up > voters.size()
-          ? Verdict.busy("without " + id + ", too few voters are verified and answering")
-          : Verdict.refused("without " + id + ", the voters that are up would be no quorum");
+          ? AdminResult.busy("without " + id + ", too few voters are verified and answering")
+          : AdminResult.refused("without " + id + ", the voters that are up would be no quorum");
     }
     append(rest);
     return removing;
@@ -138,8 +138,8 @@ final class Reconfiguration {
     return voter.log().commitIndex() >= barrierIndex && voter.log().isMembershipCommitted();
   }
 
-  private Verdict onceSettled(String message) {
-    return isSettled() ? Verdict.accepted(message) : Verdict.pending(message);
+  private AdminResult onceSettled(String message) {
+    return isSettled() ? AdminResult.accepted(message) : AdminResult.pending(message);
   }
 
   /** A removal ends before anything else begins. */
@@ -192,10 +192,10 @@ final class Reconfiguration {
   }
 
   /** Why no member could be promoted until an operator has acted, if that is so. */
-  private @Nullable Verdict refusalToGrow(String newcomerId) {
+  private @Nullable AdminResult refusalToGrow(String newcomerId) {
     if (Members.isAtFirstLevel(membership())) {
-      return new Verdict(
-          Verdict.Outcome.UPGRADE_REQUIRED,
+      return new AdminResult(
+          AdminResult.Outcome.UPGRADE_REQUIRED,
           "adding a voter needs format level 2; run 'quarry-meta upgrade'");
     }
     List<Member> voters = Members.voters(membership());
@@ -211,7 +211,7 @@ final class Reconfiguration {
     if (stuck.isEmpty()) {
       return null;
     }
-    return Verdict.refused(
+    return AdminResult.refused(
         ("with %d voters, old copies of a minority of the disks could form a cluster of their own."
                 + " To prevent that, set \"votersAdded\": %d in the read-only configuration of %s,"
                 + " restart them one at a time, and ask again")

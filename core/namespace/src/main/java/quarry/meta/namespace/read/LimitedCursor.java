@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.BucketPatterns;
 
 /** Walks only the rows of the buckets that some patterns allow, and jumps over the rest. */
-final class LimitedCursor implements Cursor {
+final class LimitedCursor implements StoreCursor {
   private record Range(byte[] from, byte[] to) {}
 
-  private final Cursor rows;
+  private final StoreCursor rows;
 
   /** By their starts. They may overlap. */
   private final List<Range> ranges;
@@ -21,11 +21,11 @@ final class LimitedCursor implements Cursor {
   private int range;
 
   /** Takes a cursor over one kind of row: {@link Keys#BUCKET} or {@link Keys#OBJECT}. */
-  static Cursor of(Cursor rows, byte kind, List<String> patterns) {
+  static StoreCursor of(StoreCursor rows, byte kind, List<String> patterns) {
     return patterns.isEmpty() ? rows : new LimitedCursor(rows, kind, patterns);
   }
 
-  private LimitedCursor(Cursor rows, byte kind, List<String> patterns) {
+  private LimitedCursor(StoreCursor rows, byte kind, List<String> patterns) {
     this.rows = rows;
     this.ranges =
         patterns.stream()

@@ -29,16 +29,16 @@ final class ListRead extends LoopRead {
   static boolean isLikelyLong(Request request) {
     return request.hasListObjects()
         && request.getListObjects().getDelimiter().isEmpty()
-        && Listing.maxKeys(request.getListObjects()) > MAX_SHORT_KEYS;
+        && ObjectLister.maxKeys(request.getListObjects()) > MAX_SHORT_KEYS;
   }
 
   @Override
   @Nullable Reply attempt() {
-    Listing listing = Listing.of(request, tokens());
-    return listing == null ? Listing.BAD_TOKEN : advance(listing, newFetch());
+    ObjectLister listing = ObjectLister.of(request, tokens());
+    return listing == null ? ObjectLister.BAD_TOKEN : advance(listing, newFetch());
   }
 
-  private @Nullable Reply advance(Listing listing, Fetch rows) {
+  private @Nullable Reply advance(ObjectLister listing, Fetch rows) {
     int entries = ifLarge == null ? ENTRIES_PER_TURN : Integer.MAX_VALUE;
     ByteString page = listing.advance(rows, rows::isIncomplete, entries);
     if (page != null) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -17,7 +17,7 @@ abstract class LoopRead {
   final Request request;
   private final LoopReader reader;
   private final Consumer<Reply> done;
-  private @Nullable View view;
+  private @Nullable NamespaceView view;
   private @Nullable Tokens tokens;
   private boolean ended;
   private boolean counted;
@@ -34,7 +34,7 @@ abstract class LoopRead {
   /** Returns the reply, or null after it has arranged to go on later. */
   abstract @Nullable Reply attempt();
 
-  final void bind(View current, Tokens tokens) {
+  final void bind(NamespaceView current, Tokens tokens) {
     this.view = current;
     this.tokens = tokens;
   }

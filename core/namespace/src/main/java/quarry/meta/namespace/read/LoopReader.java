@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Replies;
@@ -134,7 +134,7 @@ public final class LoopReader {
 
   private void answer(List<LoopRead> batch) {
     Reads reads = host.reads();
-    try (View view = reads == null ? null : reads.acquire()) {
+    try (NamespaceView view = reads == null ? null : reads.acquire()) {
       if (reads == null || view == null) {
         batch.forEach(read -> read.end(Reads.CLOSED));
         return;

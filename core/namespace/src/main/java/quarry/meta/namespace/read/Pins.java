@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -25,12 +25,12 @@ public final class Pins {
   public static final Duration MAX_AGE = Duration.ofHours(12);
 
   private static final class Held {
-    final View view;
+    final NamespaceView view;
     final long leaseNanos;
     final long openedNanos;
     long usedNanos;
 
-    Held(View view, long leaseNanos, long nowNanos) {
+    Held(NamespaceView view, long leaseNanos, long nowNanos) {
       this.view = view;
       this.leaseNanos = leaseNanos;
       this.openedNanos = nowNanos;
@@ -65,7 +65,7 @@ public final class Pins {
   }
 
   /** Pins a view that the caller holds. Returns the pin's id, or 0 if there is no room. */
-  public synchronized long open(View view, long leaseMs) {
+  public synchronized long open(NamespaceView view, long leaseMs) {
     expire();
     long id = random.getAsLong();
     if (closed || pins.size() >= MAX_PINS || !view.retain()) {
@@ -87,7 +87,7 @@ public final class Pins {
   }
 
   /** Renews a pin and returns its view, which the caller must close, or null if it is lost. */
-  public synchronized @Nullable View acquire(long id) {
+  public synchronized @Nullable NamespaceView acquire(long id) {
     Held held = pins.get(id);
     long now = nanoClock.getAsLong();
     if (held == null || held.isExpired(now) || !held.view.retain()) {

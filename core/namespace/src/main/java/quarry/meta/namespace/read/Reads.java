@@ -7,7 +7,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenPin;
@@ -36,7 +36,7 @@ public final class Reads {
 
   public Reply read(Request request) {
     long pinId = Pins.idIn(request);
-    View view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
+    NamespaceView view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
     if (view == null) {
       return pinId == 0 ? CLOSED : PIN_LOST;
     }
@@ -46,7 +46,7 @@ public final class Reads {
   }
 
   /** Returns the newest view, which the caller must close, or null once closed. */
-  @Nullable View acquire() {
+  @Nullable NamespaceView acquire() {
     return state.views().acquire();
   }
 
@@ -54,11 +54,11 @@ public final class Reads {
     return tokens;
   }
 
-  private @Nullable View newestView(Request request) {
+  private @Nullable NamespaceView newestView(Request request) {
     return request.hasOpenPin() ? state.acquireLasting() : acquire();
   }
 
-  private Reply read(View view, Request request) {
+  private Reply read(NamespaceView view, Request request) {
     long index = view.index();
     return switch (request.getOperationCase()) {
       case STAT -> ReadReplies.stat(index, request.getStat(), cached(view));
@@ -83,7 +83,7 @@ public final class Reads {
     };
   }
 
-  private Reply statMany(View view, StatMany request) {
+  private Reply statMany(NamespaceView view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
     ReadReplies.Rows rows = cached(view);
     return rows.get(Keys.bucket(bucket)) == null
@@ -94,15 +94,15 @@ public final class Reads {
             i -> rows.get(Keys.object(bucket, request.getKeys(i))));
   }
 
-  private Reply list(View view, Request request) {
-    Listing listing = Listing.of(request, tokens);
+  private Reply list(NamespaceView view, Request request) {
+    ObjectLister listing = ObjectLister.of(request, tokens);
     return listing == null
-        ? Listing.BAD_TOKEN
+        ? ObjectLister.BAD_TOKEN
         : ReadReplies.page(
             view.index(), listing.page(view.rows()), request.getListObjects(), cached(view));
   }
 
-  private Reply openPin(View view, OpenPin request, boolean limited) {
+  private Reply openPin(NamespaceView view, OpenPin request, boolean limited) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
     long id =
         limited && pins.isHalfFull()
@@ -121,7 +121,7 @@ public final class Reads {
     return Replies.ok(view.index(), pin.build());
   }
 
-  private ReadReplies.Rows cached(View view) {
+  private ReadReplies.Rows cached(NamespaceView view) {
     return key -> state.rowCache().read(view.rows(), view.index(), new RowKey(key));
   }
 }

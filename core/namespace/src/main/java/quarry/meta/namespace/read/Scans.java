@@ -5,9 +5,9 @@ import java.util.List;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.state.View;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.UsageWriter;
@@ -36,7 +36,7 @@ final class Scans {
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
     BucketPage.Builder page = BucketPage.newBuilder();
     byte[] to = Keys.afterPrefix(prefix, prefix.length);
-    try (Cursor cursor = LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns)) {
+    try (StoreCursor cursor = LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns)) {
       while (cursor.next()) {
         if (page.getBucketsCount() == limit) {
           return page.setTruncated(true).build();
@@ -49,12 +49,13 @@ final class Scans {
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
-  static ByteString objects(View view, Scan request, List<String> patterns) {
+  static ByteString objects(NamespaceView view, Scan request, List<String> patterns) {
     int limit = Limits.scanPageBytes(request.getMaxBytes());
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
-    try (Cursor cursor = LimitedCursor.of(view.rows().cursor(from, to), Keys.OBJECT, patterns)) {
+    try (StoreCursor cursor =
+        LimitedCursor.of(view.rows().cursor(from, to), Keys.OBJECT, patterns)) {
       return request.getUsageOnly()
           ? usagePage(cursor, limit)
           : recordPage(cursor, request.getFullRecords(), limit);
@@ -69,7 +70,7 @@ final class Scans {
         .toList();
   }
 
-  private static ByteString usagePage(Cursor cursor, int limit) {
+  private static ByteString usagePage(StoreCursor cursor, int limit) {
     UsageWriter usage = new UsageWriter();
     boolean more = cursor.next();
     for (; more && !usage.isFull(limit); more = cursor.next()) {
@@ -84,7 +85,7 @@ final class Scans {
     return page.build().toByteString();
   }
 
-  private static ByteString recordPage(Cursor cursor, boolean full, int limit) {
+  private static ByteString recordPage(StoreCursor cursor, boolean full, int limit) {
     ByteWriter out = new ByteWriter(limit + PAGE_SLACK_BYTES);
     boolean more = cursor.next();
     while (more && out.size() < limit) {
@@ -97,14 +98,14 @@ final class Scans {
   }
 
   /** Writes objects until their bucket or the page ends. Returns whether the cursor is on a row. */
-  private static boolean writeBucket(Cursor cursor, boolean full, int limit, ByteWriter out) {
+  private static boolean writeBucket(StoreCursor cursor, boolean full, int limit, ByteWriter out) {
     byte[] first = cursor.copyKey();
     int nameOffset = Keys.nameOffset(first, first.length);
     int start = out.beginMessage(ScanPage.BUCKETS_FIELD_NUMBER);
     out.bytesField(BucketObjects.BUCKET_FIELD_NUMBER, first, 1, nameOffset - 2);
     boolean more;
     do {
-      Listing.writeObject(BucketObjects.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
+      ObjectLister.writeObject(BucketObjects.OBJECTS_FIELD_NUMBER, cursor, nameOffset, full, out);
       more = cursor.next();
     } while (more
         && out.size() < limit

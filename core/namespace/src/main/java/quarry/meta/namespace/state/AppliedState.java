@@ -20,7 +20,7 @@ import quarry.meta.namespace.store.StoreView;
 public final class AppliedState {
   private final OrderedStore store;
   private final RowCache rowCache;
-  private final Views views;
+  private final NamespaceViews views;
 
   private final SessionJournal journal;
 
@@ -37,11 +37,11 @@ public final class AppliedState {
 
     StoreView rows = store.view();
     try {
-      Position position = Position.decode(rows.get(Position.key()));
+      StorePosition position = StorePosition.decode(rows.get(StorePosition.key()));
       this.rowCache = new RowCache(cacheBytes, position.totals().objects());
       this.journal = new SessionJournal(rows, position.journalRows());
       this.settings = Settings.read(rows);
-      this.views = new Views(new View(position, rows));
+      this.views = new NamespaceViews(new NamespaceView(position, rows));
     } catch (RuntimeException e) {
       rows.close();
       store.close();
@@ -57,7 +57,7 @@ public final class AppliedState {
     return settings;
   }
 
-  public Views views() {
+  public NamespaceViews views() {
     return views;
   }
 
@@ -66,7 +66,7 @@ public final class AppliedState {
   }
 
   /** Applies payloads, by index, as one step that readers see whole. On the apply thread. */
-  public void apply(List<Map.Entry<Long, Payload>> payloads, long lastIndex, byte[] basis) {
+  public void apply(List<Map.Entry<Long, Payload>> payloads, long lastIndex, byte[] stateMetadata) {
     List<Effect> effects = new ArrayList<>();
     payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
     List<Row> batch = new ArrayList<>(effects.size() + 2);
@@ -77,7 +77,7 @@ public final class AppliedState {
     synchronized (applyLock) {
       Totals totals = recordSessions(payloads);
       journal.save(batch);
-      Position position = new Position(lastIndex, basis, totals, journal.rows());
+      StorePosition position = new StorePosition(lastIndex, stateMetadata, totals, journal.rows());
       batch.add(position.toRow());
       store.write(batch);
       settings = settings.apply(changed);
@@ -96,13 +96,13 @@ public final class AppliedState {
   }
 
   /**
-   * As {@link Views#acquire}, for a view that may stay open for hours. It waits for the apply step,
-   * so the caller must hold no other view. Also null while the store is too busy.
+   * As {@link NamespaceViews#acquire}, for a view that may stay open for hours. It waits for the
+   * apply step, so the caller must hold no other view. Also null while the store is too busy.
    */
-  public @Nullable View acquireLasting() {
+  public @Nullable NamespaceView acquireLasting() {
     synchronized (applyLock) {
       StoreView rows = views.isClosed() ? null : store.lastingView();
-      return rows == null ? null : views.adopt(new View(views.position(), rows));
+      return rows == null ? null : views.adopt(new NamespaceView(views.position(), rows));
     }
   }
 
@@ -121,8 +121,8 @@ public final class AppliedState {
     rowCache.clear();
   }
 
-  private void publish(Position position) {
-    views.publish(new View(position, store.view()));
+  private void publish(StorePosition position) {
+    views.publish(new NamespaceView(position, store.view()));
   }
 
   private Totals recordSessions(List<Map.Entry<Long, Payload>> payloads) {

@@ -9,8 +9,8 @@ import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.SessionEvent;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /**
@@ -31,13 +31,13 @@ final class SessionJournal {
   private long bytes;
 
   SessionJournal(StoreView view, int journalRows) {
-    try (Cursor cursor = view.cursor(Keys.first(Keys.SESSION), Keys.end(Keys.SESSION))) {
+    try (StoreCursor cursor = view.cursor(Keys.first(Keys.SESSION), Keys.end(Keys.SESSION))) {
       while (cursor.next()) {
         ByteReader key = new ByteReader(cursor.keyBuffer(), cursor.keyLength());
         key.skip(1);
         table.put(
             key.fixed64(),
-            Session.decode(new ByteReader(cursor.valueBuffer(), cursor.valueLength())));
+            StoredSession.decode(new ByteReader(cursor.valueBuffer(), cursor.valueLength())));
       }
     }
     while (rows < journalRows) {
@@ -76,7 +76,7 @@ final class SessionJournal {
 
   private void fold(List<Row> batch) {
     for (long id : changed) {
-      Session session = table.get(id);
+      StoredSession session = table.get(id);
       batch.add(
           new Row(Keys.numbered(Keys.SESSION, id), session == null ? null : session.encode()));
     }

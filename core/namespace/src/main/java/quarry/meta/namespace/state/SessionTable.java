@@ -13,10 +13,10 @@ import quarry.meta.namespace.codec.SessionEvent;
  * thread-safe.
  */
 public final class SessionTable {
-  private final Map<Long, Session> sessions = new LinkedHashMap<>();
+  private final Map<Long, StoredSession> sessions = new LinkedHashMap<>();
   private long answers;
 
-  public @Nullable Session get(long id) {
+  public @Nullable StoredSession get(long id) {
     return sessions.get(id);
   }
 
@@ -30,7 +30,7 @@ public final class SessionTable {
   }
 
   public void open(long id) {
-    put(id, new Session());
+    put(id, new StoredSession());
   }
 
   public void expire(long id) {
@@ -43,7 +43,7 @@ public final class SessionTable {
   }
 
   public void add(long id, Answer answer, long settledBelow) {
-    Session session = require(id);
+    StoredSession session = require(id);
     answers -= session.size();
     session.add(answer, settledBelow);
     answers += session.size();
@@ -59,7 +59,7 @@ public final class SessionTable {
     }
   }
 
-  void put(long id, Session session) {
+  void put(long id, StoredSession session) {
     sessions.put(id, session);
     answers += session.size();
   }
@@ -70,8 +70,8 @@ public final class SessionTable {
     return copy;
   }
 
-  private Session require(long id) {
-    Session session = sessions.get(id);
+  private StoredSession require(long id) {
+    StoredSession session = sessions.get(id);
     if (session == null) {
       throw new IllegalStateException("the log names session " + id + ", which is not open");
     }

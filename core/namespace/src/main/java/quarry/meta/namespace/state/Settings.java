@@ -11,8 +11,8 @@ import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /**
@@ -115,7 +115,7 @@ public final class Settings {
 
   public static Settings read(StoreView rows) {
     SortedMap<String, ByteString> values = new TreeMap<>();
-    try (Cursor cursor = rows.cursor(Keys.first(Keys.SETTING), Keys.end(Keys.SETTING))) {
+    try (StoreCursor cursor = rows.cursor(Keys.first(Keys.SETTING), Keys.end(Keys.SETTING))) {
       while (cursor.next()) {
         ByteReader value = new ByteReader(cursor.valueBuffer(), cursor.valueLength());
         values.put(

@@ -62,7 +62,7 @@ public final class MemoryStore implements OrderedStore {
   @Override
   public List<byte[]> splits(int ranges) {
     List<byte[]> keys = new ArrayList<>();
-    try (Cursor cursor = view().cursor(new byte[0], new byte[] {-1})) {
+    try (StoreCursor cursor = view().cursor(new byte[0], new byte[] {-1})) {
       while (cursor.next()) {
         keys.add(cursor.copyKey());
       }
@@ -81,7 +81,7 @@ public final class MemoryStore implements OrderedStore {
     }
 
     @Override
-    public Cursor cursor(byte[] from, byte[] to) {
+    public StoreCursor cursor(byte[] from, byte[] to) {
       return new TreeCursor(rows, from, to);
     }
 
@@ -89,7 +89,7 @@ public final class MemoryStore implements OrderedStore {
     public void close() {}
   }
 
-  private static final class TreeCursor implements Cursor {
+  private static final class TreeCursor implements StoreCursor {
     private final RowTree rows;
     private final byte[] to;
     private byte[] nextFrom;

@@ -7,7 +7,7 @@ public interface StoreView extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
 
   /** Returns a cursor placed before the first row from {@code from} and below {@code to}. */
-  Cursor cursor(byte[] from, byte[] to);
+  StoreCursor cursor(byte[] from, byte[] to);
 
   /** Whether the store asks for this lasting view to be closed, to free the disk that it holds. */
   default boolean isExpired() {

@@ -26,7 +26,7 @@ final class ClassRules {
   }
 
   /** Returns the refusal of a write that names an unknown class, or else null. */
-  @Nullable Reply refusalOf(Attempt attempt, Draft draft) {
+  @Nullable Reply refusalOf(PendingWrite attempt, Draft draft) {
     if (draft.objects() == 0 && needsSurvey()) {
       settings.set(KnownClasses.withSurveyAt(settings.decided(), ByteString.EMPTY), draft);
     }

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.state.View;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -30,7 +30,7 @@ final class ClassSurvey {
 
   private final AppliedState state;
   private final PipelineHost host;
-  private final Consumer<Attempt> submit;
+  private final Consumer<PendingWrite> submit;
 
   // A step's reading thread has these to itself while `busy`.
   private final Set<String> found = new TreeSet<>();
@@ -42,7 +42,8 @@ final class ClassSurvey {
 
   private boolean busy;
 
-  ClassSurvey(AppliedState state, Settings settings, PipelineHost host, Consumer<Attempt> submit) {
+  ClassSurvey(
+      AppliedState state, Settings settings, PipelineHost host, Consumer<PendingWrite> submit) {
     this.next = KnownClasses.surveyedBelow(settings);
     this.state = state;
     this.host = host;
@@ -68,7 +69,7 @@ final class ClassSurvey {
 
   private void log(ByteString position) {
     submit.accept(
-        new Attempt(
+        new PendingWrite(
             settings -> KnownClasses.withSurveyAt(KnownClasses.with(settings, found), position),
             reply -> {
               if (reply.getError() == ErrorCode.OK) {
@@ -81,7 +82,7 @@ final class ClassSurvey {
   }
 
   private void step() {
-    try (View view = state.views().acquire()) {
+    try (NamespaceView view = state.views().acquire()) {
       if (view != null && view.index() >= loggedIndex) {
         next = scan(view, next);
         unloggedSteps++;
@@ -90,8 +91,8 @@ final class ClassSurvey {
   }
 
   /** Returns where to go on, or nothing at the end. */
-  private ByteString scan(View view, ByteString from) {
-    try (Cursor cursor = view.rows().cursor(from.toByteArray(), Keys.end(Keys.OBJECT))) {
+  private ByteString scan(NamespaceView view, ByteString from) {
+    try (StoreCursor cursor = view.rows().cursor(from.toByteArray(), Keys.end(Keys.OBJECT))) {
       for (int rows = 0; cursor.next(); rows++) {
         if (rows == ROWS_PER_STEP) {
           return ByteString.copyFrom(cursor.copyKey());

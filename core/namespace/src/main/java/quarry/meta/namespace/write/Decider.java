@@ -60,14 +60,14 @@ final class Decider {
   }
 
   /** Adds to the draft whatever the attempt changes. */
-  Draft.Result decide(Attempt attempt, Draft draft) {
+  Draft.Result decide(PendingWrite attempt, Draft draft) {
     Draft.Result result = decide(attempt, draft, host.formatLevel() >= FormatLevel.SECOND);
     return attempt.request.hasDecideBy()
         ? index -> result.at(index).toBuilder().setLeaderTime(deadlines.now()).build()
         : result;
   }
 
-  private Draft.Result decide(Attempt attempt, Draft draft, boolean isSecondLevel) {
+  private Draft.Result decide(PendingWrite attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
     if (attempt.edit != null) {
       return WriteReplies.of(
@@ -83,7 +83,7 @@ final class Decider {
     if (earlier != null) {
       Draft.Result again = WriteReplies.of(attempt.kind(), earlier);
       return request.getWrite().getReturnPrevious()
-          ? index -> Displaced.gone(again.at(index))
+          ? index -> DisplacedRecords.gone(again.at(index))
           : again;
     }
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
@@ -110,7 +110,7 @@ final class Decider {
     return opened;
   }
 
-  private Draft.Result decideNew(Attempt attempt, Draft draft, boolean isSecondLevel) {
+  private Draft.Result decideNew(PendingWrite attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
     int firstEffect = draft.effects().size();
     Outcome outcome = new Decision(attempt, pending, draft, isSecondLevel).decide();
@@ -132,6 +132,6 @@ final class Decider {
       draft.add(new Annex.Span(id.getSession(), id.getSequence(), firstEffect, effects.size()));
     }
     List<Effect> own = List.copyOf(effects);
-    return index -> Displaced.with(result.at(index), request.getWrite(), own);
+    return index -> DisplacedRecords.with(result.at(index), request.getWrite(), own);
   }
 }

@@ -22,12 +22,12 @@ final class Decision {
   /** A new size, version or etag may take a few more bytes than the old one. */
   private static final int OVERWRITE_SLACK_BYTES = 64;
 
-  private final Attempt attempt;
+  private final PendingWrite attempt;
   private final PendingRows pending;
   private final Draft draft;
   private final boolean isSecondLevel;
 
-  Decision(Attempt attempt, PendingRows pending, Draft draft, boolean isSecondLevel) {
+  Decision(PendingWrite attempt, PendingRows pending, Draft draft, boolean isSecondLevel) {
     this.isSecondLevel = isSecondLevel;
     this.attempt = attempt;
     this.pending = pending;

@@ -127,7 +127,7 @@ final class Draft {
   }
 
   /** Replies once this entry commits, though the outcome may belong to an earlier one. */
-  void answerOnCommit(Attempt attempt, Result result) {
+  void answerOnCommit(PendingWrite attempt, Result result) {
     waiters.add(new Waiter(attempt.done(), result));
     bytes += OVERHEAD_BYTES;
     heldKeys += attempt.weight();

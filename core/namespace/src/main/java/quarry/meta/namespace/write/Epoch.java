@@ -42,7 +42,7 @@ public final class Epoch {
   private final Deque<Draft> proposed = new ArrayDeque<>();
 
   /** Writes whose reads have yet to start. */
-  private final List<Attempt> gathered = new ArrayList<>();
+  private final List<PendingWrite> gathered = new ArrayList<>();
 
   private int gatheredKeys;
   private @Nullable Draft open;
@@ -64,7 +64,7 @@ public final class Epoch {
     this.survey = new ClassSurvey(state, handover.settings(), host, this::submit);
   }
 
-  public void submit(Attempt attempt) {
+  public void submit(PendingWrite attempt) {
     if (isFull()) {
       retireApplied();
     }
@@ -111,7 +111,7 @@ public final class Epoch {
     }
   }
 
-  private void decide(Attempt attempt) {
+  private void decide(PendingWrite attempt) {
     Draft.Result result =
         attempt.resetsTime() ? WriteReplies.of(resetTime()) : decider.decide(attempt, openDraft());
     Draft draft = openDraft();
@@ -140,7 +140,7 @@ public final class Epoch {
     return Reply.newBuilder().setMessage("Set the log's time from " + from + " to " + to).build();
   }
 
-  private void refuseUnread(Attempt attempt) {
+  private void refuseUnread(PendingWrite attempt) {
     heldKeys -= attempt.weight();
     heldBytes -= attempt.bytes();
     old.add(-attempt.oldBytes);

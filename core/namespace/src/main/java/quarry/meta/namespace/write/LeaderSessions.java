@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.SessionEvent;
 import quarry.meta.namespace.state.Answer;
-import quarry.meta.namespace.state.Session;
 import quarry.meta.namespace.state.SessionTable;
+import quarry.meta.namespace.state.StoredSession;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -85,7 +85,7 @@ final class LeaderSessions {
 
   /** Returns the answer to a write that must not be decided now, or null if it is new. */
   @Nullable Answer screen(WriteId id, String sender) {
-    Session session = find(id.getSession(), sender);
+    StoredSession session = find(id.getSession(), sender);
     if (session == null) {
       return refusal(ErrorCode.SESSION_EXPIRED);
     }
@@ -108,8 +108,8 @@ final class LeaderSessions {
   }
 
   /** To any other credential than its owner, a session does not exist. */
-  private @Nullable Session find(long id, String sender) {
-    Session session = table.get(id);
+  private @Nullable StoredSession find(long id, String sender) {
+    StoredSession session = table.get(id);
     if (session == null) {
       return null;
     }

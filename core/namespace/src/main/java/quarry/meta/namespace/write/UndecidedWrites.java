@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.View;
+import quarry.meta.namespace.state.NamespaceView;
 
 /**
  * Writes from the start of their reads until their decision. All rows are read at once, and a write
@@ -31,7 +31,7 @@ final class UndecidedWrites {
 
   /** A write, and what it still waits for. */
   private static final class Write {
-    final Attempt attempt;
+    final PendingWrite attempt;
 
     /** The applied index when its reads began. Each of them reflects at least this. */
     final long floorIndex;
@@ -43,7 +43,7 @@ final class UndecidedWrites {
 
     boolean hasFailed;
 
-    Write(Attempt attempt, long floorIndex) {
+    Write(PendingWrite attempt, long floorIndex) {
       this.attempt = attempt;
       this.floorIndex = floorIndex;
     }
@@ -70,11 +70,11 @@ final class UndecidedWrites {
    *
    * @param heldKeys the most rows that earlier writes can still change
    */
-  void start(List<Attempt> attempts, int heldKeys) {
+  void start(List<PendingWrite> attempts, int heldKeys) {
     prefetch(attempts);
     long index = state.views().position().index();
-    Attempt previous = null;
-    for (Attempt attempt : attempts) {
+    PendingWrite previous = null;
+    for (PendingWrite attempt : attempts) {
       Write write = new Write(attempt, index);
       // The oldest reads on regardless of memory, so that writes cannot all stop each other.
       boolean mayStop = !all.isEmpty();
@@ -94,7 +94,7 @@ final class UndecidedWrites {
   }
 
   /** Hands over every write that is ready, and those that thereby become so. */
-  void takeReady(Consumer<Attempt> read, Consumer<Attempt> unreadable) {
+  void takeReady(Consumer<PendingWrite> read, Consumer<PendingWrite> unreadable) {
     for (Write write = ready.poll(); write != null; write = ready.poll()) {
       all.remove(write);
       write.turns.forEach(locks::release);
@@ -107,13 +107,13 @@ final class UndecidedWrites {
     return all.isEmpty() ? appliedIndex : Math.min(appliedIndex, all.getFirst().floorIndex);
   }
 
-  void forEach(Consumer<Attempt> action) {
+  void forEach(Consumer<PendingWrite> action) {
     all.forEach(write -> action.accept(write.attempt));
   }
 
-  private void prefetch(List<Attempt> attempts) {
+  private void prefetch(List<PendingWrite> attempts) {
     List<RowKey> keys = new ArrayList<>(attempts.size());
-    for (Attempt attempt : attempts) {
+    for (PendingWrite attempt : attempts) {
       for (int i = 1; !attempt.isBulk() && i < attempt.keys.length; i++) {
         keys.add(attempt.keys[i]);
       }
@@ -144,7 +144,7 @@ final class UndecidedWrites {
   }
 
   private void readMissing(Write write, boolean mayStop, int heldKeys) {
-    Attempt attempt = write.attempt;
+    PendingWrite attempt = write.attempt;
     long cachedBytes = attempt.storedBytes(0, attempt.keys.length);
     old.add(cachedBytes);
     attempt.oldBytes += cachedBytes;
@@ -168,10 +168,10 @@ final class UndecidedWrites {
 
   /** Returns how many bytes of records it has read. */
   private interface Read {
-    long from(View view);
+    long from(NamespaceView view);
   }
 
-  private Read rows(Attempt attempt, int from, int to) {
+  private Read rows(PendingWrite attempt, int from, int to) {
     return view -> attempt.readStored(state.rowCache(), view, from, to);
   }
 
@@ -179,7 +179,7 @@ final class UndecidedWrites {
     write.awaited++;
     return () -> {
       Long bytes = null;
-      try (View view = state.views().acquire()) {
+      try (NamespaceView view = state.views().acquire()) {
         if (view != null && !(mayStop && old.isFull())) {
           bytes = read.from(view);
           old.add(bytes);

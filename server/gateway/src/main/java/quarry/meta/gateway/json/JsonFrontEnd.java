@@ -78,7 +78,7 @@ public final class JsonFrontEnd implements FrontEnd {
                     HttpResponseStatus.OK,
                     out -> {
                       out.writeNumberField("index", exchange.index());
-                      new ReplyWriter(out).write(request, body);
+                      new JsonReplyWriter(out).write(request, body);
                     })));
   }
 

@@ -16,13 +16,13 @@ final class BucketListing {
   /** About 14 MB of XML. */
   private static final int MAX_UNPAGED_BUCKETS = 100_000;
 
-  private final Call call;
+  private final S3Call call;
   private final S3Request request;
   private final int pageSize;
   private final Xml xml = Xml.result("ListAllMyBucketsResult", 0);
   private int listed;
 
-  BucketListing(Call call) {
+  BucketListing(S3Call call) {
     this.call = call;
     this.request = call.request();
     this.pageSize =

@@ -15,18 +15,18 @@ final class BucketReads {
 
   private BucketReads() {}
 
-  static void head(Call call) {
+  static void head(S3Call call) {
     FullHttpResponse response = Responses.empty(HttpResponseStatus.OK);
     response.headers().add(REGION_HEADER, REGION).add("x-amz-access-point-alias", "false");
     respondIfPresent(call, response);
   }
 
   /** An empty element is how S3 says "us-east-1", and "never versioned". */
-  static void emptySetting(Call call, String element) {
+  static void emptySetting(S3Call call, String element) {
     respondIfPresent(call, Xml.result(element, 0).finish(HttpResponseStatus.OK));
   }
 
-  private static void respondIfPresent(Call call, FullHttpResponse response) {
+  private static void respondIfPresent(S3Call call, FullHttpResponse response) {
     StatBucket.Builder stat = StatBucket.newBuilder().setBucket(call.request().bucket());
     call.ask(Request.newBuilder().setStatBucket(stat), bucket -> call.respond(response));
   }

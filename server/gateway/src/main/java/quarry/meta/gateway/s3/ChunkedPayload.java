@@ -38,7 +38,7 @@ final class ChunkedPayload {
     this.lastSignature = signature.value();
   }
 
-  Payload read(S3Request request) {
+  RequestBody read(S3Request request) {
     ByteArrayOutputStream chunks = new ByteArrayOutputStream();
     for (byte[] chunk = nextChunk(); chunk.length > 0; chunk = nextChunk()) {
       chunks.writeBytes(chunk);
@@ -51,12 +51,12 @@ final class ChunkedPayload {
     String checksumName = request.get(Member.TRAILER);
     if (checksumName != null) {
       String name = checksumName.toLowerCase(Locale.ROOT);
-      return new Payload(body, Map.of(name, checkTrailer(trailer, name, body)));
+      return new RequestBody(body, Map.of(name, checkTrailer(trailer, name, body)));
     }
     if (!trailer.isEmpty()) {
       throw incomplete("there are bytes after its last chunk");
     }
-    return new Payload(body, Map.of());
+    return new RequestBody(body, Map.of());
   }
 
   private byte[] nextChunk() {
@@ -93,7 +93,7 @@ final class ChunkedPayload {
       checker.checkPart(signature, "-TRAILER", lastSignature + '\n' + hash, claimed);
     }
     String checksum = lines.getFirst().substring(label.length()).trim();
-    Checksum.check(checksumName, checksum, body);
+    BodyChecksum.check(checksumName, checksum, body);
     return checksum;
   }
 

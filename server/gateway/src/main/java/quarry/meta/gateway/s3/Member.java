@@ -82,7 +82,7 @@ enum Member {
   // The body's framing and hashes. They are checked even where the body must be empty.
   CONTENT_SHA256(header(Signature.PAYLOAD_HEADER, Operation.values())),
   CONTENT_MD5(header("content-md5", Operation.values())),
-  CHECKSUMS(header(Checksum.HEADER_PREFIX + "*", Operation.values())),
+  CHECKSUMS(header(BodyChecksum.HEADER_PREFIX + "*", Operation.values())),
   SDK_CHECKSUM_ALGORITHM(header("x-amz-sdk-checksum-algorithm", Operation.values())),
   CHECKSUM_ALGORITHM(header("x-amz-checksum-algorithm", Operation.values())),
   TRAILER(header("x-amz-trailer", Operation.values())),
@@ -196,7 +196,7 @@ enum Member {
       return member;
     } else if (startsWith(name, UserMetadata.PREFIX)) {
       return METADATA;
-    } else if (startsWith(name, Checksum.HEADER_PREFIX)) {
+    } else if (startsWith(name, BodyChecksum.HEADER_PREFIX)) {
       return CHECKSUMS;
     }
     throw Refusal.notImplemented("the header " + name.toString().toLowerCase(Locale.ROOT));

@@ -39,13 +39,13 @@ final class ObjectListing {
     }
   }
 
-  private final Call call;
+  private final S3Call call;
   private final S3Request request;
   private final Operation operation;
   private final boolean urlEncoded;
   private final int maxKeys;
 
-  ObjectListing(Call call) {
+  ObjectListing(S3Call call) {
     this.call = call;
     request = call.request();
     operation = request.operation();

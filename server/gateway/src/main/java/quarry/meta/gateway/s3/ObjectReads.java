@@ -30,7 +30,7 @@ final class ObjectReads {
 
   private ObjectReads() {}
 
-  static void serve(Call call) {
+  static void serve(S3Call call) {
     S3Request request = call.request();
     int part = request.count(Member.PART_NUMBER, 1);
     if (part < 1 || part > MAX_PARTS) {

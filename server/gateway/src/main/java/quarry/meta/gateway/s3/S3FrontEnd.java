@@ -44,11 +44,11 @@ public final class S3FrontEnd implements FrontEnd {
         request.operation()::tooLarge,
         body ->
             run(
-                new Call(exchange, request, commonHeaders),
-                Payload.open(request, body, signature, checker)));
+                new S3Call(exchange, request, commonHeaders),
+                RequestBody.open(request, body, signature, checker)));
   }
 
-  private void run(Call call, Payload payload) {
+  private void run(S3Call call, RequestBody payload) {
     switch (call.request().operation()) {
       case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call);
       case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS -> new ObjectListing(call).start();
@@ -56,11 +56,11 @@ public final class S3FrontEnd implements FrontEnd {
       case HEAD_BUCKET -> BucketReads.head(call);
       case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
       case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");
-      case PUT_OBJECT -> new Writes(call).putObject(payload, node.formatLevel().getAsInt());
-      case DELETE_OBJECT -> new Writes(call).deleteObject();
-      case DELETE_OBJECTS -> new Writes(call).deleteObjects(payload.body());
-      case CREATE_BUCKET -> new Writes(call).createBucket(payload.body());
-      case DELETE_BUCKET -> new Writes(call).deleteBucket();
+      case PUT_OBJECT -> new S3Writes(call).putObject(payload, node.formatLevel().getAsInt());
+      case DELETE_OBJECT -> new S3Writes(call).deleteObject();
+      case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(payload.body());
+      case CREATE_BUCKET -> new S3Writes(call).createBucket(payload.body());
+      case DELETE_BUCKET -> new S3Writes(call).deleteBucket();
     }
   }
 

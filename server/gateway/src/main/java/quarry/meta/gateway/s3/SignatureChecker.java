@@ -22,11 +22,11 @@ final class SignatureChecker {
 
   /** Every read claims this hash. */
   private static final String EMPTY_SHA256 =
-      HexFormat.of().formatHex(Checksum.digest("SHA-256").digest());
+      HexFormat.of().formatHex(BodyChecksum.digest("SHA-256").digest());
 
   private final Credentials credentials;
   private final InstantSource clock;
-  private final MessageDigest sha256 = Checksum.digest("SHA-256");
+  private final MessageDigest sha256 = BodyChecksum.digest("SHA-256");
   private final CanonicalRequest canonical = new CanonicalRequest();
   private final Mac mac;
 
@@ -45,7 +45,7 @@ final class SignatureChecker {
     }
   }
 
-  /** Returns the signer's rights, or refuses. The body is checked apart, by {@link Payload}. */
+  /** Returns the signer's rights, or refuses. The body is checked apart, by {@link RequestBody}. */
   Credentials.Rights check(HttpRequest request, Target target, Signature signature) {
     Credentials.S3Key key = credentials.s3Key(signature.accessKey());
     if (key == null) {

@@ -3,8 +3,8 @@ package quarry.meta.server.backup;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.Loader;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -26,7 +26,8 @@ public final class BackupReader {
     // The hash makes voters that were given different backups differ in every later entry too.
     Position position =
         Position.newBuilder().setIndex(info.index()).setTerm(1).setHash(loader.digest()).build();
-    loader.finish(info.index(), Basis.newBuilder().setPosition(position).build().toByteArray());
+    loader.finish(
+        info.index(), StateMetadata.newBuilder().setPosition(position).build().toByteArray());
   }
 
   private record Loading(Loader loader) implements BackupFile.Visitor {

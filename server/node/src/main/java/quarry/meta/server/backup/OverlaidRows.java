@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DiskStore;
@@ -32,13 +32,13 @@ record OverlaidRows(StoreView stored, OrderedStore changes) {
   /** Visits the rows of one of the kinds in {@link Keys}, in order. */
   void forEach(byte kind, Visitor visitor) throws IOException {
     try (StoreView changed = changes.view();
-        Cursor below = stored.cursor(Keys.first(kind), Keys.end(kind));
-        Cursor above = changed.cursor(Keys.first(kind), Keys.end(kind))) {
+        StoreCursor below = stored.cursor(Keys.first(kind), Keys.end(kind));
+        StoreCursor above = changed.cursor(Keys.first(kind), Keys.end(kind))) {
       boolean hasBelow = below.next();
       boolean hasAbove = above.next();
       while (hasBelow || hasAbove) {
         int order = !hasAbove ? -1 : !hasBelow ? 1 : compare(below, above);
-        Cursor row = order < 0 ? below : above;
+        StoreCursor row = order < 0 ? below : above;
         if (row.valueLength() > 0) {
           visitor.visit(row.copyKey(), Arrays.copyOf(row.valueBuffer(), row.valueLength()));
         }
@@ -54,7 +54,7 @@ record OverlaidRows(StoreView stored, OrderedStore changes) {
     }
   }
 
-  private static int compare(Cursor first, Cursor second) {
+  private static int compare(StoreCursor first, StoreCursor second) {
     return Arrays.compareUnsigned(
         first.keyBuffer(), 0, first.keyLength(), second.keyBuffer(), 0, second.keyLength());
   }

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
@@ -86,11 +86,11 @@ public final class Survivor implements BackupSource, AutoCloseable {
       rows = new OverlaidRows(stored, changes);
 
       var storedAt =
-          quarry.meta.namespace.state.Position.decode(
-              stored.get(quarry.meta.namespace.state.Position.key()));
+          quarry.meta.namespace.state.StorePosition.decode(
+              stored.get(quarry.meta.namespace.state.StorePosition.key()));
       totals = storedAt.totals();
       settings = Settings.read(stored);
-      reach = replay(folder, Basis.parseFrom(storedAt.basis()).getPosition());
+      reach = replay(folder, StateMetadata.parseFrom(storedAt.stateMetadata()).getPosition());
     } catch (StoreException e) {
       close();
       throw DiskStore.asIoException(e);

@@ -16,15 +16,15 @@ import quarry.meta.server.loop.DiskReads;
 /** Gives one of a listener's event loops its {@link ListenerRoute}, and its way to the disk. */
 final class ListenerReads implements LoopReader.Host {
   private final EventExecutor loop;
-  private final Dispatcher.Parts parts;
+  private final RequestDispatcher.Parts parts;
 
-  private ListenerReads(EventExecutor loop, Dispatcher.Parts parts) {
+  private ListenerReads(EventExecutor loop, RequestDispatcher.Parts parts) {
     this.loop = loop;
     this.parts = parts;
   }
 
   static ReadRoute route(
-      EventExecutor loop, Dispatcher.Parts parts, PagePool pool, ReadRoute workers) {
+      EventExecutor loop, RequestDispatcher.Parts parts, PagePool pool, ReadRoute workers) {
     DiskReads disk = new DiskReads(loop, parts.workers().pages());
     LoopReader reader =
         new LoopReader(new PoolFetcher(pool, disk.queue()), new ListenerReads(loop, parts));

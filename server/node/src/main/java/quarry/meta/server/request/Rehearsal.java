@@ -29,7 +29,7 @@ import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
 import quarry.meta.protocol.wire.WriteResult;
 import quarry.meta.requests.WritePath;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 
 /**
  * Has a follower of a busy cluster decide made-up writes, and throws their effects away. The JVM
@@ -52,11 +52,11 @@ public final class Rehearsal implements AutoCloseable {
 
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  public Rehearsal(LiveState state, WritePath writes) {
+  public Rehearsal(CurrentNamespace state, WritePath writes) {
     Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(state, writes));
   }
 
-  private void run(LiveState state, WritePath writes) {
+  private void run(CurrentNamespace state, WritePath writes) {
     try {
       if (awaitTraffic(state)) {
         Stage stage = new Stage(state.namespace());
@@ -72,7 +72,7 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   /** A checkpoint also moves the index, so it takes two busy seconds running. */
-  private boolean awaitTraffic(LiveState state) throws InterruptedException {
+  private boolean awaitTraffic(CurrentNamespace state) throws InterruptedException {
     for (int busySeconds = 0; busySeconds < 2; ) {
       long before = state.appliedIndex();
       if (!pause(1000)) {

@@ -17,7 +17,7 @@ final class WorkerRoute implements ReadRoute {
   private final FairQueue toLists;
   private final FairQueue toScans;
 
-  WorkerRoute(EventExecutor loop, Dispatcher.Parts parts) {
+  WorkerRoute(EventExecutor loop, RequestDispatcher.Parts parts) {
     this.toStats = queueFor(loop, parts, parts.workers().stats(), STATS_PER_BATCH);
     this.toLists = queueFor(loop, parts, parts.workers().lists(), LISTS_PER_BATCH);
     this.toScans = queueFor(loop, parts, parts.workers().scans(), 1);
@@ -33,7 +33,7 @@ final class WorkerRoute implements ReadRoute {
   }
 
   private static FairQueue queueFor(
-      EventExecutor loop, Dispatcher.Parts parts, Executor workers, int batchSize) {
+      EventExecutor loop, RequestDispatcher.Parts parts, Executor workers, int batchSize) {
     ReadBatcher batcher =
         new ReadBatcher(loop, workers, batchSize, parts.state()::read, parts.counters());
     return new FairQueue(parts.gate(), batcher::add);

@@ -15,7 +15,7 @@ import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.PolledLoop;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 
 /** Runs a {@link WritePath}. A node that never leads starts no thread. */
 public final class WriteThreads implements WritePath.Threads, AutoCloseable {
@@ -40,7 +40,7 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   private final LongSupplier poll;
 
   public WriteThreads(
-      LiveState state, Log log, Executor core, Clock clock, Consumer<Throwable> onFailure) {
+      CurrentNamespace state, Log log, Executor core, Clock clock, Consumer<Throwable> onFailure) {
     this.core = core;
     this.onFailure = onFailure;
     this.decider =

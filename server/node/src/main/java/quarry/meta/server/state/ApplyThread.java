@@ -10,10 +10,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import quarry.meta.consensus.StateMachine;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.LoggedPayload;
-import quarry.meta.server.state.LiveState.Generation;
+import quarry.meta.server.state.CurrentNamespace.Generation;
 
 /**
  * Applies committed entries to the namespace on a thread of its own. The replica bounds how much is
@@ -23,9 +23,9 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   /** The log is trimmed behind the flushed index, so polling only delays trimming. */
   private static final long POLL_MS = 200;
 
-  private record Step(List<Entry> entries, Basis after, Runnable done) {}
+  private record Step(List<Entry> entries, StateMetadata after, Runnable done) {}
 
-  private final LiveState state;
+  private final CurrentNamespace state;
   private final Executor core;
   private final Consumer<Throwable> onFailure;
   private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
@@ -36,7 +36,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   private volatile boolean flushWanted;
   private volatile boolean closed;
 
-  public ApplyThread(LiveState state, Executor core, Consumer<Throwable> onFailure) {
+  public ApplyThread(CurrentNamespace state, Executor core, Consumer<Throwable> onFailure) {
     this.state = state;
     this.core = core;
     this.onFailure = onFailure;
@@ -46,12 +46,12 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   }
 
   @Override
-  public Basis basis() {
+  public StateMetadata stateMetadata() {
     return state.generation().openedAt;
   }
 
   @Override
-  public void apply(List<Entry> entries, Basis after, Runnable done) {
+  public void apply(List<Entry> entries, StateMetadata after, Runnable done) {
     steps.add(new Step(entries, after, done));
   }
 
@@ -90,7 +90,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
         }
       }
     }
-    Basis after = batch.getLast().after();
+    StateMetadata after = batch.getLast().after();
     state.namespace().apply(payloads, after.getPosition().getIndex(), after.toByteArray());
     core.execute(() -> batch.forEach(step -> step.done().run()));
   }

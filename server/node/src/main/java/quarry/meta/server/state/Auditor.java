@@ -27,14 +27,14 @@ public final class Auditor implements AutoCloseable {
 
   private static final int REST_FACTOR_WHEN_LATE = 3;
 
-  private final LiveState state;
+  private final CurrentNamespace state;
   private final Duration interval;
   private final Consumer<Throwable> onFailure;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicLong auditedIndex = new AtomicLong();
   private final AtomicLong unfinished = new AtomicLong();
 
-  public Auditor(LiveState state, Duration interval, Consumer<Throwable> onFailure) {
+  public Auditor(CurrentNamespace state, Duration interval, Consumer<Throwable> onFailure) {
     this.state = state;
     this.interval = interval;
     this.onFailure = onFailure;

@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.raft.Verdict;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
@@ -55,10 +55,10 @@ public final class ClusterLevel {
    * Begins the raise, which the leader then logs. The look at the other nodes only spares them an
    * outage: one that it misses is refused by the rest until it is upgraded. Core thread only.
    */
-  Verdict raise(VoterReplica voter, int level) {
+  AdminResult raise(VoterReplica voter, int level) {
     RaftStatus raft = voter.raftStatus();
     if (raft == null || !raft.role().equals("leader")) {
-      return new Verdict(Verdict.Outcome.NOT_LEADER, "this voter is not the leader");
+      return new AdminResult(AdminResult.Outcome.NOT_LEADER, "this voter is not the leader");
     }
     if (level > peers.requiredLevel()) {
       List<NodeInfo> nodes = replica.directory();
@@ -69,18 +69,18 @@ public final class ClusterLevel {
               .sorted()
               .toList();
       if (!old.isEmpty()) {
-        return new Verdict(
-            Verdict.Outcome.REFUSED, "upgrade these nodes first: " + String.join(", ", old));
+        return new AdminResult(
+            AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + String.join(", ", old));
       }
       Set<String> heard = nodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
       for (Member member : raft.membership().getMembersList()) {
         if (!heard.contains(member.getId())) {
-          return new Verdict(
-              Verdict.Outcome.BUSY, member.getId() + " is not answering; start or remove it");
+          return new AdminResult(
+              AdminResult.Outcome.BUSY, member.getId() + " is not answering; start or remove it");
         }
       }
       peers.requireLevel(level);
     }
-    return new Verdict(Verdict.Outcome.ACCEPTED, "raising the format level to " + level);
+    return new AdminResult(AdminResult.Outcome.ACCEPTED, "raising the format level to " + level);
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.Admin;
@@ -35,7 +35,7 @@ public final class ControlRequests implements RequestHandler {
 
   private final PolledLoop core;
   private final StatusReporter reporter;
-  private final Discovery discovery;
+  private final DiscoveryReplies discovery;
   private final ClusterLevel level;
   private final LoggedAdmin logged;
   private final Usage usage;
@@ -45,7 +45,7 @@ public final class ControlRequests implements RequestHandler {
   public ControlRequests(
       PolledLoop core,
       StatusReporter reporter,
-      Discovery discovery,
+      DiscoveryReplies discovery,
       ClusterLevel level,
       LoggedAdmin logged,
       Usage usage,
@@ -105,16 +105,16 @@ public final class ControlRequests implements RequestHandler {
   }
 
   /** Asks until a change that was logged is committed. From then on no refusal proves anything. */
-  private void seeThrough(Supplier<Verdict> change, int repeats, Consumer<Reply> done) {
-    Verdict verdict = change.get();
+  private void seeThrough(Supplier<AdminResult> change, int repeats, Consumer<Reply> done) {
+    AdminResult verdict = change.get();
     boolean underWay =
-        verdict.outcome() == Verdict.Outcome.PENDING
-            || (verdict.outcome() == Verdict.Outcome.BUSY && repeats > 0);
+        verdict.outcome() == AdminResult.Outcome.PENDING
+            || (verdict.outcome() == AdminResult.Outcome.BUSY && repeats > 0);
     if (underWay && repeats < MAX_REPEATS) {
       Runnable again = () -> core.run(() -> seeThrough(change, repeats + 1, done));
       var _ = core.eventLoop().schedule(again, REPEAT_MS, TimeUnit.MILLISECONDS);
     } else {
-      boolean certain = repeats == 0 || verdict.outcome() == Verdict.Outcome.ACCEPTED;
+      boolean certain = repeats == 0 || verdict.outcome() == AdminResult.Outcome.ACCEPTED;
       done.accept(certain ? reply(verdict) : IN_DOUBT);
     }
   }
@@ -126,7 +126,7 @@ public final class ControlRequests implements RequestHandler {
         : status;
   }
 
-  private Verdict administer(VoterReplica voter, Admin admin) {
+  private AdminResult administer(VoterReplica voter, Admin admin) {
     return switch (admin.getActionCase()) {
       case ADD_VOTER ->
           voter.addVoter(new Peer(admin.getAddVoter().getId(), admin.getAddVoter().getAddress()));
@@ -136,13 +136,13 @@ public final class ControlRequests implements RequestHandler {
               admin.getTransferLeader().isEmpty() ? null : admin.getTransferLeader());
       case UPGRADE -> level.raise(voter, admin.getUpgrade());
       case REVOCATIONS, ROTATE_SECRET ->
-          new Verdict(Verdict.Outcome.REFUSED, "this cluster has no credentials");
+          new AdminResult(AdminResult.Outcome.REFUSED, "this cluster has no credentials");
       case ADD_STORAGE_CLASS, REMOVE_STORAGE_CLASS, RESET_TIME, ACTION_NOT_SET ->
-          new Verdict(Verdict.Outcome.REFUSED, "no action was given");
+          new AdminResult(AdminResult.Outcome.REFUSED, "no action was given");
     };
   }
 
-  private Reply reply(Verdict verdict) {
+  private Reply reply(AdminResult verdict) {
     return switch (verdict.outcome()) {
       case ACCEPTED ->
           Reply.newBuilder()

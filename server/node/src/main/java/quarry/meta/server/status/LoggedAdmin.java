@@ -9,15 +9,15 @@ import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.requests.WritePath;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 
 /** Operators' requests that go through the write path: storage classes and the log's time. */
 public final class LoggedAdmin {
   private final WritePath writes;
-  private final LiveState state;
+  private final CurrentNamespace state;
   private final @Nullable VoterReplica voter;
 
-  public LoggedAdmin(WritePath writes, LiveState state, @Nullable VoterReplica voter) {
+  public LoggedAdmin(WritePath writes, CurrentNamespace state, @Nullable VoterReplica voter) {
     this.writes = writes;
     this.state = state;
     this.voter = voter;

@@ -60,7 +60,7 @@ public final class StatusReporter {
       node.setHistoryId(HexFormat.of().toHexDigits(replica.gate().historyId()));
     }
     if (status.leader() != null) {
-      node.setLeader(Discovery.addressOf(status.leader()));
+      node.setLeader(DiscoveryReplies.addressOf(status.leader()));
     }
     if (self.getCatchingUp()) {
       node.setCatchUp(catchUpStatus(status.transfer()));

@@ -2,10 +2,10 @@ package quarry.meta.server.status;
 
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 
 /** What a status says of the node's disk, keys and busiest buckets. */
-public record Usage(SpaceWatch space, LiveState state, Busiest buckets) {
+public record Usage(SpaceWatch space, CurrentNamespace state, Busiest buckets) {
   /** Returns the one bucket that a request is for, or else the empty string. */
   public static String bucketOf(Request request) {
     return switch (request.getOperationCase()) {

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
@@ -215,9 +215,12 @@ class SurvivorTest {
         Entry entry = next(storage.log().last());
         storage.log().append(entry);
         if (index <= STORED_INDEX) {
-          Basis basis = Basis.newBuilder().setPosition(Chain.positionOf(entry)).build();
+          StateMetadata stateMetadata =
+              StateMetadata.newBuilder().setPosition(Chain.positionOf(entry)).build();
           namespace.apply(
-              List.of(new LoggedPayload(index, entry.getPayload())), index, basis.toByteArray());
+              List.of(new LoggedPayload(index, entry.getPayload())),
+              index,
+              stateMetadata.toByteArray());
         }
       }
       then.accept(storage);

@@ -33,7 +33,7 @@ import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.SystemClock;
 import quarry.meta.server.loop.PolledLoop;
-import quarry.meta.server.state.LiveState;
+import quarry.meta.server.state.CurrentNamespace;
 
 /** The leader's threads together, with a log that commits at once or never. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -54,8 +54,8 @@ class WriteThreadsTest {
               });
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final LiveState state =
-      new LiveState(
+  private final CurrentNamespace state =
+      new CurrentNamespace(
           new MemoryStore(),
           new NamespaceOptions("cluster", 1 << 20, () -> 0, () -> 1),
           failures::add);

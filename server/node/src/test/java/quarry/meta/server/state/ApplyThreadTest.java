@@ -9,9 +9,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
 
@@ -25,11 +25,12 @@ class ApplyThreadTest {
     List<Entry> reported = new CopyOnWriteArrayList<>();
     NamespaceOptions options = new NamespaceOptions("cluster", 0, () -> 0, () -> 0);
 
-    try (LiveState state = new LiveState(new MemoryStore(), options, failure::complete)) {
+    try (CurrentNamespace state =
+        new CurrentNamespace(new MemoryStore(), options, failure::complete)) {
       try (ApplyThread thread = new ApplyThread(state, Runnable::run, failure::complete)) {
-        thread.apply(List.of(good, bad), basisAt(bad), () -> reported.add(bad));
+        thread.apply(List.of(good, bad), stateMetadataAt(bad), () -> reported.add(bad));
         assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(RuntimeException.class);
-        thread.apply(List.of(later), basisAt(later), () -> reported.add(later));
+        thread.apply(List.of(later), stateMetadataAt(later), () -> reported.add(later));
       }
 
       assertThat(reported).isEmpty();
@@ -41,7 +42,7 @@ class ApplyThreadTest {
     return Chain.next(Chain.positionOf(previous), 1, kind, ByteString.copyFromUtf8(payload));
   }
 
-  private static Basis basisAt(Entry entry) {
-    return Basis.newBuilder().setPosition(Chain.positionOf(entry)).build();
+  private static StateMetadata stateMetadataAt(Entry entry) {
+    return StateMetadata.newBuilder().setPosition(Chain.positionOf(entry)).build();
   }
 }

@@ -38,7 +38,7 @@ class LiveStateTest {
           throw thrown;
         };
     NamespaceOptions options = new NamespaceOptions("cluster", 0, () -> 0, random);
-    try (LiveState state = new LiveState(new MemoryStore(), options, failures::add)) {
+    try (CurrentNamespace state = new CurrentNamespace(new MemoryStore(), options, failures::add)) {
       return state
           .read(Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build())
           .getError();

@@ -23,7 +23,7 @@ class DiscoveryTest {
     for (int n = 0; n < leaves; n++) {
       nodes.add(listener("leaf" + n, "relay").build());
     }
-    return Discovery.readNodes(nodes).stream().map(NodeInfo::getId).toList();
+    return DiscoveryReplies.readNodes(nodes).stream().map(NodeInfo::getId).toList();
   }
 
   private static NodeInfo.Builder listener(String id, String parentId) {

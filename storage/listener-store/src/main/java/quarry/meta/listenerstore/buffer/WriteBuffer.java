@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.listenerstore.run.Layer;
-import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.buffer.Chunks;
@@ -108,7 +108,7 @@ public final class WriteBuffer {
     }
 
     @Override
-    public byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+    public byte @Nullable [] get(byte[] key, long hash, RunPages pages) {
       int address = known.find(key, hash, end);
       return address == RowArena.NONE
           ? null
@@ -121,17 +121,17 @@ public final class WriteBuffer {
     }
 
     @Override
-    public Entries entries(byte @Nullable [] to, Pages pages) {
+    public Entries entries(byte @Nullable [] to, RunPages pages) {
       return new BufferEntries(arena, order, end, to);
     }
 
     @Override
-    public long weightBelow(byte[] key, Pages pages) {
+    public long weightBelow(byte[] key, RunPages pages) {
       return order.weightBelow(key, end, changes);
     }
 
     @Override
-    public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
+    public List<byte[]> landmarks(int tier, byte[] from, byte[] to, RunPages pages) {
       return tier == TIERS - 1 ? order.startsBetween(from, to) : List.of();
     }
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.MergedEntries;
-import quarry.meta.listenerstore.run.Pages;
 import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
@@ -84,7 +84,7 @@ public final class MergePolicy {
   }
 
   /** Returns the runs of a level that must be rewritten to take in a layer's entries. */
-  public static List<Run> touched(List<? extends Layer> sources, Level target, Pages pages) {
+  public static List<Run> touched(List<? extends Layer> sources, Level target, RunPages pages) {
     List<Run> runs = target.runs();
     List<Run> touched = new ArrayList<>();
     try (MergedEntries entries = new MergedEntries(sources, null, pages)) {

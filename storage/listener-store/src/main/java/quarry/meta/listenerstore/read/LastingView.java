@@ -3,7 +3,7 @@ package quarry.meta.listenerstore.read;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /**
@@ -56,7 +56,7 @@ public final class LastingView implements StoreView {
   }
 
   @Override
-  public Cursor cursor(byte[] from, byte[] to) {
+  public StoreCursor cursor(byte[] from, byte[] to) {
     return requireNonNull(acquire()).closingCursor(from, to);
   }
 

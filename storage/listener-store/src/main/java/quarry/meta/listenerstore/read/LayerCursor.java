@@ -1,22 +1,22 @@
 package quarry.meta.listenerstore.read;
 
 import java.util.List;
-import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.MergedEntries;
-import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunPages;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 
 /** Walks the live rows of a stack of layers. */
-final class LayerCursor implements Cursor {
+final class LayerCursor implements StoreCursor {
   /** About how many times a search asks each layer for a weight. */
   private static final int PROBES = 8;
 
   private final List<Layer> layers;
   private final byte[] from;
   private final byte[] to;
-  private final Pages pages;
+  private final RunPages pages;
   private final int deadRows;
   private final MergedEntries merged;
   private final Runnable onClose;
@@ -24,7 +24,7 @@ final class LayerCursor implements Cursor {
   private boolean closed;
 
   LayerCursor(
-      List<Layer> layers, byte[] from, byte[] to, Pages pages, int deadRows, Runnable onClose) {
+      List<Layer> layers, byte[] from, byte[] to, RunPages pages, int deadRows, Runnable onClose) {
     this.layers = layers;
     this.from = from;
     this.to = to;
@@ -39,7 +39,7 @@ final class LayerCursor implements Cursor {
     try {
       return started ? settle(merged.next()) : seek(from);
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 
@@ -49,7 +49,7 @@ final class LayerCursor implements Cursor {
     try {
       return Keys.isBelow(target, to) && settle(merged.seek(target));
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 

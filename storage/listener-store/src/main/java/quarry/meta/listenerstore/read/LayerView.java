@@ -6,14 +6,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.buffer.WriteBuffer;
-import quarry.meta.listenerstore.run.Failures;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.Lookups;
-import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** The store at one moment: snapshots of its write buffers, over one set of runs. */
@@ -23,7 +23,7 @@ public final class LayerView implements StoreView {
    *
    * @param waiting the calling thread's pages
    */
-  public record Context(Supplier<Pages> waiting, int deadRows) {}
+  public record Context(Supplier<RunPages> waiting, int deadRows) {}
 
   private final List<WriteBuffer.Snapshot> buffers;
   private final RunSet runs;
@@ -63,7 +63,7 @@ public final class LayerView implements StoreView {
   }
 
   @Override
-  public Cursor cursor(byte[] from, byte[] to) {
+  public StoreCursor cursor(byte[] from, byte[] to) {
     return cursor(from, to, context.waiting.get());
   }
 
@@ -82,11 +82,11 @@ public final class LayerView implements StoreView {
   }
 
   /** Returns a cursor that ends one use of this view when it is closed. */
-  Cursor closingCursor(byte[] from, byte[] to) {
+  StoreCursor closingCursor(byte[] from, byte[] to) {
     return new LayerCursor(layers, from, to, context.waiting.get(), context.deadRows, this::close);
   }
 
-  Cursor cursor(byte[] from, byte[] to, Pages pages) {
+  StoreCursor cursor(byte[] from, byte[] to, RunPages pages) {
     return new LayerCursor(layers, from, to, pages, context.deadRows, () -> {});
   }
 
@@ -98,7 +98,7 @@ public final class LayerView implements StoreView {
       }
       return values;
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 
@@ -107,7 +107,7 @@ public final class LayerView implements StoreView {
     return value == Layer.DELETED ? null : value;
   }
 
-  byte @Nullable [] get(byte[] key, Pages pages) {
+  byte @Nullable [] get(byte[] key, RunPages pages) {
     long hash = RowKey.hash(key, key.length);
     try {
       for (int i = 0; i < layers.size() && !pages.isIncomplete(); i++) {
@@ -118,7 +118,7 @@ public final class LayerView implements StoreView {
       }
       return null;
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 }

@@ -2,7 +2,7 @@ package quarry.meta.listenerstore.read;
 
 import java.util.List;
 import quarry.meta.listenerstore.run.Layer;
-import quarry.meta.listenerstore.run.Pages;
+import quarry.meta.listenerstore.run.RunPages;
 
 /**
  * Finds the end of a stretch of deleted keys without visiting them. The layers' weights say how
@@ -11,7 +11,7 @@ import quarry.meta.listenerstore.run.Pages;
  */
 final class LiveKeySearch {
   private final List<Layer> layers;
-  private final Pages pages;
+  private final RunPages pages;
   private final long weight;
 
   /** No live key lies from the start up to here. */
@@ -20,7 +20,7 @@ final class LiveKeySearch {
   /** One may lie below here. */
   private byte[] high;
 
-  private LiveKeySearch(List<Layer> layers, byte[] from, byte[] to, Pages pages) {
+  private LiveKeySearch(List<Layer> layers, byte[] from, byte[] to, RunPages pages) {
     this.layers = layers;
     this.pages = pages;
     this.low = from;
@@ -32,7 +32,7 @@ final class LiveKeySearch {
    * Returns a key below which nothing is live, and about a page of each layer from the first live
    * key; or {@code to}. It means nothing if the read is left incomplete.
    */
-  static byte[] skipDeleted(List<Layer> layers, byte[] from, byte[] to, Pages pages) {
+  static byte[] skipDeleted(List<Layer> layers, byte[] from, byte[] to, RunPages pages) {
     LiveKeySearch search = new LiveKeySearch(layers, from, to, pages);
     if (search.isEmptyBelow(to)) {
       return to;

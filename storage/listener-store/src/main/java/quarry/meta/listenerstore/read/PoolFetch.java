@@ -16,16 +16,16 @@ import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
-import quarry.meta.listenerstore.run.Failures;
-import quarry.meta.listenerstore.run.Pages;
 import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.SparePages;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.namespace.store.Fetch;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 
 /** One read that never waits. It notes the pages that the pool lacks, and then has them read. */
-final class PoolFetch implements Fetch, Pages {
+final class PoolFetch implements Fetch, RunPages {
   private static final int MAX_PAGES = ReadQueue.MAX_BYTES / PageFormat.SIZE;
 
   /**
@@ -72,12 +72,12 @@ final class PoolFetch implements Fetch, Pages {
     try {
       return LayerView.unlessDeleted(resume.run.find(resume.page, key, this));
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 
   @Override
-  public Cursor cursor(byte[] from, byte[] to) {
+  public StoreCursor cursor(byte[] from, byte[] to) {
     return view.cursor(from, to, this);
   }
 
@@ -195,7 +195,7 @@ final class PoolFetch implements Fetch, Pages {
 
     @Override
     public void failed(IOException cause) {
-      failure = Failures.of("read " + run.summary().name(), cause);
+      failure = StoreFailures.of("read " + run.summary().name(), cause);
       end();
     }
 

@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
-import quarry.meta.listenerstore.run.Pages;
 import quarry.meta.listenerstore.run.Run;
+import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.SparePages;
 
 /**
@@ -14,7 +14,7 @@ import quarry.meta.listenerstore.run.SparePages;
  * longer a walk goes on, and leaves the pool's rows as they are. It checks pages from the pool too,
  * so that neither a merge nor an audit passes over memory that has gone bad.
  */
-public final class WaitingPages implements Pages {
+public final class WaitingPages implements RunPages {
   /** One for each level, and for overflow pages. */
   private static final int WINDOWS = 5;
 

@@ -13,7 +13,7 @@ public interface Layer {
   int TIERS = 3;
 
   /** Returns a value or {@link #DELETED}; null if it has neither, or the read is incomplete. */
-  byte @Nullable [] get(byte[] key, long hash, Pages pages);
+  byte @Nullable [] get(byte[] key, long hash, RunPages pages);
 
   /**
    * Starts to bring what {@link #get} will read into the processor's cache. The caller stores the
@@ -24,16 +24,16 @@ public interface Layer {
   }
 
   /** Returns its entries below {@code to}, and perhaps more. */
-  Entries entries(byte @Nullable [] to, Pages pages);
+  Entries entries(byte @Nullable [] to, RunPages pages);
 
   /** Returns the total {@link Entries#weight} of the entries below a key. */
-  long weightBelow(byte[] key, Pages pages);
+  long weightBelow(byte[] key, RunPages pages);
 
   /**
    * Returns ascending keys strictly between two others. Those of the last tier are about a page
    * apart. Each tier is asked only for a range that holds no landmark of the tier before.
    */
-  List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages);
+  List<byte[]> landmarks(int tier, byte[] from, byte[] to, RunPages pages);
 
   /** How many steps of a cursor {@link #weightBelow} costs beyond the usual. */
   default int extraCost() {

@@ -26,7 +26,7 @@ public final class Level implements Layer {
     for (int i = 0; i < runs.size(); i++) {
       weightBefore[i + 1] = weightBefore[i] + runs.get(i).summary().weight();
       if (i > 0 && Keys.isBelow(runs.get(i).firstKey(), ends.get(i - 1))) {
-        throw Failures.damaged(runs.get(i).summary().name() + " overlaps the run before it");
+        throw StoreFailures.damaged(runs.get(i).summary().name() + " overlaps the run before it");
       }
     }
   }
@@ -58,7 +58,7 @@ public final class Level implements Layer {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+  public byte @Nullable [] get(byte[] key, long hash, RunPages pages) {
     Run run = runOf(key);
     return run == null ? null : run.get(key, hash, pages);
   }
@@ -70,19 +70,19 @@ public final class Level implements Layer {
   }
 
   @Override
-  public Entries entries(byte @Nullable [] to, Pages pages) {
+  public Entries entries(byte @Nullable [] to, RunPages pages) {
     return new LevelEntries(this, to, pages);
   }
 
   @Override
-  public long weightBelow(byte[] key, Pages pages) {
+  public long weightBelow(byte[] key, RunPages pages) {
     int position = positionOf(key);
     return weightBefore[position]
         + (position == ends.size() ? 0 : runs.get(position).weightBelow(key, pages));
   }
 
   @Override
-  public List<byte[]> landmarks(int tier, byte[] from, byte[] to, Pages pages) {
+  public List<byte[]> landmarks(int tier, byte[] from, byte[] to, RunPages pages) {
     int position = positionOf(from);
     if (tier == 0 || position == ends.size()) {
       return ends.between(from, to);

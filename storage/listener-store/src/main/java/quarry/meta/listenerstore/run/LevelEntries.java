@@ -10,7 +10,7 @@ import quarry.meta.namespace.codec.Keys;
 final class LevelEntries extends Entries {
   private final Level level;
   private final byte @Nullable [] to;
-  private final Pages pages;
+  private final RunPages pages;
   private final Page page;
 
   /** Null until the first move. */
@@ -21,7 +21,7 @@ final class LevelEntries extends Entries {
   private int row;
   private byte[] overflow = NONE;
 
-  LevelEntries(Level level, byte @Nullable [] to, Pages pages) {
+  LevelEntries(Level level, byte @Nullable [] to, RunPages pages) {
     this.level = level;
     this.to = to;
     this.pages = pages;

@@ -18,7 +18,7 @@ import quarry.meta.namespace.codec.RowKey;
  */
 public final class Lookups {
   private final byte[][] keys;
-  private final Pages[] pages;
+  private final RunPages[] pages;
   private final byte[] @Nullable [] values;
   private final Prefetch prefetch;
   private final long[] hashes;
@@ -37,7 +37,7 @@ public final class Lookups {
   @SuppressWarnings("unused")
   private int touched;
 
-  public Lookups(PagePool pool, byte[][] keys, Pages[] pages) {
+  public Lookups(PagePool pool, byte[][] keys, RunPages[] pages) {
     this.keys = keys;
     this.pages = pages;
     this.left = keys.length;

@@ -17,7 +17,7 @@ public final class MergedEntries implements AutoCloseable {
   private boolean started;
   private Prior prior = Prior.UNKNOWN;
 
-  public MergedEntries(List<? extends Layer> newestFirst, byte @Nullable [] to, Pages pages) {
+  public MergedEntries(List<? extends Layer> newestFirst, byte @Nullable [] to, RunPages pages) {
     layers = new Entries[newestFirst.size()];
     Arrays.setAll(layers, i -> newestFirst.get(i).entries(to, pages));
     order = new int[layers.length];

@@ -35,7 +35,7 @@ public final class Run {
     this.table = table;
     this.root = readRoot();
     if (root.size() != summary.hashAt() - summary.indexAt() + 1) {
-      throw Failures.damaged(summary.name() + " has a root that does not fit its index");
+      throw StoreFailures.damaged(summary.name() + " has a root that does not fit its index");
     }
   }
 
@@ -50,9 +50,9 @@ public final class Run {
         throw e;
       }
     } catch (IOException e) {
-      throw Failures.of("open " + summary.name(), e);
+      throw StoreFailures.of("open " + summary.name(), e);
     } catch (IndexOutOfBoundsException e) {
-      throw Failures.malformed(e);
+      throw StoreFailures.malformed(e);
     }
   }
 
@@ -94,7 +94,8 @@ public final class Run {
   /** Throws unless the bytes are those that were written as this page. */
   public void check(int number, byte[] bytes, int offset) {
     if (!PageFormat.isIntact(bytes, offset, summary.id(), number)) {
-      throw Failures.damaged("page " + number + " of " + summary.name() + " fails its checksum");
+      throw StoreFailures.damaged(
+          "page " + number + " of " + summary.name() + " fails its checksum");
     }
   }
 
@@ -103,12 +104,12 @@ public final class Run {
     try {
       file.read((long) first * PageFormat.SIZE, into, count * PageFormat.SIZE);
     } catch (IOException e) {
-      throw Failures.of("read " + summary.name(), e);
+      throw StoreFailures.of("read " + summary.name(), e);
     }
   }
 
   /** See {@link Layer#get}. */
-  byte @Nullable [] get(byte[] key, long hash, Pages pages) {
+  byte @Nullable [] get(byte[] key, long hash, RunPages pages) {
     int guess = guessPage(hash, pages);
     byte[] value = guess < 0 ? null : find(guess, key, pages);
     if (value != null || guess == HashIndex.ABSENT || pages.isIncomplete()) {
@@ -122,11 +123,11 @@ public final class Run {
    * Returns the index's entry for the only page that could hold a key: the weight before the page,
    * above its number. Or {@link #NOWHERE}.
    */
-  long locate(byte[] key, Pages pages) {
+  long locate(byte[] key, RunPages pages) {
     return locate(indexPageOf(key), key, pages);
   }
 
-  long locate(int indexPage, byte[] key, Pages pages) {
+  long locate(int indexPage, byte[] key, RunPages pages) {
     Page index = pages.spare().scratch;
     while (indexPage >= 0 && pages.open(this, indexPage, index)) {
       try {
@@ -145,7 +146,7 @@ public final class Run {
   }
 
   /** For a key below {@link #end}. */
-  long weightBelow(byte[] key, Pages pages) {
+  long weightBelow(byte[] key, RunPages pages) {
     long entry = locate(key, pages);
     Page page = pages.spare().scratch;
     if (entry == NOWHERE || !pages.read(this, (int) entry, 1, page)) {
@@ -164,7 +165,7 @@ public final class Run {
     return root.between(from, to);
   }
 
-  List<byte[]> pageLandmarks(byte[] from, byte[] to, Pages pages) {
+  List<byte[]> pageLandmarks(byte[] from, byte[] to, RunPages pages) {
     int indexPage = indexPageOf(from);
     Page index = pages.spare().scratch;
     return indexPage >= 0 && pages.read(this, indexPage, 1, index)
@@ -173,7 +174,7 @@ public final class Run {
   }
 
   /** Copies a value from the overflow pages after a page. Returns false if left incomplete. */
-  boolean readOverflow(int page, int offset, byte[] into, int length, Pages pages) {
+  boolean readOverflow(int page, int offset, byte[] into, int length, RunPages pages) {
     Page part = pages.spare().scratch;
     int last = page + 1 + (offset + length - 1) / PageFormat.OVERFLOW_BYTES;
     for (int done = 0; done < length; ) {
@@ -215,7 +216,7 @@ public final class Run {
    * As {@link HashIndex#find}, or {@link #NO_GUESS}. The base's hash index is too large to be worth
    * a read of the disk, so it serves only where the pool has had room for it.
    */
-  int guessPage(long hash, Pages pages) {
+  int guessPage(long hash, RunPages pages) {
     Page page = pages.spare().scratch;
     while (hasHashIndex() && (!summary.isBase() || pages.holds(this, hashPageOf(hash)))) {
       try {
@@ -232,7 +233,7 @@ public final class Run {
   }
 
   /** As {@link #get}, in one page. */
-  public byte @Nullable [] find(int number, byte[] key, Pages pages) {
+  public byte @Nullable [] find(int number, byte[] key, RunPages pages) {
     Page page = pages.spare().scratch;
     while (pages.open(this, number, page)) {
       try {
@@ -244,7 +245,7 @@ public final class Run {
     return null;
   }
 
-  private byte @Nullable [] find(int number, Page page, byte[] key, Pages pages) {
+  private byte @Nullable [] find(int number, Page page, byte[] key, RunPages pages) {
     page.openRows();
     int row = page.search(key);
     if (!page.exact) {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
-import quarry.meta.consensus.wire.Basis;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.FileInfo;
 import quarry.meta.listenerstore.RangeWriter;
 import quarry.meta.listenerstore.RunStore;
@@ -83,7 +83,7 @@ public final class Conversion {
   private static ConversionPlan plan(Path source) throws IOException {
     try (RocksStore store = RocksStore.inspect(source)) {
       return ConversionPlan.newBuilder()
-          .setBasis(ByteString.copyFrom(Namespace.basisOf(store)))
+          .setStateMetadata(ByteString.copyFrom(Namespace.stateMetadataOf(store)))
           .addAllSplits(store.splits(RANGES).stream().map(ByteString::copyFrom).toList())
           .build();
     } catch (StoreException e) {
@@ -92,8 +92,8 @@ public final class Conversion {
   }
 
   /** Where the rows stand. */
-  public Basis basis() throws IOException {
-    return Basis.parseFrom(plan.getBasis());
+  public StateMetadata stateMetadata() throws IOException {
+    return StateMetadata.parseFrom(plan.getStateMetadata());
   }
 
   /** Makes {@link #run} return false after the runs that it is writing. Any thread. */

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.RangeWriter;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 
 /** Moves one key range into runs. A row is dropped only once a durable run holds it. */
 record RangeConverter(RowSource source, byte[] from, byte[] to, RangeWriter writer) {
@@ -27,7 +27,7 @@ record RangeConverter(RowSource source, byte[] from, byte[] to, RangeWriter writ
   /** Returns the key to go on from, or null at the end of the range. */
   private byte @Nullable [] copyOneRun(byte[] start) {
     byte[] durable = writer.lastDurableKey();
-    try (Cursor row = source.cursor(start, to)) {
+    try (StoreCursor row = source.cursor(start, to)) {
       while (row.next()) {
         writer.add(row.keyBuffer(), row.keyLength(), row.valueBuffer(), row.valueLength());
         if (!Arrays.equals(writer.lastDurableKey(), durable)) {

@@ -5,7 +5,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 
 /** Idle cursors. Any thread may take and give back. */
 final class CursorPool {
@@ -27,7 +27,7 @@ final class CursorPool {
     this.readOnly = readOnly;
   }
 
-  Cursor take(@Nullable Snapshot snapshot, byte[] from, byte[] to) {
+  StoreCursor take(@Nullable Snapshot snapshot, byte[] from, byte[] to) {
     RocksCursor cursor = poll();
     if (cursor == null) {
       cursor = new RocksCursor(db, this);

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.storage.convert.RowSource;
 
 /**
@@ -25,7 +25,7 @@ public final class DrainedStore implements RowSource, AutoCloseable {
   }
 
   @Override
-  public Cursor cursor(byte[] from, byte[] to) {
+  public StoreCursor cursor(byte[] from, byte[] to) {
     return cursors.take(null, from, to);
   }
 

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 
 /** Walks a {@link RowBuffer} laid over older rows, which it replaces or hides. */
-final class OverlayCursor implements Cursor {
+final class OverlayCursor implements StoreCursor {
   private final SortedRows buffer;
-  private final Cursor below;
+  private final StoreCursor below;
   private final byte[] to;
 
   /** The position in the buffer after that of {@link #buffered}. */
@@ -28,7 +28,7 @@ final class OverlayCursor implements Cursor {
   /** The current row if that is the buffer's, and null if it is {@link #below}'s. */
   private @Nullable Row current;
 
-  OverlayCursor(SortedRows buffer, Cursor below, byte[] from, byte[] to) {
+  OverlayCursor(SortedRows buffer, StoreCursor below, byte[] from, byte[] to) {
     this.buffer = buffer;
     this.below = below;
     this.from = from;

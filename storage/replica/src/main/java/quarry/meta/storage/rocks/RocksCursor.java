@@ -10,13 +10,13 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 
 /**
  * A RocksDB iterator that is used for one range after another, because making one costs as much as
  * a short listing. Its upper bound keeps it from wading through deletes beyond the range.
  */
-final class RocksCursor implements Cursor {
+final class RocksCursor implements StoreCursor {
   /** Longer than any stored key, so a longer bound can be cut to this with the same effect. */
   private static final int MAX_BOUND_BYTES = 2048;
 

@@ -97,10 +97,13 @@ public final class RocksStore implements DiskStore {
     return new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL);
   }
 
-  /** Returns {@link Namespace#basis} from a checkpoint or a closed store, and changes no file. */
-  public static byte[] readBasis(Path folder) throws IOException {
+  /**
+   * Returns {@link Namespace#stateMetadata} from a checkpoint or a closed store, and changes no
+   * file.
+   */
+  public static byte[] readStateMetadata(Path folder) throws IOException {
     try (RocksStore store = inspect(folder)) {
-      return Namespace.basisOf(store);
+      return Namespace.stateMetadataOf(store);
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
     }

@@ -5,7 +5,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** A RocksDB snapshot. */
@@ -32,7 +32,7 @@ final class RocksView implements StoreView {
   }
 
   @Override
-  public Cursor cursor(byte[] from, byte[] to) {
+  public StoreCursor cursor(byte[] from, byte[] to) {
     return cursors.take(snapshot, from, to);
   }
 

@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.store.buffer.Chunks;
@@ -235,8 +235,8 @@ final class WriteBehind implements AutoCloseable {
     }
 
     @Override
-    public Cursor cursor(byte[] from, byte[] to) {
-      Cursor cursor = await(base.rows).cursor(from, to);
+    public StoreCursor cursor(byte[] from, byte[] to) {
+      StoreCursor cursor = await(base.rows).cursor(from, to);
       for (RowBuffer.Snapshot buffer : buffers) {
         cursor = new OverlayCursor(buffer.range(from, to), cursor, from, to);
       }

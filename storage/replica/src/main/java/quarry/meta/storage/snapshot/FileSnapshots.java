@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -31,7 +31,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   private final Map<Long, KeptCheckpoint> kept = new ConcurrentHashMap<>();
   private final Disk disk;
   private final StateFolder folder;
-  private final LiveState state;
+  private final CheckpointedStore state;
   private final Manifests manifests;
   private final IntSupplier requiredLevel;
   private final Executor core;
@@ -41,7 +41,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   private final Installer installer;
 
   /** The core thread's. */
-  private @Nullable Basis unfinishedConversion;
+  private @Nullable StateMetadata unfinishedConversion;
 
   /** The changer's. */
   private @Nullable Staging staging;
@@ -49,7 +49,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   public FileSnapshots(
       Disk disk,
       StateFolder folder,
-      LiveState state,
+      CheckpointedStore state,
       IntSupplier requiredLevel,
       Executor core,
       Consumer<Throwable> onFailure)
@@ -82,7 +82,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
     SnapshotManifest manifest =
         SnapshotManifest.newBuilder()
             .setId(id)
-            .setBasis(state.basisOf(checkpoint))
+            .setStateMetadata(state.stateMetadataOf(checkpoint))
             .setEngine(folder.engine())
             .addAllFiles(
                 folder.engine() == SnapshotManifest.Engine.RUNS
@@ -207,7 +207,7 @@ public final class FileSnapshots implements Snapshots, AutoCloseable {
   }
 
   @Override
-  public @Nullable Basis unfinishedConversion() {
+  public @Nullable StateMetadata unfinishedConversion() {
     return unfinishedConversion;
   }
 

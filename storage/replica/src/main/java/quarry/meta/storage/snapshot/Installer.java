@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.Worker;
@@ -22,7 +22,7 @@ final class Installer implements AutoCloseable {
 
   private final Disk disk;
   private final StateFolder folder;
-  private final LiveState state;
+  private final CheckpointedStore state;
   private final Worker changer;
   private final Worker converter;
   private volatile @Nullable Conversion conversion;
@@ -31,7 +31,7 @@ final class Installer implements AutoCloseable {
   Installer(
       Disk disk,
       StateFolder folder,
-      LiveState state,
+      CheckpointedStore state,
       Worker changer,
       Consumer<Throwable> onFailure) {
     this.disk = disk;
@@ -47,14 +47,14 @@ final class Installer implements AutoCloseable {
   }
 
   /** Opens the folder's conversion, if it has one, and returns where its rows stand. */
-  @Nullable Basis openConversion() throws IOException {
+  @Nullable StateMetadata openConversion() throws IOException {
     if (!Conversion.existsIn(folder.conversion())) {
       return null;
     }
     try {
       Conversion opened = new Conversion(disk, folder.conversion(), state.runLimits());
       conversion = opened;
-      return opened.basis();
+      return opened.stateMetadata();
     } catch (DamagedDataException e) {
       deleteConversion(String.valueOf(e.getMessage()));
       return null;
@@ -65,7 +65,7 @@ final class Installer implements AutoCloseable {
   boolean assemble(Staging received) throws IOException {
     received.linkInto(folder.next());
     try {
-      if (state.basisOf(folder.next()).equals(received.manifest().getBasis())) {
+      if (state.stateMetadataOf(folder.next()).equals(received.manifest().getStateMetadata())) {
         if (!converts(received.manifest())) {
           return true;
         }
@@ -92,7 +92,8 @@ final class Installer implements AutoCloseable {
   }
 
   private void convert(Conversion running, Consumer<Boolean> done) throws IOException {
-    LOG.info("Converting the RocksDB store at {}", running.basis().getPosition().getIndex());
+    LOG.info(
+        "Converting the RocksDB store at {}", running.stateMetadata().getPosition().getIndex());
     String failure = "the log has moved past it";
     try {
       if (!closed && running.run(folder.next())) {

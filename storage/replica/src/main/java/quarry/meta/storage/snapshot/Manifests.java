@@ -22,9 +22,9 @@ final class Manifests {
   /** The end of a table that holds its properties, and among them its unique id. */
   private static final int TABLE_END_BYTES = 16 << 10;
 
-  private final LiveState state;
+  private final CheckpointedStore state;
 
-  Manifests(LiveState state) {
+  Manifests(CheckpointedStore state) {
     this.state = state;
   }
 

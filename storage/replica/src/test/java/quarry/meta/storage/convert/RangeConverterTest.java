@@ -19,9 +19,9 @@ import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.rocks.DrainedStore;
@@ -38,14 +38,14 @@ class RangeConverterTest {
   /** Loses every row that it is allowed to, at once and for good. */
   private record Forgetful(MemoryStore store) implements RowSource {
     @Override
-    public Cursor cursor(byte[] from, byte[] to) {
+    public StoreCursor cursor(byte[] from, byte[] to) {
       return store.view().cursor(from, to);
     }
 
     @Override
     public void drop(byte[] from, byte[] through) {
       List<Row> deletes = new ArrayList<>();
-      try (Cursor row = cursor(from, Arrays.copyOf(through, through.length + 1))) {
+      try (StoreCursor row = cursor(from, Arrays.copyOf(through, through.length + 1))) {
         while (row.next()) {
           deletes.add(new Row(row.copyKey(), null));
         }

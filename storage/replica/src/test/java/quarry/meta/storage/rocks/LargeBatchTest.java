@@ -15,8 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.Calls;
 
@@ -125,7 +125,7 @@ class LargeBatchTest {
 
   private static List<Integer> marks(StoreView view) {
     List<Integer> marks = new ArrayList<>();
-    try (Cursor cursor = view.cursor(new byte[0], new byte[] {2})) {
+    try (StoreCursor cursor = view.cursor(new byte[0], new byte[] {2})) {
       while (cursor.next()) {
         marks.add((int) cursor.valueBuffer()[0]);
       }

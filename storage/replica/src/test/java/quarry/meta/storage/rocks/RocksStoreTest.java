@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.Calls;
@@ -79,7 +79,7 @@ class RocksStoreTest {
     }
     List<Path> files = files(checkpoint);
 
-    assertThat(RocksStore.readBasis(checkpoint)).containsExactly(7);
+    assertThat(RocksStore.readStateMetadata(checkpoint)).containsExactly(7);
     assertThat(files(checkpoint)).isEqualTo(files);
     try (Namespace copy = namespace(RocksStore.open(checkpoint, StoreOptions.SMALL))) {
       assertThat(copy.appliedIndex()).isEqualTo(7);
@@ -126,7 +126,7 @@ class RocksStoreTest {
 
     try (RocksStore store = RocksStore.open(folder, StoreOptions.SMALL);
         StoreView view = store.view();
-        Cursor cursor = view.cursor(new byte[0], new byte[] {9})) {
+        StoreCursor cursor = view.cursor(new byte[0], new byte[] {9})) {
       for (Runnable read : List.<Runnable>of(() -> view.get(new byte[] {1}), cursor::next)) {
         assertThatThrownBy(read::run)
             .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.damaged()).isTrue());
@@ -176,7 +176,7 @@ class RocksStoreTest {
   private static List<String> walk(StoreView view, byte[] from, byte[] to, long seed) {
     Random random = new Random(seed);
     List<String> rows = new ArrayList<>();
-    try (Cursor cursor = view.cursor(from, to)) {
+    try (StoreCursor cursor = view.cursor(from, to)) {
       boolean more = cursor.next();
       while (more) {
         byte[] key = cursor.copyKey();
@@ -194,7 +194,7 @@ class RocksStoreTest {
   /** Deletes neighbours, as a job does. */
   private static List<Row> deleteRun(StoreView view, Random random) {
     List<Row> rows = new ArrayList<>();
-    try (Cursor cursor = view.cursor(randomKey(random), new byte[] {-1})) {
+    try (StoreCursor cursor = view.cursor(randomKey(random), new byte[] {-1})) {
       for (int left = random.nextInt(100); left > 0 && cursor.next(); left--) {
         rows.add(new Row(cursor.copyKey(), null));
       }

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 
@@ -122,7 +122,7 @@ class WriteBehindTest {
   private static void assertEachSeesItsOwnWrite(List<StoreView> views) {
     for (int i = 0; i < views.size(); i++) {
       assertThat(views.get(i).get(KEY)).isEqualTo(valueAt(i));
-      try (Cursor cursor = views.get(i).cursor(KEY, new byte[] {2})) {
+      try (StoreCursor cursor = views.get(i).cursor(KEY, new byte[] {2})) {
         assertThat(cursor.next() ? cursor.valueBuffer() : null).isEqualTo(valueAt(i));
       }
     }

@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
@@ -32,7 +32,7 @@ class FileSnapshotsTest {
   @TempDir Path temp;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-  private final class Side implements LiveState, AutoCloseable {
+  private final class Side implements CheckpointedStore, AutoCloseable {
     final StateFolder folder;
     final FileSnapshots snapshots;
     int chunksReceived;
@@ -57,9 +57,9 @@ class FileSnapshotsTest {
     }
 
     @Override
-    public Basis basisOf(Path checkpoint) throws IOException {
+    public StateMetadata stateMetadataOf(Path checkpoint) throws IOException {
       long index = Long.parseLong(Files.readString(checkpoint.resolve("index")));
-      return Basis.newBuilder().setPosition(Position.newBuilder().setIndex(index)).build();
+      return StateMetadata.newBuilder().setPosition(Position.newBuilder().setIndex(index)).build();
     }
 
     @Override
@@ -197,7 +197,8 @@ class FileSnapshotsTest {
     try (Side source = create("source", 9);
         Side receiver = create("receiver", 1)) {
       SnapshotManifest manifest = Calls.result(source.snapshots::create);
-      assertThat(receiver.copyFrom(source, manifest.toBuilder().clearBasis().build())).isFalse();
+      assertThat(receiver.copyFrom(source, manifest.toBuilder().clearStateMetadata().build()))
+          .isFalse();
     }
   }
 

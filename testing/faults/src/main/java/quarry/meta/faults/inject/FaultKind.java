@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.LocalCluster;
 
 /** The faults that a run draws from. */
@@ -59,7 +59,7 @@ public enum FaultKind {
   private static final List<String> MIRROR = List.of(LocalCluster.LEDGERVIEW);
 
   Injury inflict(Episode on) throws IOException, InterruptedException {
-    List<String> all = on.rig.cluster.processes().stream().map(Child::id).toList();
+    List<String> all = on.rig.cluster.processes().stream().map(ChildProcess::id).toList();
     return switch (this) {
       case KILL_LEADER -> ProcessFaults.kill(on, List.of(on.leader()));
       case KILL_SOME -> ProcessFaults.kill(on, on.someNodes());

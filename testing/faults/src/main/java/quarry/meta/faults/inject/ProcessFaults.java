@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.faults.workload.Crew;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.LocalCluster;
 
 /** Faults by signal. */
@@ -28,7 +28,7 @@ final class ProcessFaults {
     List<String> ids = episode.take(wanted);
     ids.stream()
         .map(episode.rig::process)
-        .map(Child::stop)
+        .map(ChildProcess::stop)
         .toList()
         .forEach(CompletableFuture::join);
     keepSomeCopies(episode, ids);
@@ -110,7 +110,7 @@ final class ProcessFaults {
   }
 
   /** Runs a second copy of a process beside the first. */
-  static Injury duplicate(Child original) throws IOException {
+  static Injury duplicate(ChildProcess original) throws IOException {
     Process twin =
         new ProcessBuilder(original.command())
             .redirectErrorStream(true)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.workload.Target;
-import quarry.meta.launcher.Child;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -124,7 +124,7 @@ public final class Rig implements AutoCloseable {
     return Stream.concat(voters.stream(), listeners.stream()).toList();
   }
 
-  Child process(String id) {
+  ChildProcess process(String id) {
     return cluster.process(id);
   }
 
@@ -148,7 +148,7 @@ public final class Rig implements AutoCloseable {
   /** What keeps the cluster from being whole, with every node at an index or beyond. */
   List<String> problems(long index) {
     List<String> problems = new ArrayList<>();
-    for (Child child : cluster.processes()) {
+    for (ChildProcess child : cluster.processes()) {
       if (!child.isAlive()) {
         problems.add(child.id() + " ended by itself, with code " + child.onExit().join());
       }
@@ -172,7 +172,7 @@ public final class Rig implements AutoCloseable {
         disks;
         cluster;
         client) {
-      cluster.processes().forEach(Child::kill);
+      cluster.processes().forEach(ChildProcess::kill);
       for (String id : voters) {
         Disks.forgetMark(clusterId, id);
       }

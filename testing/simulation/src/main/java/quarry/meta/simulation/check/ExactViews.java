@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
 
@@ -20,17 +20,18 @@ public final class ExactViews {
   }
 
   /** Checks {@code bucket_usage} as an SQL reader would see it after a transaction. */
-  public void onPublished(long index, Collection<Row> rows) {
+  public void onPublished(long index, Collection<ViewRow> rows) {
     Violation.unless(
         index >= highestIndex, NAME, () -> "the view fell from " + highestIndex + " to " + index);
     highestIndex = index;
     History.Contents contents = history.contentsAt(index);
-    Set<Row> expected = new HashSet<>();
+    Set<ViewRow> expected = new HashSet<>();
     for (String bucket : contents.buckets()) {
       Collection<ObjectRecord> objects = contents.in(bucket).values();
       long bytes = objects.stream().mapToLong(ObjectRecord::getSize).sum();
       if (!objects.isEmpty()) {
-        expected.add(new Row(List.of(bucket, "STANDARD"), List.of((long) objects.size(), bytes)));
+        expected.add(
+            new ViewRow(List.of(bucket, "STANDARD"), List.of((long) objects.size(), bytes)));
       }
     }
     Violation.unless(

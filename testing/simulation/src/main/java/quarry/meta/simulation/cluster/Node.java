@@ -274,7 +274,7 @@ public final class Node {
     Probe probe =
         machine.isVoter() ? Probe.VOTER_INSTALLED_SNAPSHOT : Probe.LISTENER_INSTALLED_SNAPSHOT;
     cluster.world().hit(probe, machine.id());
-    cluster.checkers().onInstalled(machine.id(), state.basis().getPosition());
+    cluster.checkers().onInstalled(machine.id(), state.stateMetadata().getPosition());
   }
 
   private Directory directory() {

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.VoterClocks;
 import quarry.meta.consensus.service.WriteReads;
-import quarry.meta.namespace.write.Displaced;
+import quarry.meta.namespace.write.DisplacedRecords;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -80,7 +80,7 @@ final class WritePort implements WritePath.Threads, Leadership {
             world.hit(Probe.RETRY_ANSWERED_FROM_EARLIER_ATTEMPT, node.machine().id());
             if (request.getWrite().getReturnPrevious()
                 && reply.getError() == ErrorCode.OK
-                && !Displaced.isGone(reply)) {
+                && !DisplacedRecords.isGone(reply)) {
               world.hit(Probe.PREVIOUS_FOUND_IN_LOG, node.machine().id());
             }
           } else if (reply.getCause() == Cause.TOO_LATE

@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
-import quarry.meta.namespace.store.Cursor;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 
 /** Writes a store's rows as a few files, and reads them back. */
 final class CheckpointFiles {
@@ -23,7 +23,7 @@ final class CheckpointFiles {
     List<ByteString> files = new ArrayList<>();
     ByteString.Output file = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(file, 256);
-    try (Cursor cursor = store.view().cursor(new byte[0], new byte[] {-1})) {
+    try (StoreCursor cursor = store.view().cursor(new byte[0], new byte[] {-1})) {
       for (int rows = 1; cursor.next(); rows++) {
         out.writeByteArrayNoTag(cursor.copyKey());
         out.writeByteArrayNoTag(Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength()));

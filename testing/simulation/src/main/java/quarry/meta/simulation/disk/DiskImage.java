@@ -46,10 +46,10 @@ public final class DiskImage {
   /** The index at which its store would open. */
   long storeIndex() {
     if (converting != null) {
-      return SimState.basisOf(converting).getPosition().getIndex();
+      return SimState.stateMetadataOf(converting).getPosition().getIndex();
     }
     try (OrderedStore store = runs == null ? state : RunStore.openReadOnly(runs)) {
-      return SimState.basisOf(store).getPosition().getIndex();
+      return SimState.stateMetadataOf(store).getPosition().getIndex();
     }
   }
 

@@ -37,7 +37,7 @@ final class SimRocks implements SimEngine {
         () -> {
           if (!stopped) {
             drive.disk().image().state = flushing;
-            flushed.accept(SimState.basisOf(flushing).getPosition().getIndex());
+            flushed.accept(SimState.stateMetadataOf(flushing).getPosition().getIndex());
           }
         });
   }

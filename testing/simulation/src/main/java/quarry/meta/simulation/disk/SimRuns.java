@@ -14,11 +14,11 @@ import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
-import quarry.meta.namespace.state.Position;
-import quarry.meta.namespace.store.Cursor;
+import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.Probe;
@@ -106,7 +106,7 @@ final class SimRuns implements SimEngine {
       afterApply(flushed);
     }
     if (written > 0) {
-      flushed.accept(Position.decode(store.getFlushed(Position.key())).index());
+      flushed.accept(StorePosition.decode(store.getFlushed(StorePosition.key())).index());
     }
   }
 
@@ -126,7 +126,7 @@ final class SimRuns implements SimEngine {
   }
 
   private static void forEachRow(StoreView view, Consumer<Row> each) {
-    try (Cursor cursor = view.cursor(new byte[0], new byte[] {-1})) {
+    try (StoreCursor cursor = view.cursor(new byte[0], new byte[] {-1})) {
       while (cursor.next()) {
         each.accept(
             new Row(cursor.copyKey(), Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength())));

@@ -11,11 +11,11 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Snapshots;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.SnapshotManifest.Engine;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.simulation.disk.DiskImage.StagedFile;
 import quarry.meta.simulation.world.Dice;
@@ -36,7 +36,7 @@ public final class SimSnapshots implements Snapshots {
   private final Engine engine;
   private long createNanos;
   private long convertNanos;
-  private @Nullable Basis unfinished;
+  private @Nullable StateMetadata unfinished;
   private boolean abandoned;
   private SnapshotManifest staging = SnapshotManifest.getDefaultInstance();
 
@@ -52,7 +52,7 @@ public final class SimSnapshots implements Snapshots {
     this.ids = drive.world().dice().fork();
     this.engine = voter ? Engine.ROCKSDB : Engine.RUNS;
     MemoryStore converting = drive.disk().image().converting;
-    this.unfinished = converting == null ? null : SimState.basisOf(converting);
+    this.unfinished = converting == null ? null : SimState.stateMetadataOf(converting);
   }
 
   /** Makes each new checkpoint take this long, as reading a large store does. */
@@ -95,7 +95,7 @@ public final class SimSnapshots implements Snapshots {
               SnapshotManifest.newBuilder()
                   .setId(ids.nextLong())
                   .setEngine(engine)
-                  .setBasis(SimState.basisOf(checkpoint));
+                  .setStateMetadata(SimState.stateMetadataOf(checkpoint));
           for (ByteString file : files) {
             manifest.addFiles(
                 SnapshotFile.newBuilder()
@@ -193,7 +193,7 @@ public final class SimSnapshots implements Snapshots {
   }
 
   @Override
-  public @Nullable Basis unfinishedConversion() {
+  public @Nullable StateMetadata unfinishedConversion() {
     return unfinished;
   }
 

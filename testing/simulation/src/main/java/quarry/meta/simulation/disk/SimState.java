@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.StateMachine;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.PoolFetcher;
 import quarry.meta.namespace.LoggedPayload;
@@ -32,7 +32,7 @@ public final class SimState implements StateMachine {
   private @Nullable LoopReader reader;
   private SimEngine engine;
   private Namespace namespace;
-  private Basis basis;
+  private StateMetadata stateMetadata;
   private long flushedIndex;
 
   public SimState(
@@ -77,12 +77,12 @@ public final class SimState implements StateMachine {
   }
 
   @Override
-  public Basis basis() {
-    return basis;
+  public StateMetadata stateMetadata() {
+    return stateMetadata;
   }
 
   @Override
-  public void apply(List<Entry> entries, Basis after, Runnable done) {
+  public void apply(List<Entry> entries, StateMetadata after, Runnable done) {
     onApply.accept(entries);
     List<LoggedPayload> payloads = new ArrayList<>();
     for (Entry entry : entries) {
@@ -125,9 +125,9 @@ public final class SimState implements StateMachine {
     open();
   }
 
-  static Basis basisOf(OrderedStore store) {
+  static StateMetadata stateMetadataOf(OrderedStore store) {
     try {
-      return Basis.parseFrom(Namespace.basisOf(store));
+      return StateMetadata.parseFrom(Namespace.stateMetadataOf(store));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
@@ -135,8 +135,8 @@ public final class SimState implements StateMachine {
 
   private void open() {
     engine = pool == null ? new SimRocks(drive) : new SimRuns(drive, pool);
-    basis = basisOf(engine.store());
-    flushedIndex = basis.getPosition().getIndex();
+    stateMetadata = stateMetadataOf(engine.store());
+    flushedIndex = stateMetadata.getPosition().getIndex();
     namespace = new Namespace(engine.store(), options);
   }
 

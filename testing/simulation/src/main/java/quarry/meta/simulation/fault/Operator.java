@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.Verdict;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Cluster;
@@ -133,8 +133,8 @@ public final class Operator {
     persist(
         voter -> {
           machine.start();
-          Verdict verdict = voter.addVoter(machine.peer());
-          if (verdict.outcome() == Verdict.Outcome.UPGRADE_REQUIRED) {
+          AdminResult verdict = voter.addVoter(machine.peer());
+          if (verdict.outcome() == AdminResult.Outcome.UPGRADE_REQUIRED) {
             upgrade();
           } else if (verdict.message().contains("votersAdded")) {
             world.hit(Probe.GROWTH_REFUSED, machine.id());

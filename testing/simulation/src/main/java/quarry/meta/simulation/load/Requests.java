@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import quarry.meta.namespace.write.Attempt;
+import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -36,7 +36,7 @@ public final class Requests {
 
   /** Deletes of keys that never exist: enough that other writes may pass the batch. */
   private static final List<BatchOp> BULK_PADDING =
-      IntStream.range(0, Attempt.MIN_BULK_KEYS)
+      IntStream.range(0, PendingWrite.MIN_BULK_KEYS)
           .mapToObj(i -> Delete.newBuilder().setKey(bytes("absent" + i)))
           .map(delete -> BatchOp.newBuilder().setDelete(delete).build())
           .toList();

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.Row;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.Table;
@@ -26,8 +26,8 @@ final class SimViewStore implements ViewStore {
 
   private double failureChance;
   private ViewState state = ViewState.EMPTY;
-  private NavigableMap<List<Object>, Row> publishedRows = new TreeMap<>(Row::compareKeys);
-  private NavigableMap<List<Object>, Row> buildingRows = new TreeMap<>(Row::compareKeys);
+  private NavigableMap<List<Object>, ViewRow> publishedRows = new TreeMap<>(ViewRow::compareKeys);
+  private NavigableMap<List<Object>, ViewRow> buildingRows = new TreeMap<>(ViewRow::compareKeys);
   private long generations;
 
   SimViewStore(World world, Table table, ExactViews checker) {
@@ -48,11 +48,11 @@ final class SimViewStore implements ViewStore {
   @Override
   public void startBuild(String definition) {
     state = state.after(Generation.empty(++generations, definition));
-    buildingRows = new TreeMap<>(Row::compareKeys);
+    buildingRows = new TreeMap<>(ViewRow::compareKeys);
   }
 
   @Override
-  public boolean commit(Generation expected, Generation next, List<Row> changes) {
+  public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
     perhapsFail();
     Generation published = state.published();
     if (!expected.standsWith(expected.published() ? published : state.building())
@@ -60,8 +60,8 @@ final class SimViewStore implements ViewStore {
       world.hit(Probe.MIRROR_FENCED, "mirror");
       return false;
     }
-    NavigableMap<List<Object>, Row> rows = expected.published() ? publishedRows : buildingRows;
-    for (Row change : changes) {
+    NavigableMap<List<Object>, ViewRow> rows = expected.published() ? publishedRows : buildingRows;
+    for (ViewRow change : changes) {
       rows.compute(change.key(), (_, stored) -> change.appliedTo(stored, table));
     }
     state = state.after(next);

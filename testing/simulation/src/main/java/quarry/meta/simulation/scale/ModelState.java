@@ -7,11 +7,11 @@ import java.util.function.LongConsumer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.StateMachine;
-import quarry.meta.consensus.wire.Basis;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.SnapshotFile;
 import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.World;
 
@@ -26,9 +26,9 @@ final class ModelState implements StateMachine, Snapshots {
   private final World world;
   private final SimProcess process;
   private final LongConsumer onWork;
-  private Basis opened = Basis.getDefaultInstance();
-  private Basis applied = opened;
-  private Basis staged = opened;
+  private StateMetadata opened = StateMetadata.getDefaultInstance();
+  private StateMetadata applied = opened;
+  private StateMetadata staged = opened;
   private long applierFreeAt;
 
   ModelState(World world, SimProcess process, LongConsumer onWork) {
@@ -38,12 +38,12 @@ final class ModelState implements StateMachine, Snapshots {
   }
 
   @Override
-  public Basis basis() {
+  public StateMetadata stateMetadata() {
     return opened;
   }
 
   @Override
-  public void apply(List<Entry> entries, Basis after, Runnable done) {
+  public void apply(List<Entry> entries, StateMetadata after, Runnable done) {
     long workNanos = entries.size() * Model.APPLY_NANOS_PER_ENTRY;
     onWork.accept(workNanos + Model.APPLY_STEP_NANOS);
     applierFreeAt = Math.max(applierFreeAt, world.now()) + workNanos;
@@ -68,7 +68,7 @@ final class ModelState implements StateMachine, Snapshots {
     SnapshotManifest manifest =
         SnapshotManifest.newBuilder()
             .setId(world.dice().fork().nextLong())
-            .setBasis(applied)
+            .setStateMetadata(applied)
             .addFiles(SnapshotFile.newBuilder().setName("zeros").setSize(Model.CHECKPOINT_BYTES))
             .build();
     process.after(CHECKPOINT_NANOS, () -> done.accept(manifest));
@@ -84,7 +84,7 @@ final class ModelState implements StateMachine, Snapshots {
 
   @Override
   public void stage(SnapshotManifest manifest, Consumer<List<Long>> done) {
-    staged = manifest.getBasis();
+    staged = manifest.getStateMetadata();
     process.after(0, () -> done.accept(List.of(0L)));
   }
 

@@ -1,0 +1,75 @@
+package quarry.meta.client.routing;
+
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * What one reply means for its call. This is where a write is kept from being reported as not done
+ * after an attempt that may have done it.
+ */
+enum ReplyOutcome {
+  /** The reply is the call's outcome. */
+  ANSWER,
+  /** The attempt did nothing; another may succeed. */
+  REFUSED,
+  /** The attempt may have happened; another under the same id will tell. */
+  DOUBTFUL,
+  /** The attempt came after its {@code decide_by}, which was based on an old reading. */
+  TOO_LATE,
+  /** The attempt did nothing. What that means depends on superseded ones, which have yet to end. */
+  TOO_EARLY_TO_TELL,
+  /** No attempt has happened, and the next needs a new session. */
+  NEW_SESSION,
+  /** The write may have happened, and no further attempt can tell. */
+  UNKNOWABLE;
+
+  /** Judges the reply to an attempt that no longer counts as live. */
+  static ReplyOutcome of(Call call, Reply reply) {
+    if (isDecided(reply.getError())) {
+      return ANSWER;
+    }
+    return switch (reply.getError()) {
+      case UNAVAILABLE, NOT_LEADER ->
+          switch (reply.getCause()) {
+            case TOO_LATE -> TOO_LATE;
+            case NO_SPACE -> unlessInDoubt(call, ANSWER);
+            default -> REFUSED;
+          };
+      case OUTCOME_UNKNOWN -> DOUBTFUL;
+      case SESSION_EXPIRED -> unlessInDoubt(call, call.stamped ? NEW_SESSION : ANSWER);
+      case INTERNAL, UNRECOGNIZED -> call.isRead() ? ANSWER : UNKNOWABLE;
+      // These speak only of this attempt: rights, for one, may have changed since an earlier one.
+      default -> unlessInDoubt(call, ANSWER);
+    };
+  }
+
+  /** Whether a write's outcome is logged and remembered, and so the same for every attempt. */
+  static boolean isDecided(ErrorCode code) {
+    return switch (code) {
+      case OK,
+          NO_SUCH_KEY,
+          NO_SUCH_BUCKET,
+          BUCKET_ALREADY_EXISTS,
+          BUCKET_NOT_EMPTY,
+          PRECONDITION_FAILED ->
+          true;
+      default -> false;
+    };
+  }
+
+  private static ReplyOutcome unlessInDoubt(Call call, ReplyOutcome verdict) {
+    if (call.inDoubt) {
+      return UNKNOWABLE;
+    }
+    return call.mayHappen() ? TOO_EARLY_TO_TELL : verdict;
+  }
+
+  /** The reply for a call that ends without an answer. */
+  static Reply giveUp(Call call, String why) {
+    if (call.mayHappen()) {
+      return Call.outcomeUnknown(why);
+    }
+    return Replies.unavailable(why);
+  }
+}

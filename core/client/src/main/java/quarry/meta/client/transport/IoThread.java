@@ -1,0 +1,216 @@
+package quarry.meta.client.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.routing.ClusterIdentity;
+import quarry.meta.client.routing.Dispatcher;
+import quarry.meta.client.routing.RoutingOptions;
+
+/** One event loop with a dispatcher and connections of its own. Lanes share no changing state. */
+final class IoThread {
+  static final String CLOSED = "The client is closed";
+
+  /** After this many, the loop writes them and reads replies before it takes more. */
+  private static final int CALLS_PER_TURN = 1024;
+
+  private final EventLoop loop;
+  private final Dispatcher dispatcher;
+  private final int capacity;
+  private final AtomicInteger admitted = new AtomicInteger();
+
+  /** Whoever takes a call out of here owns it. So one that another thread takes is never sent. */
+  private final Queue<PendingCall<?>> inbox = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean takeScheduled = new AtomicBoolean();
+  private final Runnable takeTask = this::take;
+  private volatile boolean turnedAway;
+  private volatile boolean closed;
+
+  // Written only on the loop. The ends of the list of calls that the dispatcher has.
+  private @Nullable PendingCall<?> oldest;
+  private @Nullable PendingCall<?> newest;
+
+  // Used only on the loop.
+  private @Nullable Future<?> timer;
+  private boolean pollingOften;
+
+  IoThread(
+      EventLoop loop,
+      RoutingOptions options,
+      ClusterIdentity identity,
+      Targets targets,
+      int capacity) {
+    this.loop = loop;
+    this.capacity = capacity;
+    NettyNetwork network = new NettyNetwork(loop, targets);
+    this.dispatcher =
+        new Dispatcher(options, identity, network, System::nanoTime, new SplittableRandom());
+  }
+
+  boolean isCurrentThread() {
+    return loop.inEventLoop();
+  }
+
+  /** Hands the call to the loop, or returns false if the lane is full. Any thread. */
+  boolean offer(PendingCall<?> call) {
+    int before = admitted.getAndAdd(call.weight);
+    if (before > 0 && before + call.weight > capacity) {
+      admitted.getAndAdd(-call.weight);
+      turnedAway = true;
+      return false;
+    }
+    call.lane = this;
+    inbox.add(call);
+    if (closed) {
+      withdraw(call, CLOSED);
+    } else {
+      scheduleTake();
+    }
+    return true;
+  }
+
+  /** Stops further attempts, if the loop gets to it. Any thread. */
+  void cancel(PendingCall<?> call, String why) {
+    if (!withdraw(call, why)) {
+      execute(() -> dispatcher.cancel(call, why));
+    }
+  }
+
+  /** Gives the caller an outcome now, whatever the loop is doing. Any thread. */
+  void end(PendingCall<?> call, String why) {
+    if (!call.isDelivered() && !withdraw(call, why)) {
+      call.abandon(why);
+    }
+  }
+
+  /**
+   * Shows the calls that were made before the given time. Any thread. While the loop is at work the
+   * walk may stop short; a call that it has lost sinks to the front, and is then seen.
+   */
+  void forEachUnfinished(long madeBefore, Consumer<PendingCall<?>> action) {
+    // The loop changes this count before each callback, so reading it makes the list visible.
+    if (admitted.get() == 0) {
+      return;
+    }
+    for (PendingCall<?> call = oldest; call != null && call.startNanos - madeBefore < 0; ) {
+      action.accept(call);
+      call = call.newer;
+    }
+    for (PendingCall<?> call : inbox) {
+      if (call.startNanos - madeBefore >= 0) {
+        return;
+      }
+      action.accept(call);
+    }
+  }
+
+  /** On the loop, when the dispatcher has finished with a call. */
+  void release(PendingCall<?> call) {
+    if (call.older == null) {
+      oldest = call.newer;
+    } else {
+      call.older.newer = call.newer;
+    }
+    if (call.newer == null) {
+      newest = call.older;
+    } else {
+      call.newer.older = call.older;
+    }
+    call.older = null;
+    call.newer = null;
+    admitted.getAndAdd(-call.weight);
+  }
+
+  void close() {
+    closed = true;
+    execute(
+        () -> {
+          try {
+            dispatcher.close();
+            inbox.forEach(call -> withdraw(call, CLOSED));
+          } finally {
+            // No sooner: a loop that is stopping closes its sockets before it runs its tasks.
+            loop.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+          }
+        });
+  }
+
+  private boolean withdraw(PendingCall<?> call, String why) {
+    if (!inbox.remove(call)) {
+      return false;
+    }
+    admitted.getAndAdd(-call.weight);
+    call.refuse(why);
+    return true;
+  }
+
+  private void scheduleTake() {
+    if (!takeScheduled.get() && takeScheduled.compareAndSet(false, true)) {
+      execute(takeTask);
+    }
+  }
+
+  private void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      // The watchdog ends whatever a stopped loop has left.
+    }
+  }
+
+  private void take() {
+    takeScheduled.set(false);
+    if (!pollingOften) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      schedule(Dispatcher.BUSY_POLL_NANOS);
+    }
+    for (int i = 0; i < CALLS_PER_TURN; i++) {
+      PendingCall<?> call = inbox.poll();
+      if (call == null) {
+        return;
+      }
+      call.older = newest;
+      if (newest == null) {
+        oldest = call;
+      } else {
+        newest.newer = call;
+      }
+      newest = call;
+      dispatcher.submit(call);
+    }
+    scheduleTake();
+  }
+
+  private void poll() {
+    long delayNanos = Dispatcher.BUSY_POLL_NANOS;
+    try {
+      if (turnedAway) {
+        turnedAway = false;
+        dispatcher.onTurnedAway();
+      }
+      delayNanos = dispatcher.poll();
+    } finally {
+      schedule(delayNanos);
+    }
+  }
+
+  private void schedule(long delayNanos) {
+    pollingOften = delayNanos <= Dispatcher.BUSY_POLL_NANOS;
+    if (!loop.isShuttingDown()) {
+      timer = loop.schedule(this::poll, delayNanos, NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package quarry.meta.namespace.state;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * The namespace at one index. Whoever reads {@link #rows} holds a reference, and gives it back with
+ * {@link #close}. Once the count has fallen to zero it never rises again.
+ */
+public final class NamespaceView implements AutoCloseable {
+  private final StorePosition position;
+  private final StoreView rows;
+  private final AtomicInteger references = new AtomicInteger(1);
+
+  NamespaceView(StorePosition position, StoreView rows) {
+    this.position = position;
+    this.rows = rows;
+  }
+
+  public long index() {
+    return position.index();
+  }
+
+  public StorePosition position() {
+    return position;
+  }
+
+  public StoreView rows() {
+    return rows;
+  }
+
+  /** Takes another reference, unless the last one is gone. */
+  public boolean retain() {
+    return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
+  @Override
+  public void close() {
+    references.decrementAndGet();
+  }
+
+  boolean isUnused() {
+    return references.get() == 0;
+  }
+}

@@ -1,0 +1,82 @@
+package quarry.meta.namespace.write;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quarry.meta.namespace.codec.Annex;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteId;
+import quarry.meta.protocol.wire.WriteResult;
+
+/**
+ * Answers {@code return_previous} from a write's effects. Sessions do not hold the records: the
+ * pipeline tells a retry that they are gone, and its host then looks for them in the log.
+ */
+public final class DisplacedRecords {
+  private DisplacedRecords() {}
+
+  /** Whether this is the reply to a retry, for which {@link #recover} could do better. */
+  public static boolean isGone(Reply reply) {
+    return reply.getError() == ErrorCode.OK && result(reply).getPreviousGone();
+  }
+
+  /** Completes the reply to a retry from the payload at the reply's index. Any thread. */
+  public static Reply recover(Request request, Reply reply, Payload payload) {
+    WriteId id = request.getWriteId();
+    for (Annex.Span span : payload.annex().spans()) {
+      if (span.session() == id.getSession() && span.sequence() == id.getSequence()) {
+        int first = span.firstEffect();
+        return with(
+            reply, request.getWrite(), payload.effects().subList(first, first + span.effects()));
+      }
+    }
+    return reply;
+  }
+
+  static Reply gone(Reply reply) {
+    return reply.getError() == ErrorCode.OK
+        ? withBody(reply, result(reply).toBuilder().setPreviousGone(true))
+        : reply;
+  }
+
+  /** Takes a successful reply. */
+  static Reply with(Reply reply, Write write, List<Effect> effects) {
+    // The later effect counts, so an object that is renamed onto itself displaces nothing.
+    Map<RowKey, Effect> byKey = new HashMap<>();
+    effects.forEach(effect -> byKey.put(effect.key(), effect));
+    WriteResult.Builder result = result(reply).toBuilder().clearPreviousGone();
+    for (BatchOp op : Writes.operations(write)) {
+      Effect effect = byKey.get(new RowKey(Keys.object(write.getBucketBytes(), Writes.target(op))));
+      byte[] before = effect == null ? null : effect.before();
+      StatResult.Builder previous = result.addPreviousBuilder();
+      if (before != null) {
+        previous.setRecord(Records.decode(before));
+      }
+    }
+    return withBody(reply, result);
+  }
+
+  private static Reply withBody(Reply reply, WriteResult.Builder result) {
+    return reply.toBuilder().setBody(result.build().toByteString()).build();
+  }
+
+  private static WriteResult result(Reply reply) {
+    try {
+      return WriteResult.parseFrom(reply.getBody());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the pipeline's own reply is unreadable", e);
+    }
+  }
+}

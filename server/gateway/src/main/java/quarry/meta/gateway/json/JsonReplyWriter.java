@@ -1,0 +1,264 @@
+package quarry.meta.gateway.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import quarry.meta.gateway.http.ListedPage;
+import quarry.meta.protocol.CursorTokens;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.LogCursor;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.StatResults;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** Writes one successful reply's fields into an open JSON object. */
+final class JsonReplyWriter {
+  private interface Element<T> {
+    void write(T element) throws IOException;
+  }
+
+  // Encoded once, since a page has each of them a thousand times.
+  private static final SerializedString KEY = new SerializedString("key");
+  private static final SerializedString SIZE = new SerializedString("size");
+  private static final SerializedString ETAG = new SerializedString("etag");
+  private static final SerializedString STORAGE_CLASS = new SerializedString("storageClass");
+  private static final SerializedString MODIFIED_MS = new SerializedString("modifiedMs");
+  private static final SerializedString VERSION = new SerializedString("version");
+  private static final SerializedString STANDARD = new SerializedString(StorageClasses.STANDARD);
+
+  private final JsonGenerator out;
+
+  JsonReplyWriter(JsonGenerator out) {
+    this.out = out;
+  }
+
+  void write(Request request, ByteString body) throws IOException {
+    switch (request.getOperationCase()) {
+      case STAT -> record("object", request.getStat().getKey(), ObjectRecord.parseFrom(body));
+      case STAT_MANY ->
+          recordsOrNulls(
+              "objects",
+              request.getStatMany().getKeysList(),
+              StatResults.parseFrom(body).getResultsList());
+      case LIST_OBJECTS -> page(new ListedPage(body));
+      case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
+      case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
+      case OPEN_PIN -> pin(Pin.parseFrom(body));
+      case SCAN -> scan(ScanPage.parseFrom(body));
+      case READ_CHANGES -> changes(ChangePage.parseFrom(body));
+      case WRITE -> written(request.getWrite(), WriteResult.parseFrom(body));
+      default -> {} // The index says it all.
+    }
+  }
+
+  private void written(Write write, WriteResult result) throws IOException {
+    if (result.getVersion() != 0) {
+      out.writeNumberField("version", result.getVersion());
+      out.writeNumberField("modifiedMs", result.getModifiedMs());
+    }
+    if (result.getPreviousGone()) {
+      out.writeBooleanField("previousGone", true);
+    } else if (write.getReturnPrevious()) {
+      List<ByteString> keys = Writes.operations(write).stream().map(Writes::target).toList();
+      if (write.hasBatch()) {
+        recordsOrNulls("previous", keys, result.getPreviousList());
+      } else if (result.getPrevious(0).hasRecord()) {
+        record("previous", keys.getFirst(), result.getPrevious(0).getRecord());
+      }
+    }
+  }
+
+  private void recordsOrNulls(String name, List<ByteString> keys, List<StatResult> results)
+      throws IOException {
+    out.writeArrayFieldStart(name);
+    for (int i = 0; i < keys.size(); i++) {
+      StatResult result = results.get(i);
+      if (result.hasRecord()) {
+        record(keys.get(i), result.getRecord());
+      } else {
+        out.writeNull();
+      }
+    }
+    out.writeEndArray();
+  }
+
+  private void page(ListedPage page) throws IOException {
+    out.writeArrayFieldStart("objects");
+    while (page.next()) {
+      if (page.hasOtherFields()) {
+        ObjectRecord object = page.parse();
+        record(object.getKey(), object);
+      } else {
+        listed(page);
+      }
+    }
+    out.writeEndArray();
+    array("prefixes", page.prefixes(), this::text);
+    if (!page.continuationToken().isEmpty()) {
+      out.writeStringField("continuationToken", page.continuationToken());
+    }
+  }
+
+  /** Writes what {@link #record} would, for an object that has only a listing's fields. */
+  private void listed(ListedPage page) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName(KEY);
+    text(page, page.key);
+    out.writeFieldName(SIZE);
+    out.writeNumber(page.size());
+    out.writeFieldName(ETAG);
+    text(page, page.etag);
+    out.writeFieldName(STORAGE_CLASS);
+    if (page.storageClass.length() == 0) {
+      out.writeString(STANDARD);
+    } else {
+      text(page, page.storageClass);
+    }
+    out.writeFieldName(MODIFIED_MS);
+    out.writeNumber(page.modifiedMs());
+    out.writeFieldName(VERSION);
+    out.writeNumber(page.version());
+    out.writeEndObject();
+  }
+
+  private void text(ListedPage page, ListedPage.Span span) throws IOException {
+    out.writeUTF8String(page.bytes(), span.offset(), span.length());
+  }
+
+  private void pin(Pin pin) throws IOException {
+    out.writeStringField("pin", HexFormat.of().toHexDigits(pin.getPinId()));
+    array("splits", pin.getSplitsList(), split -> out.writeBinary(split.toByteArray()));
+    out.writeNumberField("estimatedObjects", pin.getEstimatedObjects());
+    cursor(pin.getCursor());
+  }
+
+  private void cursor(LogCursor cursor) throws IOException {
+    out.writeStringField("clusterId", cursor.getClusterId());
+    if (cursor.getHistoryId() != 0) {
+      out.writeStringField("historyId", HexFormat.of().toHexDigits(cursor.getHistoryId()));
+    }
+    out.writeStringField("cursor", CursorTokens.format(cursor));
+  }
+
+  private void scan(ScanPage page) throws IOException {
+    array("buckets", page.getBucketsList(), this::bucketObjects);
+    binaryUnlessEmpty("next", page.getNext());
+  }
+
+  private void bucketObjects(BucketObjects bucket) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("bucket", bucket.getBucket());
+    array("objects", bucket.getObjectsList(), object -> record(object.getKey(), object));
+    out.writeEndObject();
+  }
+
+  private void changes(ChangePage page) throws IOException {
+    array("entries", page.getEntriesList(), this::entry);
+    out.writeNumberField("lastIndex", page.getLastIndex());
+    cursor(page.getCursor());
+  }
+
+  private void entry(ChangeEntry entry) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("index", entry.getIndex());
+    out.writeNumberField("timeMs", entry.getTimeMs());
+    array("changes", entry.getChangesList(), this::change);
+    out.writeEndObject();
+  }
+
+  private void change(Change change) throws IOException {
+    out.writeStartObject();
+    out.writeStringField(
+        "kind",
+        switch (change.getKind()) {
+          case OBJECT -> change.hasAfter() ? "put" : "delete";
+          case BUCKET_CREATED -> "create-bucket";
+          case BUCKET_DELETED -> "delete-bucket";
+          case UNRECOGNIZED -> throw new IOException("unknown change " + change.getKindValue());
+        });
+    out.writeStringField("bucket", change.getBucket());
+    if (change.getKind() == Change.Kind.OBJECT) {
+      out.writeFieldName("key");
+      text(change.getKey());
+    }
+    if (!change.getMovedTo().isEmpty()) {
+      out.writeFieldName("movedTo");
+      text(change.getMovedTo());
+    }
+    if (!change.getBy().isEmpty()) {
+      out.writeStringField("by", change.getBy());
+    }
+    if (change.hasBefore()) {
+      record("before", change.getKey(), change.getBefore());
+    }
+    if (change.hasAfter()) {
+      record("after", change.getKey(), change.getAfter());
+    }
+    out.writeEndObject();
+  }
+
+  private void record(String name, ByteString key, ObjectRecord record) throws IOException {
+    out.writeFieldName(name);
+    record(key, record);
+  }
+
+  private void record(ByteString key, ObjectRecord record) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName("key");
+    text(key);
+    out.writeNumberField("size", record.getSize());
+    out.writeStringField("etag", record.getEtag());
+    out.writeStringField("storageClass", StorageClasses.of(record));
+    out.writeNumberField("modifiedMs", record.getModifiedMs());
+    out.writeNumberField("version", record.getVersion());
+    binaryUnlessEmpty("location", record.getLocation());
+    if (!record.getContentType().isEmpty()) {
+      out.writeStringField("contentType", record.getContentType());
+    }
+    if (record.getUserMetadataCount() > 0) {
+      out.writeObjectFieldStart("userMetadata");
+      for (MetadataEntry entry : record.getUserMetadataList()) {
+        out.writeStringField(entry.getName(), entry.getValue());
+      }
+      out.writeEndObject();
+    }
+    if (record.hasBody()) {
+      out.writeBinaryField("body", record.getBody().toByteArray());
+    }
+    out.writeEndObject();
+  }
+
+  private void text(ByteString utf8) throws IOException {
+    out.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
+  }
+
+  private void binaryUnlessEmpty(String name, ByteString bytes) throws IOException {
+    if (!bytes.isEmpty()) {
+      out.writeBinaryField(name, bytes.toByteArray());
+    }
+  }
+
+  private <T> void array(String name, List<T> elements, Element<T> writer) throws IOException {
+    out.writeArrayFieldStart(name);
+    for (T element : elements) {
+      writer.write(element);
+    }
+    out.writeEndArray();
+  }
+}

@@ -1,0 +1,61 @@
+package quarry.meta.gateway.s3;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.function.Consumer;
+import quarry.meta.gateway.http.Exchange;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+/**
+ * All that an operation has to work with. It hides the raw request, so that nothing can be read
+ * that {@link Member} does not list. Event loop only.
+ */
+final class S3Call {
+  private final Exchange exchange;
+  private final S3Request request;
+  private final CommonHeaders commonHeaders;
+
+  S3Call(Exchange exchange, S3Request request, CommonHeaders commonHeaders) {
+    this.exchange = exchange;
+    this.request = request;
+    this.commonHeaders = commonHeaders;
+  }
+
+  S3Request request() {
+    return request;
+  }
+
+  /** Asks the node. An error ends the call. */
+  void ask(Request.Builder question, Exchange.Continuation then) {
+    exchange.call(question.build(), then);
+  }
+
+  /** The same, but a failed precondition goes on with {@code ifChanged}. */
+  void ask(Request.Builder question, Exchange.Continuation then, Runnable ifChanged) {
+    exchange.call(question.build(), then, ifChanged);
+  }
+
+  /** Looks up the request's object. A missing one ends the call. */
+  void stat(Consumer<ObjectRecord> then) {
+    Stat.Builder stat =
+        Stat.newBuilder()
+            .setBucket(request.bucket())
+            .setKey(ByteString.copyFromUtf8(request.key()));
+    ask(Request.newBuilder().setStat(stat), body -> then.accept(ObjectRecord.parseFrom(body)));
+  }
+
+  /** The log index of the node's last reply, or 0 if there was none. */
+  long index() {
+    return exchange.index();
+  }
+
+  void respond(FullHttpResponse response) {
+    if (request.has(Member.VERSION_ID)) {
+      response.headers().add("x-amz-version-id", S3Request.NULL_VERSION);
+    }
+    commonHeaders.addTo(response, commonHeaders.nextRequestId());
+    exchange.respond(response);
+  }
+}

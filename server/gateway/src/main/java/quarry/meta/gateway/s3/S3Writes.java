@@ -1,0 +1,175 @@
+package quarry.meta.gateway.s3;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.HexFormat;
+import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Responses;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/** The S3 operations that change something. One instance serves one request. */
+final class S3Writes {
+  /** Each that fails means that another write to the key succeeded. */
+  private static final int MAX_ATTEMPTS = 5;
+
+  private interface ConditionalWrite {
+    /** Null stands for no condition. */
+    Write.Builder requiring(@Nullable String etag);
+  }
+
+  private final S3Call call;
+  private final S3Request request;
+  private int attempts;
+
+  S3Writes(S3Call call) {
+    this.call = call;
+    this.request = call.request();
+  }
+
+  void createBucket(byte[] body) {
+    CreateBucket create =
+        body.length == 0
+            ? CreateBucket.getDefaultInstance()
+            : XmlBody.parse(body, "CreateBucketConfiguration", S3Writes::readConfiguration);
+    FullHttpResponse response = Responses.empty(OK);
+    response
+        .headers()
+        .add(HttpHeaderNames.LOCATION, PercentCoding.encodePath('/' + request.bucket()));
+    submit(Write.newBuilder().setCreateBucket(create), response);
+  }
+
+  /** SDKs name their region unasked. A cluster answers to every region, so that is satisfied. */
+  private static CreateBucket readConfiguration(XmlBody xml) throws XMLStreamException {
+    while (xml.nextChild()) {
+      if (!xml.name().equals("LocationConstraint")) {
+        throw Refusal.notImplemented(xml.name() + " in CreateBucket");
+      }
+      xml.text();
+    }
+    return CreateBucket.getDefaultInstance();
+  }
+
+  void deleteBucket() {
+    submit(
+        Write.newBuilder().setDeleteBucket(DeleteBucket.getDefaultInstance()),
+        Responses.empty(NO_CONTENT));
+  }
+
+  void putObject(RequestBody payload, int formatLevel) {
+    if (payload.body().length > Limits.INLINE_BODY_BYTES) {
+      throw Operation.PUT_OBJECT.tooLarge();
+    }
+    String ifNoneMatch = request.get(Member.IF_NONE_MATCH);
+    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+      throw Refusal.notImplemented("an If-None-Match on a put other than *");
+    }
+    ObjectRecord record = record(payload.body(), formatLevel);
+    Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(ifNoneMatch != null);
+    FullHttpResponse response = Responses.empty(OK);
+    response.headers().add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
+    payload.checksums().forEach(response.headers()::add);
+    if (!payload.checksums().isEmpty()) {
+      response.headers().add(Member.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
+    }
+    submitIfMatch(
+        etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
+  }
+
+  private ObjectRecord record(byte[] body, int formatLevel) {
+    if (formatLevel == FormatLevel.UNKNOWN) {
+      throw new Refusal(503, "ServiceUnavailable", "this node is catching up; nothing was done");
+    }
+    // SDKs send a type unasked. To refuse it where it cannot be stored would stop every put.
+    String contentType =
+        formatLevel < FormatLevel.SECOND ? "" : request.getOrEmpty(Member.CONTENT_TYPE);
+    return ObjectRecord.newBuilder()
+        .setKey(ByteString.copyFromUtf8(request.key()))
+        .setSize(body.length)
+        .setEtag(HexFormat.of().formatHex(BodyChecksum.digest("MD5").digest(body)))
+        .setStorageClass(request.getOrEmpty(Member.STORAGE_CLASS))
+        .setContentType(contentType)
+        .addAllUserMetadata(UserMetadata.read(request))
+        .setBody(ByteString.copyFrom(body))
+        .build();
+  }
+
+  void deleteObject() {
+    Delete.Builder delete = Delete.newBuilder().setKey(ByteString.copyFromUtf8(request.key()));
+    submitIfMatch(
+        etag -> Write.newBuilder().setDelete(etag == null ? delete : delete.setIfMatch(etag)),
+        Responses.empty(NO_CONTENT));
+  }
+
+  /** One atomic batch, which is more than S3 promises. */
+  void deleteObjects(byte[] body) {
+    DeleteList list = DeleteList.parse(body);
+    Batch.Builder batch = Batch.newBuilder();
+    list.objects().stream()
+        .map(DeleteList.Entry::key)
+        .distinct()
+        .forEach(
+            key -> batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key)));
+    Xml result = Xml.result("DeleteResult", 0);
+    if (!list.quiet()) {
+      for (DeleteList.Entry object : list.objects()) {
+        result.markup("<Deleted>").element("Key", object.key());
+        result.element("VersionId", object.versionId()).markup("</Deleted>");
+      }
+    }
+    submit(Write.newBuilder().setBatch(batch), result.finish(OK));
+  }
+
+  private void submitIfMatch(ConditionalWrite write, FullHttpResponse onSuccess) {
+    String header = request.get(Member.IF_MATCH);
+    String etag = header == null ? null : Etags.single(header);
+    if (header != null && etag == null) {
+      compareAndWrite(header, write, onSuccess);
+    } else {
+      submit(write.requiring(etag), onSuccess);
+    }
+  }
+
+  /**
+   * The leader compares with one etag. So {@code *} or a list is judged by a stat, and the write
+   * requires the etag that was found. If that has changed, the new one may pass too.
+   */
+  private void compareAndWrite(String header, ConditionalWrite write, FullHttpResponse onSuccess) {
+    if (++attempts > MAX_ATTEMPTS) {
+      throw new Refusal(
+          409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
+    }
+    call.stat(
+        found -> {
+          if (!Etags.matchesStrongly(header, found.getEtag())) {
+            throw Refusal.preconditionFailed();
+          }
+          call.ask(
+              inBucket(write.requiring(found.getEtag())),
+              result -> call.respond(onSuccess),
+              () -> compareAndWrite(header, write, onSuccess));
+        });
+  }
+
+  private Request.Builder inBucket(Write.Builder write) {
+    return Request.newBuilder().setWrite(write.setBucket(request.bucket()));
+  }
+
+  private void submit(Write.Builder write, FullHttpResponse onSuccess) {
+    call.ask(inBucket(write), result -> call.respond(onSuccess));
+  }
+}

@@ -1,0 +1,136 @@
+package quarry.meta.server.request;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.ReadGate;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.Histories;
+import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.ReadRoute;
+import quarry.meta.requests.RequestCounters;
+import quarry.meta.requests.WritePath;
+import quarry.meta.server.loop.NettyLoop;
+import quarry.meta.server.state.CurrentNamespace;
+import quarry.meta.server.status.Busiest;
+import quarry.meta.server.status.ClusterLevel;
+import quarry.meta.server.status.ControlRequests;
+import quarry.meta.server.status.Latencies;
+import quarry.meta.server.status.Usage;
+
+/** Validates each request, from whichever front end, and sends it down its path. */
+public final class RequestDispatcher implements RequestHandler {
+  /**
+   * What requests are served from.
+   *
+   * @param requestCheck tells the replica, from any thread, that a read is waiting
+   * @param pool a listener's pages; null on a voter
+   */
+  public record Parts(
+      ReadGate gate,
+      Runnable requestCheck,
+      CurrentNamespace state,
+      @Nullable PagePool pool,
+      ReadWorkers workers,
+      ChangeFeed changes,
+      WritePath writes,
+      ControlRequests control,
+      ClusterLevel level,
+      RequestCounters counters,
+      Latencies latencies,
+      Busiest buckets) {}
+
+  private final String clusterId;
+  private final Parts parts;
+  private final List<ReadPath> readPaths = new ArrayList<>();
+  private final FastThreadLocal<ReadPath> localReadPath = new FastThreadLocal<>();
+
+  /**
+   * @param loops every loop that will call {@link #handle}, none of which has a connection yet
+   */
+  public RequestDispatcher(String clusterId, Parts parts, EventExecutorGroup loops) {
+    this.clusterId = clusterId;
+    this.parts = parts;
+    for (EventExecutor loop : loops) {
+      ReadRoute workers = new WorkerRoute(loop, parts);
+      ReadRoute route =
+          parts.pool() == null ? workers : ListenerReads.route(loop, parts, parts.pool(), workers);
+      ReadPath path =
+          new ReadPath(
+              new NettyLoop(loop),
+              parts.gate(),
+              parts.requestCheck(),
+              route,
+              parts.changes(),
+              parts.counters());
+      readPaths.add(path);
+      loop.execute(() -> localReadPath.set(path));
+    }
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    Reply invalid = Validation.check(request);
+    if (invalid == null) {
+      invalid = parts.level().refusalOf(request);
+    }
+    if (invalid != null) {
+      done.accept(invalid);
+    } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
+      done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
+    } else {
+      parts.buckets().count(request, Usage::bucketOf);
+      switch (request.getOperationCase()) {
+        case WRITE, ADMIN -> change(request, done);
+        case GET_STATUS, DISCOVER -> parts.control().handle(request, done);
+        default ->
+            localReadPath.get().read(request, done, parts.latencies().sampleRead(request, done));
+      }
+    }
+  }
+
+  /** Called on the core thread when the read gate has moved. */
+  public void wakeReads() {
+    for (ReadPath path : readPaths) {
+      path.wake();
+    }
+  }
+
+  private void change(Request request, Consumer<Reply> done) {
+    Reply objection = Histories.objectionToWrite(request, parts.gate());
+    if (objection != null) {
+      done.accept(objection);
+    } else if (request.hasAdmin()) {
+      parts.control().handle(request, done);
+    } else {
+      Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
+      long start = System.nanoTime();
+      parts.writes().write(request, reply -> telling.accept(finishWrite(reply, start)));
+    }
+  }
+
+  private Reply finishWrite(Reply reply, long startNanos) {
+    switch (reply.getError()) {
+      case NOT_LEADER -> {
+        return parts.control().notLeader();
+      }
+      case UNAVAILABLE -> parts.counters().refusedWrites.increment();
+      default -> {
+        parts.counters().writes.increment();
+        parts.latencies().onWritten(startNanos);
+      }
+    }
+    return reply;
+  }
+}

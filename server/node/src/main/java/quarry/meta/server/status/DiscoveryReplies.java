@@ -1,0 +1,119 @@
+package quarry.meta.server.status;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Replica;
+import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+
+/** Tells clients where the leader and the listeners are, from what this node already knows. */
+public final class DiscoveryReplies {
+  /** More than a client uses, and small enough to answer often. */
+  private static final int MAX_LISTENERS = 128;
+
+  /** At most one listener in this many is spared reads for the sake of those below it. */
+  private static final int SPARE_ONE_IN = 8;
+
+  /** A dead listener stays in the directory for longer than this. */
+  private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Reply NO_LEADER =
+      Replies.error(ErrorCode.NOT_LEADER, "this node is not ready to take writes");
+
+  private final Replica replica;
+  private final Peer self;
+  private final MissingListeners listeners = new MissingListeners();
+  private final VoterIps ips = new VoterIps();
+  private long nextLookNanos = System.nanoTime();
+  private @Nullable Peer leader;
+  private volatile Reply notLeader = NO_LEADER;
+
+  public DiscoveryReplies(Replica replica, Peer self) {
+    this.replica = replica;
+    this.self = self;
+  }
+
+  /** Notes a change of leader, and of the listeners. Called on the core thread after each poll. */
+  public void poll() {
+    long now = System.nanoTime();
+    if (now - nextLookNanos >= 0) {
+      nextLookNanos = now + LOOK_NANOS;
+      listeners.look(replica.directory(), now);
+      ips.refresh(replica.status().voters());
+    }
+    Peer latest = replica.leader();
+    if (!Objects.equals(latest, leader)) {
+      leader = latest;
+      notLeader =
+          latest == null || latest.equals(self)
+              ? NO_LEADER
+              : Replies.error(ErrorCode.NOT_LEADER, "the leader is " + latest.id()).toBuilder()
+                  .setBody(addressOf(latest).toByteString())
+                  .build();
+    }
+  }
+
+  /** Safe on any thread. */
+  public Reply notLeader() {
+    return notLeader;
+  }
+
+  /** Called on the core thread. */
+  List<NodeAddress> missingListeners() {
+    listeners.look(replica.directory(), System.nanoTime());
+    return listeners.missing();
+  }
+
+  /** Called on the core thread. */
+  Directory directory() {
+    ReplicaStatus status = replica.status();
+    Directory.Builder directory = Directory.newBuilder().setTerm(status.term());
+    if (status.leader() != null) {
+      directory.setLeader(addressOf(status.leader()));
+    }
+    for (Peer voter : status.voters()) {
+      directory.addVoters(addressOf(voter).toBuilder().addAllIps(ips.of(voter.address())));
+    }
+    List<NodeInfo> serving = readNodes(replica.directory());
+    Collections.shuffle(serving);
+    for (NodeInfo node : serving.subList(0, Math.min(serving.size(), MAX_LISTENERS))) {
+      directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress())));
+    }
+    return directory.build();
+  }
+
+  /**
+   * The listeners to offer. Those that feed other relays answer soonest and so would draw the most
+   * reads, yet every check below them waits for their time. They are left out while they are few.
+   */
+  static List<NodeInfo> readNodes(List<NodeInfo> directory) {
+    Set<String> parents = directory.stream().map(NodeInfo::getParentId).collect(toSet());
+    Set<String> grandparents =
+        directory.stream()
+            .filter(node -> parents.contains(node.getId()))
+            .map(NodeInfo::getParentId)
+            .collect(toSet());
+    List<NodeInfo> serving = new ArrayList<>(directory);
+    serving.removeIf(node -> node.getRole() != NodeInfo.Role.LISTENER || !node.getServing());
+    List<NodeInfo> lower = new ArrayList<>(serving);
+    lower.removeIf(node -> grandparents.contains(node.getId()));
+    return (serving.size() - lower.size()) * SPARE_ONE_IN <= serving.size() ? lower : serving;
+  }
+
+  static NodeAddress addressOf(Peer peer) {
+    return NodeAddress.newBuilder().setId(peer.id()).setAddress(peer.address()).build();
+  }
+}

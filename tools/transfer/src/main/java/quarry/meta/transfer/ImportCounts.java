@@ -1,0 +1,63 @@
+package quarry.meta.transfer;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What became of some rows, with a message for each that was left out. Not thread-safe. */
+final class ImportCounts {
+  private record Notice(Place place, String cause) {}
+
+  private final List<Notice> notices = new ArrayList<>();
+  private long written;
+  private long removed;
+  private long unchanged;
+  private long superseded;
+  private long unsettled;
+  private long bad;
+
+  void stored(KeyState state) {
+    removed += state.deleted() ? 1 : 0;
+    written += state.deleted() ? 0 : 1;
+  }
+
+  void unchanged() {
+    unchanged++;
+  }
+
+  void superseded() {
+    superseded++;
+  }
+
+  void unsettled(Place place, String reason) {
+    unsettled++;
+    notices.add(new Notice(place, "not imported: " + reason));
+  }
+
+  void bad(Place place, String cause) {
+    bad++;
+    notices.add(new Notice(place, cause));
+  }
+
+  void add(ImportCounts other) {
+    notices.addAll(other.notices);
+    written += other.written;
+    removed += other.removed;
+    unchanged += other.unchanged;
+    superseded += other.superseded;
+    unsettled += other.unsettled;
+    bad += other.bad;
+  }
+
+  ImportReport report() {
+    return new ImportReport(written, removed, unchanged, superseded, unsettled, bad);
+  }
+
+  /** Returns the messages by file and line, whatever order the batches ended in. */
+  List<String> notices() {
+    return notices.stream()
+        .sorted(Comparator.comparing(Notice::place))
+        .map(notice -> notice.place.say(notice.cause))
+        .toList();
+  }
+}

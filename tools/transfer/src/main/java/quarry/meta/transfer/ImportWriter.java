@@ -1,0 +1,112 @@
+package quarry.meta.transfer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import quarry.meta.client.AsyncSession;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Stores batches of rows. A batch first assumes that its keys are new. If one is not, it looks at
+ * what is stored, and plans again. Thread-safe.
+ */
+final class ImportWriter {
+  /**
+   * One changed key fails its whole batch, so from this round on a batch is halved each time. Busy
+   * keys then soon hold up no others.
+   */
+  private static final int FIRST_HALVED_ROUND = 3;
+
+  /** Ten halvings leave single rows, and each then has ten more tries. */
+  private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
+
+  /**
+   * Rows that the cluster refused as invalid. Every other rule was checked as they were read, so
+   * one of them has a storage class that it does not know.
+   */
+  record Refused(String bucket, List<Chunk.Entry> rows, Throwable cause) {}
+
+  private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
+  private final AsyncSession cluster;
+  private final boolean overwrite;
+  private final Consumer<ImportCounts> counted;
+
+  /** Learnt from a refusal, which nodes of every release give alike. */
+  private volatile boolean firstLevel;
+
+  ImportWriter(AsyncSession cluster, boolean overwrite, Consumer<ImportCounts> counted) {
+    this.cluster = cluster;
+    this.overwrite = overwrite;
+    this.counted = counted;
+  }
+
+  /** Ends once every row is durable, or has been left out, or is set aside as refused. */
+  CompletableFuture<Void> store(String bucket, List<Chunk.Entry> rows) {
+    return attempt(bucket, rows, 1);
+  }
+
+  /** Hands over what was set aside. Call it while no batch is under way. */
+  List<Refused> takeRefused() {
+    List<Refused> taken = List.copyOf(refused);
+    refused.clear();
+    return taken;
+  }
+
+  private CompletableFuture<Void> attempt(String bucket, List<Chunk.Entry> rows, int round) {
+    if (round > MAX_ROUNDS) {
+      ImportCounts busy = new ImportCounts();
+      rows.forEach(row -> busy.unsettled(row.place(), "other writers keep changing the key"));
+      counted.accept(busy);
+      return completedFuture(null);
+    }
+    if (overwrite || (round == 1 && rows.stream().noneMatch(row -> row.state().deleted()))) {
+      return send(bucket, Plan.unseen(rows, overwrite, firstLevel), round);
+    }
+    return cluster
+        .statMany(bucket, rows.stream().map(row -> row.state().key()).toList())
+        .thenCompose(found -> send(bucket, Plan.against(rows, found.value(), firstLevel), round));
+  }
+
+  private CompletableFuture<Void> send(String bucket, Plan plan, int round) {
+    counted.accept(plan.settled);
+    if (plan.ops.isEmpty()) {
+      return completedFuture(null);
+    }
+    return cluster
+        .batch(bucket, plan.ops)
+        .handle(
+            (_, thrown) -> {
+              if (thrown != null) {
+                return recover(thrown, bucket, plan.pending, round + 1);
+              }
+              counted.accept(plan.ifStored);
+              return CompletableFuture.<Void>completedFuture(null);
+            })
+        .thenCompose(rest -> rest);
+  }
+
+  private CompletableFuture<Void> recover(
+      Throwable thrown, String bucket, List<Chunk.Entry> rows, int round) {
+    ErrorCode code = thrown instanceof QuarryException failure ? failure.code() : null;
+    if (code == ErrorCode.INVALID_ARGUMENT) {
+      refused.add(new Refused(bucket, rows, thrown));
+      return completedFuture(null);
+    } else if (code == ErrorCode.UPGRADE_REQUIRED) {
+      firstLevel = true;
+    } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
+      return failedFuture(thrown);
+    }
+    if (round < FIRST_HALVED_ROUND || rows.size() == 1) {
+      return attempt(bucket, rows, round);
+    }
+    int half = rows.size() / 2;
+    return attempt(bucket, rows.subList(0, half), round)
+        .thenCompose(_ -> attempt(bucket, rows.subList(half, rows.size()), round));
+  }
+}
