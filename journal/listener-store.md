@@ -78,6 +78,24 @@ lines helped where overlapping them did not. The base's hash index is used only 
 One fault showed only in a whole listener. When the disk was busy, small lists queued for reply memory that is reserved for the largest page, and their p99 was
 1,368 ms beside 65 for stats. They now only take turns.
 
+## Beside SOFAJRaft
+
+The copy in memory had won the comparison, so we feared that pages would lose it. We ran `9d0cf43` alternately with batched SOFAJRaft (from the tree of 0.1.0), with
+`STEP_SECONDS=4` on an idle 32-core EPYC virtual machine. No answer was wrong or stale, and we held no election under load.
+
+| | quarry-meta | SOFAJRaft | Ratio of medians | [0.1.0](release-0.1.0-figures.md), on another day |
+|---|---|---|---|---|
+| Reads/s within 10 ms (the peer: 12) | 1,623k, 1,783k, 1,648k | 578k, 598k, 504k | 2.85 | 1,641k; 2.8 |
+| Peak reads/s | 2,166k, 2,643k, 2,443k | 1,542k, 1,330k, 1,681k | 1.58 | 2,503k; 1.5 |
+| Reads per replica CPU-second | 420k, 525k, 487k | 281k, 253k, 314k | 1.74 | 510k; 1.7 |
+| Peak writes/s | 391k, 432k, 417k | 167k, 251k, 246k | 1.69 | 476k; 2.1 |
+| Gap in writes, ms | 84, 104, 88 | 1,316, 1,204, 1,294 | 0.068 | 93; 0.06 |
+| Gap in reads, ms | 74, 75, 62 | 1,320, 1,214, 1,292 | 0.057 | 69; 0.04 |
+
+The fear was misplaced: reads held, and it was the floor for writes, twice the peer's, that we lost. Our best run is below the worst of 0.1.0 (463k), while the
+peer's range is as it was (162k to 247k). We have not found the cause, nor run the two builds alternately. At the peak the voters used 6.5 to 6.7 of their
+eight cores, half of that on the leader, and the listeners 2.9 to 3.3 of their six. Writes do not wait for listeners, so the voters are the first place to look.
+
 ## What remains
 
 - Lists are over half of the store's time: 6 µs to seek every layer, and 0.2 µs an entry.
