@@ -60,10 +60,10 @@ The goal of 1.3× needs the conversion to overlap the download, which means fetc
 
 So a further read costs about 17 µs, and about 0.8 of a core goes to applying, merging and compiling. At 30,000 most seconds have a p99 of 9 to 20 ms once
 the code is compiled. The run's p99 comes from a few seconds, chiefly around the one in thirty at which the rate doubles, when the compiler
-still took half a core 40 s after the start. A disk read took 0.4 to 1.2 ms, against 43 µs on the idle machine. None of this is traced further: the next
+still took half a core 40 s after the start. A disk read took 0.4 to 1.2 ms, against 43 µs measured earlier on an idle machine. None of this is traced further: the next
 step is the same runs on an idle machine.
 
 While the only listener restarted, the capped voter could not stand in at 10,000 reads/s. In two of three restarts, 68,000 and 144,000 reads failed, and write
-p99 passed 500 ms. The run with no failure was made before clients shed reads that the voters cannot take.
+p99 passed 500 ms. The run with no failure was on an earlier build, and the difference is not traced.
 
 Ledgerview built its three totals from a listener in 447 s, or 670,000 rows/s.
