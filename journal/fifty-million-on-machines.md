@@ -115,11 +115,13 @@ are the main job, so the flags are not set. `InlineSmallCode` alone has not been
 | Latency at 1,000,000 reads/s | The machines. Listeners were about half busy, the leader 70 to 80% and generators 70%. One generator of eight had four times the others' p99 | One cluster alone, and sixteen generators |
 | The slowest write, and failovers | The leader's machine. Its process takes 1.5 cores and its packets as much again, so a doubled second or cold code fills it. Its longest pause for the collector was 29 ms. The stalls of 500 ms did not recur in ten minutes | The cache above. Clients that gather writes: eight sent the leader 7,000 packets a second. Followers that probe it less often |
 | One-core listeners' tail | They have about half of a core, and merging and compiling come out of it | Fewer, fuller requests to small listeners; a cheaper order of keys in the write buffer |
+| Writes at 300 nodes | The leader's machine again, 76% busy and more, though its bytes and CPU had hardly grown. Each follower sent three times the leader's bytes | The same, before any try at 1,000 |
 | A crowd's fill | A one-core listener passes files on at 24 MiB/s in all, so one with two receivers halves the rate below it. Each then converts for itself, for 60 s, or minutes once writes run | One receiver for each small source, as a chain; sending runs that are already converted |
 
 ## The tools' own faults
 
 - After a power cut, `machines.py` could not restart a voter, because its own files were empty (`531e49d`). So the history on four-core machines failed its last check, that
   every node serves. Started later, that voter caught up from a checkpoint.
-- In that history, five in six JSON calls ended with no answer. We take it that the listeners' certificate lacked the machines' names, as `init` was given no `--host`, but did
+- Three of 200 listeners that joined at once were at 48% of their copy when writes began, and had not finished four minutes later. We did not trace it.
+- In the history on four-core machines, five in six JSON calls ended with no answer. We take it that the listeners' certificate lacked the machines' names, as `init` was given no `--host`, but did
   not confirm it. While the history was recorded the leaders' machines were 82 to 98% busy, and failovers held writes for up to 4.1 s.
