@@ -56,3 +56,17 @@ again whenever the protocol changed.
 
 The last took 37 minutes, and covered 15.9 billion events and 56 simulated days. The rarest of its 60 faults and paths was
 reached by 13,967 seeds.
+
+## A million seeds with all the harm that the docs allow
+
+At `60f5d74`, seeds 0 to 999,999 covered 27 billion events and 66 simulated days. No seed lost a write or gave a wrong answer. **Four never
+recovered after healing, and none of them is fixed.** Each comes with a change of voters. These readings are of the last states only.
+
+| Seed | What is stuck |
+|---|---|
+| 565494 | Three voters, one of them lost, and nothing committed. The voter with the longest log suspects its own disk, since its configuration names a voter that the log does not. The others cannot win against that log |
+| 186411 | Two voters with empty logs, and a third that is unverified. The roll call waits for one of the empty two, although it is up and answering |
+| 233574 | Four voters wait for a fifth, which is up. Its older log has it waiting for two voters that have been removed |
+| 704038 | There is a leader, and writes succeed. It sends no entries to one voter, which had been added at a new address. The simulator lacks the node's way of following a moved peer, so this may be the simulator's fault |
+
+In the first three the cluster stops, and `status` names a step for the operator; whether that step ends the wait was not tried.
