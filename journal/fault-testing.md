@@ -186,3 +186,74 @@ split round directly.
 | The model under `ScaleStudyTest` | Easier in three ways: clocks drift by 0.05% and not 5%, it keeps eight times the log, and listeners know every voter. The tests passed once with the three old values put back. The new ones stay, since the model estimates speed; the fault simulator keeps its own |
 | `CheckPacerTest` | Follows the new rule, that the gap holds on average, and expects exact times |
 | The others | As strict: they only add checks, or follow a signature or the inventory's move |
+
+## The listener's store, stalled disks and S3
+
+A model-labelled review, by an author of none of 0.2.0's product code but the one fix below, read the checkers and compared the rig with the promises.
+
+| Gap | Now |
+|---|---|
+| A write buffer of 25 MB held all of a run's rows, so no store had a second level to merge | Listeners divide their limits by 1, 256, 32 or 128, and a third of them have 32 pages of pool. Each run counts the paths taken |
+| No disk stalled, and a killed process left its unsynced data in the page cache | `--volumes`, below |
+| Nothing called S3, or read a pin through JSON | Both are in the history, under the same checkers |
+| A read that failed with any error passed for a refusal | Only `Unavailable`, silence, a lost pin and a compacted cursor do |
+
+For a stall, `dmsetup suspend` was the first choice, but the kernel had no device mapper. `fsfreeze` on the node's own file system holds only writes.
+Freezing the file system under its loop device holds both: a direct read waited 1.7 s of a 2 s freeze. Remounting with `abort` drops
+what was not synced. It does not tear a write, which stays with the simulator.
+
+### Planted bugs
+
+Each got one run of three voters and two listeners.
+
+| Bug | Seed | Result |
+|---|---|---|
+| No file is synced | 645200569 | Caught at the first power cut: progress, and P7 953 |
+| A merge above the base drops its deletes | 28748368 | P6 66 |
+| S3 ignores `If-None-Match` | 881453664 | P7 11 |
+| A JSON list ignores its pin | 493484585 | P6 65 |
+| A reader does not check a frame's stamp after copying | 1758272 | **Missed**, in 26 s. The store's 37 tests at 60f5d74 passed too. The race is too narrow for the rig, so `PagePoolTest` now refills a frame under a reader, and fails without the check |
+
+### Failures
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| With no file synced, emptied voters answered `UpgradeRequired` | **The product.** An empty folder is at format level 1, and a node took that for the cluster's level. Reading on showed worse: until it had caught up, it forwarded S3 puts without their `Content-Type`, against P8. Seed 935839923 then showed seven such reads | Fixed in 11e70aa. A node that is not current answers `Unavailable`. `EmptyNodeTest`, `S3WriteTest` |
+| Seed 983472432, one P6 alarm | The rig. Its S3 client hashed the body of an empty object that had replaced an inline one between HeadObject and GetObject | It hashes only inline objects |
+| Seed 326984184, a listener never came back. Seed 891555829, with no file synced, ended the same way | The rig. The aborted file system outlived its unmount and came back read-only. A mount namespace made by another program is the likely holder | 6f2e2a6 also removes the mount point. It has not recurred |
+
+Two findings break no promise, and were left:
+
+- **A busy voter copies at its floor of 1 MiB/s.** On loopback, 14 MB took 13 to 26 s against a limit of 8 MiB/s. `SpareRate` takes 2 ms of delay in
+  pings for a full link, which busy processors can also give; that cause is read from the code, not isolated. So recovery took up to 40 s, where the runs above took 13 s at worst.
+- **A listener with under 1 GiB of free disk ends its pins at every merge**, and so may never finish an audit. It logs both. The volumes grew from 512 MiB to 2 GiB for that reason.
+
+### Runs
+
+The machine's load average was 15 to 160. The first run, and those with `Content-Type`, used a rig change that had yet to land.
+
+| Commit | Seed | Voters + listeners | Drawn from | Seconds | Faults | Operations | Result |
+|---|---|---|---|---|---|---|---|
+| Before 079faed | 983472432 | 3 + 4, `--large --volumes` | Stalls, power cuts, disks | 92 | 10 | 106,380 | False alarm |
+| 079faed | 326984184 | 5 + 5, `--large --volumes` | All | 143 | 7 | Not checked | Stuck, by the rig |
+| 6f2e2a6 | 731763557 | 5 + 5, `--large --volumes` | All | 509 | 35 | 1,392,686 | Passed |
+| 6f2e2a6 | 871180888 | 3 + 2, checking `Content-Type` | Empty disks, isolation | 59 | 13 | 130,392 | Passed: it missed the fault |
+| 6f2e2a6 | 935839923 | 3 + 2, `--large`, checking `Content-Type` | Empty disks, crash loops | 111 | 6 | 265,314 | **Types were lost** |
+| 1666f7b | 941450172 | 5 + 4, `--volumes` | Stalls, power cuts, disks | 277 | 57 | 585,638 | Passed |
+| 60f5d74 | 558296251 | 5 + 12, 6 children | All that need no volumes | 456 | 59 | 845,454 | Passed |
+| 60f5d74 | 677304866 | 5 + 6, 2 children, `--large --volumes` | All | **811** | 60 | 2,318,764 | Passed |
+| 60f5d74 | 836416507 | 5 + 4, `--volumes`, 48 MiB of log | Stalls, power cuts, full and empty disks | 247 | 41 | 391,278 | Passed |
+
+The three runs on 60f5d74 met every kind of fault between them. In the longest, 2,459 writes with an unknown outcome took effect, and after
+healing the cluster was whole in 9.8 s or less in 18 of 31 waits. Its listeners logged 3,874 flushes, 6,334 merges into the base and 9,816 above it, 1,519 copies
+of buffers for pins, 15 copies begun from voters and 13 from listeners, and 19 conversions. Their metrics showed at least 321,418 reads that waited for a disk.
+A lone stall of the leader's disk stopped writes for 208 ms at most, in seeds 941450172 and 836416507.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `WritePathTest`, 64 fetches to 64 waiting | As strict. It keeps the limit of 64 and the refusal past it, and now checks the 64 answers. A second test allows one fetch at a time |
+| Three 501s that became `S3IfMatchTest` | Looser: a put with a weak etag or a list was no longer sent. The test now requires 412 and no write for both |
+| `SickVotersTest`, equal loss may move the lead once | Looser than its first form, and than the aim of no move. It equals the benchmark's floor of one, but watches 15 s and one seed, not ten minutes |
+| `SickVotersTest`, a second to settle after a cut | Looser for that second, which it still limits to 600 ms a read. After it the limit is 100 ms. No target covers this cut; 600 ms is within the 1 s for a cut-off leader |
