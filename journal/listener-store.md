@@ -16,7 +16,7 @@ Two cores carry the mix, whose rates double for one second in thirty. Consensus,
 | Store's CPU per read, all cached | About 1 µs, the tree's | 2.5-2.8 µs, with the reply's encoding |
 | Disk reads per read, 800 MiB | 0.4-0.5: a fifth of stats are uniform, and 300 MiB hold an eighth of the pages | 0.53 of reads wait |
 | CPU per disk read | 7 µs for `io_submit` in batches of 32, by fio | About 7.5 µs in the kernel |
-| Reads/s, 800 MiB | 1.5 cores / (6 + 1 + 0.5 × 7 µs) / 2 = 70,000 | About 50,000 |
+| Reads/s, 800 MiB | 1.5 cores / (6 + 1 + 0.5 × 7 µs) / 2 = 70,000 | About 50,000 at `8668255`; [30,000 within 10 ms at `60f5d74`](#in-800-mib-again-and-with-flat-keys) |
 | Bytes written per change, 50 million keys | 3 levels × 5 rewrites × 80 B = 1,200 if no change cancels | 140-420 in the first 100 s of the mix, before the base's turn |
 | The same at two billion | 3 × 10 × 80 B = 2,400, or 4 TB a day | Not measured |
 | Disk per key | About 45 bytes of the benchmark's rows are random | 55; RocksDB takes 65 |
@@ -96,11 +96,27 @@ The fear was misplaced: reads held, and it was the floor for writes, twice the p
 peer's range is as it was (162k to 247k). We have not found the cause, nor run the two builds alternately. At the peak the voters used 6.5 to 6.7 of their
 eight cores, half of that on the leader, and the listeners 2.9 to 3.3 of their six. Writes do not wait for listeners, so the voters are the first place to look.
 
+## In 800 MiB again, and with flat keys
+
+At `60f5d74`, on the same kind of machine, we loaded 50 million keys for each workload, once. Then `capped.sh` restarted the two clusters in turn, three times each.
+After a restart came 30 s of warm-up, 30 s at the floor's rate, and 30 s at the other rate. No request failed, no answer was wrong, and Ledgerview's totals were exact.
+
+| In ms | Stats' p50 | Stats' p99 | Small lists' p99 | Pages' p99 | Slowest read | Write p99 |
+|---|---|---|---|---|---|---|
+| The mix, 40,000 reads/s | 2.3, 2.7, 2.5 | 247, 326, 56 | 303, 375, 70 | 778, 950, 305 | 1,028, 1,212, 545 | 9.3, 16, 13 |
+| Then 30,000 | 2.1, 2.2, 2.3 | 8.1, 9.3, 9.2 | 8.2, 9.8, 9.5 | 11, 16, 13 | 32, 45, 38 | 7.9, 8.5, 9.2 |
+| `flat`, 25,000 | 2.3, 2.0, 2.0 | 25, 7.2, 7.8 | 27, 7.4, 8.1 | 54, 12, 12 | 123, 18, 18 | 8.0, 7.6, 7.0 |
+| Then 40,000 | 2.4, 2.4, 2.4 | 13, 11, 22 | 14, 11, 24 | 23, 17, 33 | 111, 46, 126 | 8.3, 7.3, 7.9 |
+
+The mix's floor is now missed by far more than the noise: `8668255` and `a3a818a` had 10 to 23 ms at 40,000. We did not run those builds alternately with this one, so
+we cannot say whether the code or the machine changed. The median is unharmed, which suggests a backlog in the second in which the rates double; we kept no timeline to show it.
+The floor's rate also always ran first, when the JVM was coldest. The listener's resident memory peaked at 679 to 689 MiB.
+
 ## What remains
 
 - Lists are over half of the store's time: 6 µs to seek every layer, and 0.2 µs an entry.
 - After all three listeners were killed at 200,000 reads/s, the p99 was within 10 ms again after 19 s in one run and 26 s in another. Reads failed for the first
   seven, while the JVMs started and replayed their logs.
 - A list of records over 1 KiB reads their overflow pages, though it returns only their heads.
-- Flat, long and unstructured keys, other scripts and full-size records are tested, but not timed.
+- Long and unstructured keys, other scripts and full-size records are tested, but not timed.
 - ARM64 has its system call numbers, but has not been run.
