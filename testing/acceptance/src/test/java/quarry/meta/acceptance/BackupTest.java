@@ -33,6 +33,7 @@ import quarry.meta.storage.rocks.StoreOptions;
 import quarry.meta.storage.snapshot.StateFolder;
 
 @ExtendWith(SharedCluster.Extension.class)
+@Tag("slow")
 class BackupTest {
   @TempDir Path temp;
 

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,7 @@ import quarry.meta.server.NodeConfig;
  * feeds and a listener below another. It says nothing of speed: no check depends on a delay.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class FreshnessTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final NodeConfig.Tuning ONE_CHILD = new NodeConfig.Tuning(0, 0, 0, 0, 1, 0);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.QuarryClient;
@@ -16,6 +17,7 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 
 /** Runs {@code status} and {@code voter} on a cluster that loses its voters one by one. */
+@Tag("slow")
 class OperatorCommandsTest {
   @Test
   void statusFollowsAClusterFromHealthyToStuck(@TempDir Path dir) throws Exception {

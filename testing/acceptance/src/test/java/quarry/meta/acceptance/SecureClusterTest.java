@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import quarry.meta.protocol.wire.WriteResult;
 
 /** A cluster made and run by the commands in docs/deploying.md, with TLS on loopback. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class SecureClusterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String STAT = "{\"bucket\": \"photos\", \"key\": \"first\"}";

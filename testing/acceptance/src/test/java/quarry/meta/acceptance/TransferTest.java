@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 @ExtendWith(SharedCluster.Extension.class)
+@Tag("slow")
 class TransferTest {
   private final QuarryClient client;
   private final Cli cli;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,7 @@ import quarry.meta.storage.CrashDisk;
  * Random appends, truncations, resets, compactions and restarts, with power cut before every sync.
  * What is left must open, and be the log as it was at some step since the last acknowledgement.
  */
+@Tag("slow")
 class LogPowerCutTest {
   private record State(Position base, Position last) {}
 
