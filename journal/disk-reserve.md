@@ -1,7 +1,7 @@
 # Keeping a reserve of disk
 
 Replicas hold the same data, so equal disks fill together. The log is trimmed only behind a flush, and a flush needs room, so a
-full cluster could not free its own log. `DiskSpace` now holds every rule about free space, and hands the replica a `Space`: how much
+full cluster could not free its own log. `DiskSpace` now holds every rule about free space, and hands the replica a `DiskAllowance`: how much
 log to keep, when to flush, and whether the node is short. The leader learns who else is short from the relay directory, so nothing is
 logged, and it works at format level 1.
 

@@ -224,7 +224,7 @@ Each got one run of three voters and two listeners.
 
 Two findings break no promise, and were left:
 
-- **A busy voter copies at its floor of 1 MiB/s.** On loopback, 14 MB took 13 to 26 s against a limit of 8 MiB/s. `SpareRate` takes 2 ms of delay in
+- **A busy voter copies at its floor of 1 MiB/s.** On loopback, 14 MB took 13 to 26 s against a limit of 8 MiB/s. `BackgroundSendRate` takes 2 ms of delay in
   pings for a full link, which busy processors can also give; that cause is read from the code, not isolated. So recovery took up to 40 s, where the runs above took 13 s at worst.
 - **A listener with under 1 GiB of free disk ends its pins at every merge**, and so may never finish an audit. It logs both. The volumes grew from 512 MiB to 2 GiB for that reason.
 

@@ -73,7 +73,7 @@ After the fixes, each of nine removals fails a test:
 | The sync before a roll; before a deletion | `LogPowerCutTest` |
 | The synced offset: every bad record is a tear | `FileLogTest` |
 | The synced offset: any later good record means damage | `LogPowerCutTest` |
-| The sync of staged files before an install | `FileSnapshotsTest` |
+| The sync of staged files before an install | `FileCheckpointsTest` |
 | Leaving the mark alone until the disk is judged; comparing the log counter; recording a loss before repairing it | `ReplicaStorageTest` |
 
 Jazzer ran each of five targets for five minutes and found nothing: 21 million inputs for segments,

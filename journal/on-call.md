@@ -2,7 +2,7 @@
 
 ## The busiest credentials and buckets
 
-A counter for each bucket would be 40,000 series a node, and a hash lookup in each read. `Busiest` keeps 128 counters by the Space-Saving
+A counter for each bucket would be 40,000 series a node, and a hash lookup in each read. `BusiestNames` keeps 128 counters by the Space-Saving
 algorithm, and feeds them a random sample. A fixed rate would show nothing on a quiet node, so each window of 10 s starts by counting
 everything, and halves its sample after every 1,024. At 400,000 requests a second that is about 12,000 samples a window. It reports only what a
 name has counted itself, and not what it inherited, so a quiet name is never blamed. Every 128th read would fall in step with a caller's loop,

@@ -30,7 +30,7 @@ With 995 listeners, the top listener gave a p99 of 19.6 ms with the leader 87% b
 
 Only the first two leave room under 10 ms for the read itself. Holding entries saves 1.1 ms of the p99, because the
 commit no longer has to pass through the follower; it saves nothing where the answer itself passes through one. It
-cost one small class, `Intake`: the hash chain lets any (index, hash) from the leader commit what is held.
+cost one small class, `RelayAppender`: the hash chain lets any (index, hash) from the leader commit what is held.
 
 The price is the leader's load, which follows the number of top listeners and nothing else. It was the same at
 2,000,000 reads/s as at 400,000 (77 reads a check), and half as much at 10,000.

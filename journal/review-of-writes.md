@@ -56,7 +56,7 @@ The code of the metrics and the status page was only searched for the word, whic
 |---|---|
 | The proxy delivers held bytes together | Looser. It read more after passing the rules, so bytes could skip a delay, or a cut made at that moment. It now gathers only after a hold, and passes the rules again |
 | `PADDED` became `SNOW` | As strict: only the name changed |
-| `SurvivorTest`'s gap message | As strict, and now the only problem allowed |
+| `StoppedNodeSourceTest`'s gap message | As strict, and now the only problem allowed |
 | `RightsTable`'s JSON scan | As strict. The port needs a pin, so the row tests the right, and `RightsTest` the contents through a real pin |
 | `ViewsTest`'s cases in `DefinitionTest` | The change of depth is stricter. A view that throws during its build had been lost, and is back |
 | `AuditTest`'s cut | Looser: at the head, no entry lay past the cut. Now ten do |

@@ -21,7 +21,7 @@ changelog has it. A declared name wins over a bucket of the same name, since oth
 
 ## One table
 
-`Member` has a row for each header and parameter, with the operations that take it. Anything else is refused, and operations
+`RequestField` has a row for each header and parameter, with the operations that take it. Anything else is refused, and operations
 get the rows instead of the raw request. Listing what to refuse would fail open at S3's next header.
 
 A table can still allow a member that no code reads. So `S3ModelTest` takes every header and parameter of the 14 operations from

@@ -84,7 +84,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: QuarryMetaNodeNotReady
-        # A node that is copying a snapshot, and getting on with it, needs nobody.
+        # A node that is copying a checkpoint, and getting on with it, needs nobody.
         expr: quarry_meta_ready == 0 unless changes(quarry_meta_catch_up_remaining_bytes[2m]) > 0
         for: 5m
         labels: {severity: ticket}

@@ -19,7 +19,7 @@ import quarry.meta.server.backup.BackupSource;
 import quarry.meta.server.backup.BackupWriter;
 import quarry.meta.server.backup.PartialBackup;
 import quarry.meta.server.backup.PinnedSource;
-import quarry.meta.server.backup.Survivor;
+import quarry.meta.server.backup.StoppedNodeSource;
 
 @Command(
     sortOptions = false,
@@ -58,8 +58,8 @@ final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give either --data-dir or a cluster, not both");
     }
     if (dryRun && dataDir != null && file == null) {
-      try (Survivor survivor =
-          new Survivor(dataDir, Path.of(System.getProperty("java.io.tmpdir")))) {
+      try (StoppedNodeSource survivor =
+          new StoppedNodeSource(dataDir, Path.of(System.getProperty("java.io.tmpdir")))) {
         output.print(
             () -> BackupText.describe(survivor.reach()), () -> BackupText.toJson(survivor.reach()));
       }
@@ -101,7 +101,7 @@ final class BackupCommand implements Callable<Integer> {
   private void fromFolder(Path folder, Path target) throws IOException {
     Path beside = Objects.requireNonNull(target.toAbsolutePath().getParent());
     try (PartialBackup partial = new PartialBackup(target);
-        Survivor survivor = new Survivor(folder, beside)) {
+        StoppedNodeSource survivor = new StoppedNodeSource(folder, beside)) {
       BackupInfo info = write(survivor, partial);
       output.print(
           () ->

@@ -7,7 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import quarry.meta.server.backup.BackupInfo;
-import quarry.meta.server.backup.Survivor;
+import quarry.meta.server.backup.StoppedNodeSource;
 
 /** What {@code backup} and {@code restore} print. */
 final class BackupText {
@@ -39,7 +39,7 @@ final class BackupText {
         .put("comparedWithLog", info.comparison().name().toLowerCase(Locale.ROOT));
   }
 
-  static String describe(Survivor.Reach reach) {
+  static String describe(StoppedNodeSource.Reach reach) {
     List<String> lines = new ArrayList<>();
     lines.add(
         "%s of cluster %s reaches term %d, index %d%s."
@@ -63,7 +63,7 @@ final class BackupText {
     return String.join("\n", lines);
   }
 
-  static ObjectNode toJson(Survivor.Reach reach) {
+  static ObjectNode toJson(StoppedNodeSource.Reach reach) {
     ObjectNode json =
         Output.object()
             .put("clusterId", reach.clusterId())

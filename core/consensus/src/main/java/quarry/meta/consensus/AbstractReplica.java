@@ -20,7 +20,7 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
-  public void onSpace(Space space) {
+  public void onSpace(DiskAllowance space) {
     parts().onSpace(space);
   }
 

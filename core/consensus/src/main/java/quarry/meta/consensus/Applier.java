@@ -26,8 +26,8 @@ final class Applier {
   private final ReplicaSettings settings;
   private final Log log;
   private final StateMachine stateMachine;
-  private final Snapshots snapshots;
-  private Space space;
+  private final Checkpoints checkpoints;
+  private DiskAllowance space;
   private StateMetadata submitted;
   private volatile StateMetadata applied;
   private int outstanding;
@@ -38,10 +38,10 @@ final class Applier {
 
   Applier(ReplicaSettings settings, Host host) {
     this.settings = settings;
-    this.space = Space.ample(settings.logRetentionBytes());
+    this.space = DiskAllowance.ample(settings.logRetentionBytes());
     this.log = host.log();
     this.stateMachine = host.stateMachine();
-    this.snapshots = host.snapshots();
+    this.checkpoints = host.checkpoints();
     this.submitted = stateMachine.stateMetadata();
     this.applied = submitted;
     this.nextCompactionNanos = host.clock().nanos();
@@ -56,11 +56,11 @@ final class Applier {
     joinLogToState();
   }
 
-  Space space() {
+  DiskAllowance space() {
     return space;
   }
 
-  void onSpace(Space latest) {
+  void onSpace(DiskAllowance latest) {
     space = latest;
   }
 
@@ -71,7 +71,7 @@ final class Applier {
 
   /** The data that this replica has to lose, which readers cannot see while it is converted. */
   StateMetadata held() {
-    return Objects.requireNonNullElse(snapshots.unfinishedConversion(), applied);
+    return Objects.requireNonNullElse(checkpoints.unfinishedConversion(), applied);
   }
 
   /** Safe on any thread. */
@@ -79,9 +79,9 @@ final class Applier {
     return FormatLevel.of(applied.getMembership().getFormatLevel());
   }
 
-  boolean needsSnapshot() {
+  boolean needsCheckpoint() {
     return submitted.getPosition().getIndex() < log.base().getIndex()
-        || snapshots.unfinishedConversion() != null;
+        || checkpoints.unfinishedConversion() != null;
   }
 
   boolean isIdle() {
@@ -90,7 +90,7 @@ final class Applier {
 
   /** Has no deadline: the log grows only while something else makes the host poll. */
   void poll(long now, long commitIndex) {
-    if (needsSnapshot()) {
+    if (needsCheckpoint()) {
       return;
     }
     while (!fetching && outstanding < MAX_OUTSTANDING && nextIndex() <= commitIndex) {
@@ -114,7 +114,7 @@ final class Applier {
    */
   private void joinLogToState() {
     Position state = held().getPosition();
-    if (state.getIndex() >= log.base().getIndex() && !Chain.holds(log, state)) {
+    if (state.getIndex() >= log.base().getIndex() && !HashChain.holds(log, state)) {
       log.reset(state);
     }
   }
@@ -125,19 +125,19 @@ final class Applier {
 
   private void onFetched(List<Entry> entries) {
     fetching = false;
-    if (!entries.isEmpty() && !needsSnapshot()) {
+    if (!entries.isEmpty() && !needsCheckpoint()) {
       submit(entries);
     }
   }
 
   private void submit(List<Entry> entries) {
     StateMetadata.Builder next =
-        submitted.toBuilder().setPosition(Chain.positionOf(entries.getLast()));
+        submitted.toBuilder().setPosition(HashChain.positionOf(entries.getLast()));
     for (Entry entry : entries) {
       bytesSinceFlush += entry.getSerializedSize();
       switch (entry.getKind()) {
         case DATA, BARRIER -> {}
-        case MEMBERSHIP -> next.setMembership(Chain.membershipOf(entry));
+        case MEMBERSHIP -> next.setMembership(HashChain.membershipOf(entry));
         case UNRECOGNIZED ->
             throw new IllegalStateException(
                 "entry %d is of kind %d, which this release cannot apply"

@@ -10,13 +10,13 @@ public final class ApplyBacklog {
   private static final int SPARE_BATCHES = 8;
 
   private final Log log;
-  private final Progress progress;
+  private final LocalProgress progress;
   private final long allowedBytes;
 
   /** A checkpoint leaves a long backlog, so only growth from the least since then is limited. */
   private long leastBytes = Long.MAX_VALUE;
 
-  public ApplyBacklog(ReplicaSettings settings, Log log, Progress progress) {
+  public ApplyBacklog(ReplicaSettings settings, Log log, LocalProgress progress) {
     this.log = log;
     this.progress = progress;
     this.allowedBytes = settings.logRetentionBytes() + (long) SPARE_BATCHES * settings.batchBytes();
@@ -24,7 +24,7 @@ public final class ApplyBacklog {
 
   /** Call it at every poll. */
   public boolean isFull() {
-    if (progress.needsSnapshot()) {
+    if (progress.needsCheckpoint()) {
       leastBytes = Long.MAX_VALUE;
       return false;
     }

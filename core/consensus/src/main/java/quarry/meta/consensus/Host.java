@@ -13,9 +13,9 @@ public record Host(
     Transport transport,
     Log log,
     StateMachine stateMachine,
-    Snapshots snapshots,
+    Checkpoints checkpoints,
     ReplicaEvents events) {
   Host withTransport(Transport other) {
-    return new Host(clock, random, other, log, stateMachine, snapshots, events);
+    return new Host(clock, random, other, log, stateMachine, checkpoints, events);
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.VoterView;
@@ -86,7 +86,7 @@ public final class KnownVoters {
             .setLeaderId(leaderId)
             .setLogTerm(logTerm)
             .setMembershipIndex(membership.getIndex());
-    for (Member member : Members.voters(membership)) {
+    for (Member member : Memberships.voters(membership)) {
       heard.addVoters(member.toBuilder().clearStartId());
     }
     learn(heard.build());

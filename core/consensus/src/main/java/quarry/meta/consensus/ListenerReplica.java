@@ -70,7 +70,7 @@ public final class ListenerReplica extends AbstractReplica {
     return parts;
   }
 
-  private final class ListenerProgress implements Progress {
+  private final class ListenerProgress implements LocalProgress {
     @Override
     public NodeInfo.Role role() {
       return NodeInfo.Role.LISTENER;
@@ -87,8 +87,8 @@ public final class ListenerReplica extends AbstractReplica {
     }
 
     @Override
-    public boolean needsSnapshot() {
-      return applier.needsSnapshot();
+    public boolean needsCheckpoint() {
+      return applier.needsCheckpoint();
     }
   }
 }

@@ -25,7 +25,7 @@ public interface Replica {
   void onLoad(double load);
 
   /** Takes what the disk allows. The directory tells other nodes whether it is short. */
-  void onSpace(Space space);
+  void onSpace(DiskAllowance space);
 
   /** Has the directory stop offering this node, which goes on answering until it is stopped. */
   void leave();

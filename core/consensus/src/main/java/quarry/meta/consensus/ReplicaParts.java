@@ -4,12 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.catchup.SnapshotReceiver;
-import quarry.meta.consensus.catchup.SnapshotSource;
+import quarry.meta.consensus.catchup.CheckpointReceiver;
+import quarry.meta.consensus.catchup.CheckpointSource;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.latency.BackgroundSendRate;
 import quarry.meta.consensus.relay.RelayTree;
-import quarry.meta.consensus.service.SpareRate;
 import quarry.meta.consensus.wire.CatchUpMessage;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -25,19 +25,19 @@ final class ReplicaParts {
   private final ReplicaSettings settings;
   private final HistoryFence fence;
   private final Host host;
-  private final Progress progress;
+  private final LocalProgress progress;
   private final KnownVoters voters;
   private final Applier applier;
   private final ReadChecks checks;
-  private final SpareRate spare;
+  private final BackgroundSendRate backgroundRate;
   private final RelayTree tree;
-  private final SnapshotSource source;
+  private final CheckpointSource source;
 
   /** Present from when the replica finds that it needs a checkpoint until one is installed. */
-  private @Nullable SnapshotReceiver receiver;
+  private @Nullable CheckpointReceiver receiver;
 
-  private long snapshotBytesReceived;
-  private long snapshotsInstalled;
+  private long checkpointBytesReceived;
+  private long checkpointsInstalled;
   private boolean leaving;
 
   ReplicaParts(
@@ -45,7 +45,7 @@ final class ReplicaParts {
       Host ports,
       Applier applier,
       KnownVoters voters,
-      Progress progress,
+      LocalProgress progress,
       ProbeTarget target) {
     this.settings = settings;
     this.fence = new HistoryFence(ports.transport(), applier::held);
@@ -54,9 +54,9 @@ final class ReplicaParts {
     this.voters = voters;
     this.progress = progress;
     this.checks = new ReadChecks(settings, host, voters, target);
-    this.spare = new SpareRate(host.clock().nanos());
-    this.source = new SnapshotSource(settings, host, progress, voters, spare);
-    this.tree = new RelayTree(settings, host, progress, voters, spare, new TreeOwner());
+    this.backgroundRate = new BackgroundSendRate(host.clock().nanos());
+    this.source = new CheckpointSource(settings, host, progress, voters, backgroundRate);
+    this.tree = new RelayTree(settings, host, progress, voters, backgroundRate, new TreeOwner());
   }
 
   KnownVoters voters() {
@@ -76,15 +76,15 @@ final class ReplicaParts {
     return checks;
   }
 
-  SpareRate spare() {
-    return spare;
+  BackgroundSendRate backgroundRate() {
+    return backgroundRate;
   }
 
   RelayTree tree() {
     return tree;
   }
 
-  void onSpace(Space space) {
+  void onSpace(DiskAllowance space) {
     if (space.isShort() != applier.space().isShort()) {
       tree.reportSoon();
     }
@@ -125,8 +125,9 @@ final class ReplicaParts {
     checks.forEachDueAnswer(tree::onAnswering);
     long treeAt = tree.poll(now);
     checks.answerChildren();
-    if (receiver == null && applier.needsSnapshot()) {
-      receiver = new SnapshotReceiver(settings, host, progress, voters, source, new CatchUpOwner());
+    if (receiver == null && applier.needsCheckpoint()) {
+      receiver =
+          new CheckpointReceiver(settings, host, progress, voters, source, new CatchUpOwner());
     }
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(Math.min(treeAt, checks.deadline(now)), Math.min(receiverAt, source.poll(now)));
@@ -145,7 +146,7 @@ final class ReplicaParts {
       checks.onDiverged(log.last().getIndex());
     } else if (committed.getIndex() > progress.commitIndex()
         && committed.getIndex() > log.base().getIndex()
-        && !Chain.holds(log, committed)) {
+        && !HashChain.holds(log, committed)) {
       LOG.info(
           "{} is behind the others' logs at {}, and goes on from {} with a checkpoint",
           settings.self().id(),
@@ -171,12 +172,12 @@ final class ReplicaParts {
             tree.parentChanges(),
             tree.relayedBytes(),
             source.bytesSent(),
-            snapshotBytesReceived,
-            snapshotsInstalled));
+            checkpointBytesReceived,
+            checkpointsInstalled));
   }
 
   private void onCatchUp(Peer from, boolean fromVoter, CatchUpMessage message) {
-    SnapshotReceiver trusting = fromVoter || !progress.isVoter() ? receiver : null;
+    CheckpointReceiver trusting = fromVoter || !progress.isVoter() ? receiver : null;
     switch (message.getKindCase()) {
       case REQUEST -> source.onRequest(from, fromVoter, message.getRequest());
       case CHUNK_REQUEST -> source.onChunkRequest(from, message.getChunkRequest());
@@ -200,10 +201,10 @@ final class ReplicaParts {
           .setAppliedIndex(progress.appliedIndex())
           .setServing(checks.gate().isServing() && !leaving)
           .setShortOfSpace(applier.space().isShort())
-          .setCatchingUp(progress.needsSnapshot())
-          .setOffersSnapshot(progress.isVoter() && source.isOffering())
+          .setCatchingUp(progress.needsCheckpoint())
+          .setOffersCheckpoint(progress.isVoter() && source.isOffering())
           .setOffersRuns(!progress.isVoter() && source.isOffering())
-          .addAllSnapshotReceivers(source.unfinishedReceivers());
+          .addAllCheckpointReceivers(source.unfinishedReceivers());
     }
 
     @Override
@@ -232,7 +233,7 @@ final class ReplicaParts {
     }
   }
 
-  private final class CatchUpOwner implements SnapshotReceiver.Owner {
+  private final class CatchUpOwner implements CheckpointReceiver.Owner {
     @Override
     public List<NodeInfo> directory() {
       return tree.directory();
@@ -255,7 +256,7 @@ final class ReplicaParts {
 
     @Override
     public void received(int bytes) {
-      snapshotBytesReceived += bytes;
+      checkpointBytesReceived += bytes;
     }
 
     @Override
@@ -268,12 +269,12 @@ final class ReplicaParts {
     public void installed() {
       Position lastBefore = host.log().last();
       receiver = null;
-      snapshotsInstalled++;
+      checkpointsInstalled++;
       applier.restart();
       if (!host.log().last().equals(lastBefore)) {
         tree.onLogRestarted();
       }
-      if (progress.isVoter() && !applier.needsSnapshot()) {
+      if (progress.isVoter() && !applier.needsCheckpoint()) {
         tree.leaveParent();
       }
       tree.reportSoon();

@@ -37,7 +37,7 @@ public record ReplicaStatus(
       long checksStarted,
       long parentChanges,
       long relayedBytes,
-      long snapshotBytesSent,
-      long snapshotBytesReceived,
-      long snapshotsInstalled) {}
+      long checkpointBytesSent,
+      long checkpointBytesReceived,
+      long checkpointsInstalled) {}
 }

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -80,7 +80,7 @@ public final class VoterClocks {
 
   synchronized void setVoters(Membership membership) {
     others =
-        Members.voters(membership).stream()
+        Memberships.voters(membership).stream()
             .map(Member::getId)
             .filter(id -> !id.equals(self))
             .collect(Collectors.toSet());

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.latency.LatencyMonitor;
+import quarry.meta.consensus.latency.OldRecordWaits;
+import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.service.Service;
-import quarry.meta.consensus.service.ServiceWatch;
-import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -39,10 +39,10 @@ public final class VoterReplica extends AbstractReplica {
   private final KnownVoters voters = new KnownVoters();
   private final Proposals proposals;
   private final ReplicaParts parts;
-  private final ServiceWatch service;
+  private final LatencyMonitor latencyMonitor;
   private final VoterClocks clocks;
   private BooleanSupplier writesWaiting = () -> false;
-  private WriteReads writeReads = new WriteReads();
+  private OldRecordWaits writeReads = new OldRecordWaits();
 
   /** Present while the voter takes part in Raft. */
   private @Nullable Raft raft;
@@ -66,7 +66,8 @@ public final class VoterReplica extends AbstractReplica {
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::probeState);
-    this.service = new ServiceWatch(options, host.clock(), parts.fence(), parts.spare());
+    this.latencyMonitor =
+        new LatencyMonitor(options, host.clock(), parts.fence(), parts.backgroundRate());
     voters.learn(0, "", options.startupMembership(), 0);
   }
 
@@ -85,12 +86,12 @@ public final class VoterReplica extends AbstractReplica {
   }
 
   /** How well this voter serves, and those that it hears, by id. */
-  public Map<String, Service> service() {
-    return service.voters();
+  public Map<String, VoterLatency> latencies() {
+    return latencyMonitor.voters();
   }
 
   /** Says how to tell that the proposer holds writes that it has not been able to propose yet. */
-  public void watchWrites(BooleanSupplier waiting, WriteReads reads) {
+  public void watchWrites(BooleanSupplier waiting, OldRecordWaits reads) {
     writeReads = reads;
     writesWaiting = waiting;
   }
@@ -143,9 +144,9 @@ public final class VoterReplica extends AbstractReplica {
         clocks.onMessage(from, message);
         raft.onMessage(from, message.getRaft());
       } else if (message.hasPing()) {
-        service.onPing(from, message.getPing());
+        latencyMonitor.onPing(from, message.getPing());
       } else if (message.hasPong()) {
-        service.onPong(from, message.getPong());
+        latencyMonitor.onPong(from, message.getPong());
       } else if (message.getCatchUp().hasRequest()) {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.
         learnCommitted(raft, message.getCatchUp().getRequest().getAtLeast());
@@ -172,13 +173,13 @@ public final class VoterReplica extends AbstractReplica {
 
   /** Says what share of its packets this machine loses. It affects only who leads and relays. */
   public void setLoss(double share) {
-    service.setLoss(share);
+    latencyMonitor.setLoss(share);
   }
 
   @Override
   public long poll() {
     long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);
-    if (raft == null && !syncingToJoin && !applier.needsSnapshot()) {
+    if (raft == null && !syncingToJoin && !applier.needsCheckpoint()) {
       syncingToJoin = true;
       host.log().sync(this::joinRaft);
     }
@@ -200,7 +201,7 @@ public final class VoterReplica extends AbstractReplica {
     active.holdBack(unapplied.isFull());
     long deadline = active.poll();
     long lookAt =
-        service.poll(
+        latencyMonitor.poll(
             active,
             host.log().last().getIndex(),
             applier.applied().getPosition().getIndex(),
@@ -210,10 +211,10 @@ public final class VoterReplica extends AbstractReplica {
     publish(
         new RaftView(
             active.term(), active.leader(), active.membership(), host.log().last().getTerm()));
-    Position committed = active.snapshotNeeded();
+    Position committed = active.checkpointNeeded();
     if (committed != null) {
       parts.restartLogAt(committed);
-      if (applier.needsSnapshot()) {
+      if (applier.needsCheckpoint()) {
         active.suspend();
         suspended = active;
         raft = null;
@@ -271,7 +272,7 @@ public final class VoterReplica extends AbstractReplica {
     return new ProbeTarget.State(raft.term(), raft.incarnation(), leadership);
   }
 
-  private final class VoterProgress implements Progress {
+  private final class VoterProgress implements LocalProgress {
     @Override
     public NodeInfo.Role role() {
       if (raft != null && raft.isLeader()) {
@@ -294,12 +295,12 @@ public final class VoterReplica extends AbstractReplica {
 
     @Override
     public long distanceNanos() {
-      return service.distanceNanos();
+      return latencyMonitor.distanceNanos();
     }
 
     @Override
-    public boolean needsSnapshot() {
-      return applier.needsSnapshot();
+    public boolean needsCheckpoint() {
+      return applier.needsCheckpoint();
     }
   }
 }

@@ -8,12 +8,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.wire.Change;
@@ -73,8 +73,8 @@ public final class Changes {
     out.varintField(ChangeEntry.INDEX_FIELD_NUMBER, index);
     out.varintField(ChangeEntry.TIME_MS_FIELD_NUMBER, payload.totals().timeMs());
     List<Effect> effects = payload.effects();
-    List<Annex.Author> authors = payload.annex().authors();
-    List<Integer> moves = payload.annex().moves();
+    List<PayloadExtension.Author> authors = payload.extension().authors();
+    List<Integer> moves = payload.extension().moves();
     byte[] by = {};
     for (int i = 0, author = 0, move = 0; i < effects.size(); i++) {
       Effect effect = effects.get(i);

@@ -3,7 +3,7 @@ package quarry.meta.namespace;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import quarry.meta.namespace.codec.Annex;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
@@ -44,7 +44,7 @@ public final class Loader {
   }
 
   public void addSetting(String name, ByteString value) {
-    put(Settings.toRow(new Annex.Setting(name, value)));
+    put(Settings.toRow(new PayloadExtension.Setting(name, value)));
   }
 
   /** The digest of what has been added. */

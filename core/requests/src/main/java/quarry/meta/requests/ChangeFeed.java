@@ -138,7 +138,7 @@ public final class ChangeFeed {
     long given = poll.request().getAfterHash();
     long held = hashAt(poll.request().getAfterIndex());
     if (given != 0 && held != 0 && given != held) {
-      poll.done().accept(Histories.OTHER);
+      poll.done().accept(HistoryGuard.OTHER);
     } else if (waiting.size() < MAX_WAITING) {
       waiting.add(poll);
     } else {

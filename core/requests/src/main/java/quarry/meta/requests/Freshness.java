@@ -27,7 +27,7 @@ final class Freshness {
   static long ticketFor(Request request, ReadGate gate) {
     // A caller that knows more than this node forces a check, which shows whether the node is
     // merely behind.
-    if (Histories.differ(request, gate)) {
+    if (HistoryGuard.differ(request, gate)) {
       return gate.ticket();
     }
     long seen = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());

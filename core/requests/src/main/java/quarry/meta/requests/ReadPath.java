@@ -68,13 +68,13 @@ public final class ReadPath {
     if (admitted.done() instanceof ReadTimer timer) {
       timer.onFresh();
     }
-    if (Histories.differ(request, gate)) {
-      admitted.done().accept(Histories.OTHER);
+    if (HistoryGuard.differ(request, gate)) {
+      admitted.done().accept(HistoryGuard.OTHER);
       return;
     }
     Read read =
-        Histories.isAsked(request, gate)
-            ? admitted.replyingTo(Histories.telling(request, gate, admitted.done()))
+        HistoryGuard.isAsked(request, gate)
+            ? admitted.replyingTo(HistoryGuard.telling(request, gate, admitted.done()))
             : admitted;
     switch (request.getOperationCase()) {
       case READ_INDEX -> read.done().accept(Replies.ok(gate.appliedIndex()));

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -18,7 +18,7 @@ final class ListLog implements Log {
   private long baseIndex;
 
   void add(Entry.Kind kind, ByteString payload) {
-    append(Chain.next(last(), 1, kind, payload));
+    append(HashChain.next(last(), 1, kind, payload));
   }
 
   @Override
@@ -35,7 +35,7 @@ final class ListLog implements Log {
   public Position positionAt(long index) {
     return index == 0
         ? Position.getDefaultInstance()
-        : Chain.positionOf(entries.get((int) index - 1));
+        : HashChain.positionOf(entries.get((int) index - 1));
   }
 
   @Override

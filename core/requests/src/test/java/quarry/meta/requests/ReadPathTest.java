@@ -135,14 +135,14 @@ class ReadPathTest extends ReadFixture {
   @Test
   void aWriteForAnotherHistoryIsRefusedForGoodOnlyByANodeThatIsCurrent() {
     Request write = request(OperationCase.WRITE).setHistoryId(7).build();
-    assertThat(Histories.objectionToWrite(write, replica.gate))
+    assertThat(HistoryGuard.objectionToWrite(write, replica.gate))
         .returns(UNAVAILABLE, Reply::getError);
     replica.identify(7);
-    assertThat(Histories.objectionToWrite(write, replica.gate)).isNull();
+    assertThat(HistoryGuard.objectionToWrite(write, replica.gate)).isNull();
     replica.identify(8);
-    assertThat(Histories.objectionToWrite(write, replica.gate)).isEqualTo(Histories.OTHER);
+    assertThat(HistoryGuard.objectionToWrite(write, replica.gate)).isEqualTo(HistoryGuard.OTHER);
     passLagLimit();
-    assertThat(Histories.objectionToWrite(write, replica.gate))
+    assertThat(HistoryGuard.objectionToWrite(write, replica.gate))
         .returns(UNAVAILABLE, Reply::getError);
   }
 

@@ -75,7 +75,7 @@ final class SqliteDialect implements Dialect {
       Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
       connection.setAutoCommit(false);
       return new SqliteWriter(
-          file, connection, new Checkpointer(connectExisting(), size, WAL_RESTART_BYTES));
+          file, connection, new WalCheckpointer(connectExisting(), size, WAL_RESTART_BYTES));
     } catch (SQLException e) {
       connection.close();
       throw e;

@@ -19,11 +19,11 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
  */
 final class SqliteWriter implements DatabaseLink {
   private final Connection connection;
-  private final Checkpointer checkpointer;
+  private final WalCheckpointer checkpointer;
   private final Map<Path, @Nullable Object> fileKeys = new LinkedHashMap<>();
 
   /** The connection must have read {@code file}, so that its write-ahead log is open. */
-  SqliteWriter(Path file, Connection connection, Checkpointer checkpointer) throws SQLException {
+  SqliteWriter(Path file, Connection connection, WalCheckpointer checkpointer) throws SQLException {
     this.connection = connection;
     this.checkpointer = checkpointer;
     for (Path part : new Path[] {file, Path.of(file + "-wal"), Path.of(file + "-shm")}) {

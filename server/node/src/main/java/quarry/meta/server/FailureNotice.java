@@ -17,7 +17,7 @@ final class FailureNotice {
   private static final Logger LOG = LoggerFactory.getLogger(FailureNotice.class);
 
   private volatile String reason = "";
-  private @Nullable Lifetime shown;
+  private @Nullable OpenParts shown;
 
   /** Opens the port, or changes what it says. */
   void show(NodeConfig config, Throwable failure) {
@@ -25,7 +25,7 @@ final class FailureNotice {
     if (shown != null) {
       return;
     }
-    shown = new Lifetime();
+    shown = new OpenParts();
     try {
       Access access = shown.keep(AccessChoice.of(config));
       new Ports(config.listen(), shown.loops("notice", 1), new Budget(new Sizing(config).budget()))

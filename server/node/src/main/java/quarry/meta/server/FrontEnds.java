@@ -29,14 +29,14 @@ import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
 import quarry.meta.server.request.RequestDispatcher;
 import quarry.meta.server.state.Auditor;
-import quarry.meta.server.status.Busiest;
+import quarry.meta.server.status.BusiestNames;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 import quarry.meta.server.status.DiscoveryReplies;
 import quarry.meta.server.status.LoggedAdmin;
 import quarry.meta.server.status.NodeMetrics;
+import quarry.meta.server.status.NodeUsage;
 import quarry.meta.server.status.StatusReporter;
-import quarry.meta.server.status.Usage;
 
 /** Wires the request handlers to a replica, and the native, JSON and S3 ports to the handlers. */
 final class FrontEnds {
@@ -45,7 +45,7 @@ final class FrontEnds {
 
   private final NodeConfig config;
   private final ReplicaHost host;
-  private final Lifetime lifetime;
+  private final OpenParts lifetime;
   private final DiscoveryReplies discovery;
   private final NodeMetrics metrics;
   private final ChangeFeed changes;
@@ -55,7 +55,7 @@ final class FrontEnds {
   private final Budget budget;
   private final Ports ports;
 
-  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, Lifetime lifetime)
+  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, OpenParts lifetime)
       throws IOException {
     this.config = config;
     this.host = host;
@@ -82,7 +82,7 @@ final class FrontEnds {
             new Sizing(config).changePages());
     loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
-    Busiest buckets = new Busiest(System::nanoTime);
+    BusiestNames buckets = new BusiestNames(System::nanoTime);
     level = new ClusterLevel(replica, host.peers);
     RequestDispatcher.Parts parts =
         new RequestDispatcher.Parts(
@@ -99,7 +99,7 @@ final class FrontEnds {
                 discovery,
                 level,
                 new LoggedAdmin(host.writes, host.state, host.voter),
-                new Usage(host.space, host.state, buckets),
+                new NodeUsage(host.space, host.state, buckets),
                 host.voter),
             level,
             counters,

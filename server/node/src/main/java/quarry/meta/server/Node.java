@@ -139,7 +139,7 @@ public final class Node {
 
   /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
   private Optional<Throwable> live(NodeConfig config, boolean trustDisk) throws IOException {
-    try (Lifetime lifetime = new Lifetime()) {
+    try (OpenParts lifetime = new OpenParts()) {
       Access access = lifetime.keep(AccessChoice.of(config));
       ReplicaHost host;
       try {
@@ -165,7 +165,7 @@ public final class Node {
         return Optional.of(host.failure().join());
       }
       if (host.voter != null) {
-        Handover.await(host.core, host.voter);
+        HandoverOnStop.await(host.core, host.voter);
       } else {
         frontEnds.drain();
       }

@@ -13,15 +13,15 @@ import quarry.meta.consensus.ListenerReplica;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.consensus.raft.RaftOptions;
-import quarry.meta.consensus.service.WriteReads;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.PeerNetwork;
-import quarry.meta.server.request.Rehearsal;
+import quarry.meta.server.request.JitWarmUp;
 import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.CurrentNamespace;
@@ -45,10 +45,10 @@ final class ReplicaHost {
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final WriteReads writeReads;
+  private final OldRecordWaits writeReads;
   private Runnable onReadsAdvanced = () -> {};
 
-  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, Lifetime lifetime)
+  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, OpenParts lifetime)
       throws IOException {
     Sizing sizing = new Sizing(config);
     core = new PolledLoop(lifetime.loops("core", 1).next(), this::fail);
@@ -70,7 +70,7 @@ final class ReplicaHost {
     writes = writeThreads.path();
     writeReads = writeThreads.reads();
     if (sizing.isVoter()) {
-      lifetime.keep(new Rehearsal(state, writes));
+      lifetime.keep(new JitWarmUp(state, writes));
     }
     peers =
         new PeerNetwork(
@@ -84,7 +84,7 @@ final class ReplicaHost {
             storage.requiredLevel(),
             storage::requireLevel);
     // The core thread stops first, since it calls all of the above.
-    lifetime.keep(() -> Lifetime.stop(core.eventLoop()));
+    lifetime.keep(() -> OpenParts.stop(core.eventLoop()));
     Host host =
         new Host(
             new SystemClock(),
@@ -92,7 +92,7 @@ final class ReplicaHost {
             peers,
             storage.log(),
             applier,
-            storage.snapshots(),
+            storage.checkpoints(),
             new Events());
     voter =
         sizing.isVoter()
@@ -116,7 +116,7 @@ final class ReplicaHost {
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
       watched.setLoss(loss);
-      Handover.beginIfClockIsWrong(watched);
+      HandoverOnStop.beginIfClockIsWrong(watched);
     }
   }
 

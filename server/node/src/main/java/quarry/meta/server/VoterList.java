@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -58,7 +58,7 @@ final class VoterList implements AutoCloseable {
       return;
     }
     Contents contents =
-        new Contents(Set.copyOf(Members.voterPeers(membership)), membership.getVotersAdded());
+        new Contents(Set.copyOf(Memberships.voterPeers(membership)), membership.getVotersAdded());
     if (!contents.equals(wanted)) {
       wanted = contents;
       writer.execute(
@@ -73,7 +73,7 @@ final class VoterList implements AutoCloseable {
     if (!Objects.equals(membership, newest)) {
       return;
     }
-    List<Peer> voters = Members.voterPeers(membership);
+    List<Peer> voters = Memberships.voterPeers(membership);
     try {
       NodeConfig.replaceVoters(configFile, voters, membership.getVotersAdded());
       LOG.info("The voters are now {}", voters);

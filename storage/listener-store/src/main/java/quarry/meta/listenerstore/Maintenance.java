@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.io.Folder;
-import quarry.meta.listenerstore.merge.Cuts;
 import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.MergePolicy;
 import quarry.meta.listenerstore.merge.Preload;
+import quarry.meta.listenerstore.merge.RunBoundaries;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LastingView;
 import quarry.meta.listenerstore.read.LayerView;
@@ -138,8 +138,8 @@ final class Maintenance {
     lasting.limit(liveBytes, files.openBytes() - liveBytes, folder.freeBytes() - touched.bytes());
 
     boolean toBase = level == RunSet.BASE;
-    Cuts cuts =
-        new Cuts(
+    RunBoundaries cuts =
+        new RunBoundaries(
             target.replace(touched.runs(), List.of()).runs(),
             toBase ? List.of() : levels.get(level + 1).runs(),
             toBase ? limits.runBytes() : limits.runBytes() / 4);
@@ -161,7 +161,7 @@ final class Maintenance {
 
   /** Plans runs that no manifest will name, so that a pin need not keep write buffers. */
   private Job copyBuffers(LastingView pinned, LayerView held) {
-    Cuts cuts = new Cuts(List.of(), List.of(), limits.runBytes());
+    RunBoundaries cuts = new RunBoundaries(List.of(), List.of(), limits.runBytes());
     return new Job(
         new Merge(new MergedEntries(held.buffers(), null, pages), cuts, false, files, limits),
         held,

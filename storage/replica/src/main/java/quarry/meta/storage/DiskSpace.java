@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.Space;
+import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.protocol.FormatLevel;
 
 /**
@@ -52,13 +52,14 @@ public final class DiskSpace {
     }
 
     /** Shares the disk with a log that holds so much, and would keep its retention. */
-    public Space allow(long heldBytes, long retentionBytes) {
+    public DiskAllowance allow(long heldBytes, long retentionBytes) {
       long floor = floorOf(totalBytes);
       // Without some log, every slow replica would need a copy, and room for it.
       long logBytes =
           Math.min(retentionBytes, Math.max(floor / 16, heldBytes + spareBytes - floor));
       // Deletes free nothing until they are flushed, and no other writes will push them out.
-      return new Space(isShort, logBytes, isShort ? 0 : Math.min(logBytes, maxUnflushedBytes()));
+      return new DiskAllowance(
+          isShort, logBytes, isShort ? 0 : Math.min(logBytes, maxUnflushedBytes()));
     }
   }
 

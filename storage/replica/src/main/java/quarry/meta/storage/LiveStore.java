@@ -9,12 +9,12 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.storage.checkpoint.CheckpointedStore;
+import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.Tables;
 import quarry.meta.storage.runs.ListenerStore;
 import quarry.meta.storage.runs.RunOptions;
-import quarry.meta.storage.snapshot.CheckpointedStore;
-import quarry.meta.storage.snapshot.StateFolder;
 
 /** The store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements CheckpointedStore, AutoCloseable {

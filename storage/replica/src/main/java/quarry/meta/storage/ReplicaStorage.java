@@ -8,15 +8,15 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.storage.checkpoint.FileCheckpoints;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
-import quarry.meta.storage.snapshot.FileSnapshots;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
 
@@ -48,7 +48,7 @@ public final class ReplicaStorage implements AutoCloseable {
   private final @Nullable FileVoterStore voterStore;
   private final LiveStore state;
   private final FileLog log;
-  private final FileSnapshots snapshots;
+  private final FileCheckpoints checkpoints;
 
   /** Writes what a new cluster begins with. */
   public interface Contents {
@@ -93,9 +93,9 @@ public final class ReplicaStorage implements AutoCloseable {
       this.voterStore =
           options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);
-      this.snapshots =
+      this.checkpoints =
           keep(
-              new FileSnapshots(
+              new FileCheckpoints(
                   disk,
                   state.folder(),
                   state,
@@ -139,8 +139,8 @@ public final class ReplicaStorage implements AutoCloseable {
     return Objects.requireNonNull(voterStore, "a listener has no voter state");
   }
 
-  public Snapshots snapshots() {
-    return snapshots;
+  public Checkpoints checkpoints() {
+    return checkpoints;
   }
 
   /** The live store, until {@link Host#onInstalled} passes another. */
@@ -189,7 +189,7 @@ public final class ReplicaStorage implements AutoCloseable {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
     FileLog.Host logHost =
         new FileLog.Host(disk, host.core(), counters, host.onFailure(), folder::requiredLevel);
-    StateMetadata converting = snapshots.unfinishedConversion();
+    StateMetadata converting = checkpoints.unfinishedConversion();
     long stateIndex = converting == null ? state.openedAt() : converting.getPosition().getIndex();
     LogOptions sizes = options.log().within(space.latest().maxUnflushedBytes());
     return openPart(

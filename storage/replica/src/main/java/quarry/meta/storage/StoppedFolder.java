@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.StoppedLog;
-import quarry.meta.storage.snapshot.StateFolder;
 
 /**
  * The data folder of a stopped or killed node, open for reading only. No node can start on it

@@ -4,7 +4,7 @@ import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.wire.SnapshotManifest.Engine;
+import quarry.meta.consensus.wire.CheckpointManifest.Engine;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.StoreOptions;
 import quarry.meta.storage.runs.RunOptions;

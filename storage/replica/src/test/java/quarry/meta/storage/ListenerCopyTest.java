@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.storage.format.Identity;
 
 /** A listener fills from a voter's RocksDB, from another listener, or from its own old folder. */
@@ -36,16 +36,16 @@ class ListenerCopyTest {
   void aVotersStoreIsConvertedAndThenCopiedAsItIs() throws IOException {
     try (TestReplica first = new TestReplica(temp.resolve("first"), false);
         TestReplica second = new TestReplica(temp.resolve("second"), false)) {
-      SnapshotManifest tables = voter.checkpoint();
-      assertThat(first.snapshots.converts(tables)).isTrue();
+      CheckpointManifest tables = voter.checkpoint();
+      assertThat(first.checkpoints.converts(tables)).isTrue();
       assertThat(first.copyFrom(voter, tables)).isTrue();
-      first.snapshots.release(tables.getId());
+      first.checkpoints.release(tables.getId());
 
-      SnapshotManifest runs = first.checkpoint();
-      assertThat(second.snapshots.converts(runs)).isFalse();
+      CheckpointManifest runs = first.checkpoint();
+      assertThat(second.checkpoints.converts(runs)).isFalse();
       assertThat(second.copyFrom(first, runs)).isTrue();
       assertThat(second.rows()).isEqualTo(rows);
-      first.snapshots.release(runs.getId());
+      first.checkpoints.release(runs.getId());
     }
     assertThat(namesIn("first/state")).containsExactly("live", "runs-2");
   }
@@ -54,7 +54,7 @@ class ListenerCopyTest {
   void tablesAreStillPassedOnOnceTheirConversionHasDeletedThem() throws IOException {
     try (TestReplica first = new TestReplica(temp.resolve("first"), false);
         TestReplica second = new TestReplica(temp.resolve("second"), false)) {
-      SnapshotManifest tables = voter.checkpoint();
+      CheckpointManifest tables = voter.checkpoint();
       assertThat(first.copyFrom(voter, tables)).isTrue();
       assertThat(second.copyFrom(first, tables)).isTrue();
       assertThat(second.rows()).isEqualTo(rows);
@@ -68,13 +68,13 @@ class ListenerCopyTest {
       FailingDisk disk = new FailingDisk(syncs);
       try (TestReplica listener = new TestReplica(folder, false, disk)) {
         CompletableFuture<Object> installed = new CompletableFuture<>();
-        listener.snapshots.install(installed::complete);
+        listener.checkpoints.install(installed::complete);
         Calls.await(CompletableFuture.anyOf(installed, listener.failure));
       } catch (IOException e) {
         assertThat(disk.hasFailed()).isTrue();
       }
       try (TestReplica listener = new TestReplica(folder, false)) {
-        if (listener.snapshots.unfinishedConversion() != null) {
+        if (listener.checkpoints.unfinishedConversion() != null) {
           assertThat(listener.install()).isTrue();
         }
         assertThat(listener.rows()).as("interrupted at sync %d", syncs).isEqualTo(rows);
@@ -96,13 +96,13 @@ class ListenerCopyTest {
 
     try (TestReplica listener = new TestReplica(folder, false)) {
       assertThat(
-              Objects.requireNonNull(listener.snapshots.unfinishedConversion())
+              Objects.requireNonNull(listener.checkpoints.unfinishedConversion())
                   .getPosition()
                   .getIndex())
           .isEqualTo(TestReplica.INDEX);
-      listener.snapshots.abandonConversion();
+      listener.checkpoints.abandonConversion();
       assertThat(listener.install()).isFalse();
-      assertThat(listener.snapshots.unfinishedConversion()).isNull();
+      assertThat(listener.checkpoints.unfinishedConversion()).isNull();
       assertThat(namesIn("old/state")).containsExactly("live", "runs-1");
 
       assertThat(listener.copyFrom(voter, voter.checkpoint())).isTrue();

@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.Checkpoints;
+import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Loader;
@@ -30,7 +30,7 @@ final class TestReplica implements AutoCloseable {
 
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   final ReplicaStorage storage;
-  final Snapshots snapshots;
+  final Checkpoints checkpoints;
   long bytesReceived;
 
   TestReplica(Path folder, boolean voter, Disk disk) throws IOException {
@@ -39,7 +39,7 @@ final class TestReplica implements AutoCloseable {
             options(folder, voter),
             new ReplicaStorage.Host(Runnable::run, _ -> {}, failure::complete),
             disk);
-    snapshots = storage.snapshots();
+    checkpoints = storage.checkpoints();
   }
 
   TestReplica(Path folder, boolean voter) throws IOException {
@@ -74,35 +74,35 @@ final class TestReplica implements AutoCloseable {
         folder, "c", "node", voter, Logs.TINY, StoreOptions.SMALL, runs, marks);
   }
 
-  SnapshotManifest checkpoint() {
-    return Calls.result(snapshots::create);
+  CheckpointManifest checkpoint() {
+    return Calls.result(checkpoints::create);
   }
 
   /** Stages what it lacks of a checkpoint. */
-  void download(TestReplica source, SnapshotManifest manifest) {
-    List<Long> held = Calls.result(done -> snapshots.stage(manifest, done));
+  void download(TestReplica source, CheckpointManifest manifest) {
+    List<Long> held = Calls.result(done -> checkpoints.stage(manifest, done));
     for (int file = 0; file < held.size(); file++) {
       long size = manifest.getFiles(file).getSize();
       for (long at = held.get(file); at < size; at += CHUNK_BYTES) {
         ChunkRequest range =
             ChunkRequest.newBuilder()
-                .setSnapshotId(manifest.getId())
+                .setCheckpointId(manifest.getId())
                 .setFile(file)
                 .setOffset(at)
                 .setLength((int) Math.min(CHUNK_BYTES, size - at))
                 .build();
-        ByteString data = Calls.result(done -> source.snapshots.read(range, done));
-        Calls.finish(done -> snapshots.write(range.getFile(), range.getOffset(), data, done));
+        ByteString data = Calls.result(done -> source.checkpoints.read(range, done));
+        Calls.finish(done -> checkpoints.write(range.getFile(), range.getOffset(), data, done));
         bytesReceived += data.size();
       }
     }
   }
 
   boolean install() {
-    return Calls.<Boolean>result(snapshots::install);
+    return Calls.<Boolean>result(checkpoints::install);
   }
 
-  boolean copyFrom(TestReplica source, SnapshotManifest manifest) {
+  boolean copyFrom(TestReplica source, CheckpointManifest manifest) {
     download(source, manifest);
     return install();
   }

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.meta.consensus.wire.SnapshotFile;
-import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.CheckpointFile;
+import quarry.meta.consensus.wire.CheckpointManifest;
 
 /** One voter copies another's RocksDB, whose tables are checked by their own checksums. */
 class VoterCopyTest {
@@ -39,7 +39,7 @@ class VoterCopyTest {
   @Test
   void aTableKeepsItsChecksumFromOneCheckpointToTheNext() {
     receiver.download(source, source.checkpoint());
-    SnapshotManifest later = source.checkpoint();
+    CheckpointManifest later = source.checkpoint();
     receiver.bytesReceived = 0;
 
     assertThat(receiver.copyFrom(source, later)).isTrue();
@@ -48,26 +48,26 @@ class VoterCopyTest {
 
   @Test
   void aSourceSendsTablesUnreadAndCondemnsItsStoreOnceAReceiverFindsRot() throws IOException {
-    SnapshotFile table = largestIn(source.checkpoint());
+    CheckpointFile table = largestIn(source.checkpoint());
     Path live = temp.resolve("source/state/rocksdb-1").resolve(table.getName());
     Calls.flipBit(live, (int) table.getSize() / 3);
 
-    SnapshotManifest manifest = source.checkpoint();
+    CheckpointManifest manifest = source.checkpoint();
     assertThat(receiver.copyFrom(source, manifest)).isFalse();
     assertThat(receiver.rows()).isEmpty();
     assertThat(source.failure).isNotDone();
 
-    source.snapshots.recheck(manifest.getId());
-    source.snapshots.release(manifest.getId());
+    source.checkpoints.recheck(manifest.getId());
+    source.checkpoints.release(manifest.getId());
     assertThat(Calls.await(source.failure)).isInstanceOf(DamagedDataException.class);
     source.close();
     source = new TestReplica(temp.resolve("source"), true);
     assertThat(temp.resolve("source/damaged/state")).exists();
   }
 
-  private static SnapshotFile largestIn(SnapshotManifest manifest) {
+  private static CheckpointFile largestIn(CheckpointManifest manifest) {
     return manifest.getFilesList().stream()
-        .max(Comparator.comparingLong(SnapshotFile::getSize))
+        .max(Comparator.comparingLong(CheckpointFile::getSize))
         .orElseThrow();
   }
 }

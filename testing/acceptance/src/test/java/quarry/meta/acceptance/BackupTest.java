@@ -28,9 +28,9 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.backup.PinnedSource;
+import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.StoreOptions;
-import quarry.meta.storage.snapshot.StateFolder;
 
 @ExtendWith(SharedCluster.Extension.class)
 @Tag("slow")

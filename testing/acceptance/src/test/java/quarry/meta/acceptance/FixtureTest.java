@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.ObjectInfo;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
@@ -79,7 +79,7 @@ class FixtureTest {
       }
       try (Namespace stored = open(storage.store())) {
         assertThat(
-                Chain.holds(
+                HashChain.holds(
                     storage.log(), StateMetadata.parseFrom(stored.stateMetadata()).getPosition()))
             .isTrue();
         assertContents(stored);
@@ -127,7 +127,7 @@ class FixtureTest {
     Namespace namespace = open(new MemoryStore());
     for (long index = 1; index <= log.last().getIndex(); index++) {
       Entry entry = log.read(index, index, 1).join().getFirst();
-      assertThat(Chain.follows(log.positionAt(index - 1), entry)).isTrue();
+      assertThat(HashChain.follows(log.positionAt(index - 1), entry)).isTrue();
       if (entry.getKind() == Entry.Kind.DATA) {
         namespace.apply(List.of(new LoggedPayload(index, entry.getPayload())), index, new byte[0]);
       }

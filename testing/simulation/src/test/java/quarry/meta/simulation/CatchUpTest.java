@@ -52,10 +52,10 @@ class CatchUpTest {
     story.read(listener);
 
     assertThat(story.cluster.voters())
-        .filteredOn(voter -> Tree.statusOf(voter).counters().snapshotBytesSent() > 0)
+        .filteredOn(voter -> Tree.statusOf(voter).counters().checkpointBytesSent() > 0)
         .extracting(Machine::id)
         .containsExactly(before.sourceId());
-    assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived())
+    assertThat(Tree.statusOf(listener).counters().checkpointBytesReceived())
         .isLessThan(before.totalBytes());
   }
 
@@ -67,7 +67,7 @@ class CatchUpTest {
     story.cluster.machine(awaitHalfCopied(story, listener).sourceId()).cutPower();
     story.read(listener);
 
-    assertThat(Tree.statusOf(listener).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isEqualTo(1);
   }
 
   @OnManySeeds
@@ -89,7 +89,7 @@ class CatchUpTest {
     Machine listener = story.cluster.machine("l1");
     story.cluster.setChunkCorruption(1);
     comeBackEmpty(story, List.of(listener));
-    story.await(() -> story.world.probes().contains(Probe.SNAPSHOT_REJECTED));
+    story.await(() -> story.world.probes().contains(Probe.CHECKPOINT_REJECTED));
     assertThat(story.servesRead(listener)).isFalse();
 
     story.cluster.setChunkCorruption(0);
@@ -107,7 +107,7 @@ class CatchUpTest {
     story.leader().kill();
     story.write();
 
-    assertThat(Tree.statusOf(voter).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(voter).counters().checkpointsInstalled()).isEqualTo(1);
   }
 
   @OnManySeeds
@@ -117,9 +117,9 @@ class CatchUpTest {
     comeBackEmpty(story, crowd);
     crowd.forEach(story::read);
 
-    assertThat(crowd).allMatch(m -> Tree.statusOf(m).counters().snapshotsInstalled() == 1);
-    assertThat(crowd).anyMatch(m -> Tree.statusOf(m).counters().snapshotBytesSent() > 0);
-    assertThat(Tree.statusOf(story.leader()).counters().snapshotBytesSent()).isZero();
+    assertThat(crowd).allMatch(m -> Tree.statusOf(m).counters().checkpointsInstalled() == 1);
+    assertThat(crowd).anyMatch(m -> Tree.statusOf(m).counters().checkpointBytesSent() > 0);
+    assertThat(Tree.statusOf(story.leader()).counters().checkpointBytesSent()).isZero();
   }
 
   @OnManySeeds
@@ -139,8 +139,8 @@ class CatchUpTest {
     story.read(behind);
 
     assertThat(story.cluster.voters()).allMatch(m -> Tree.statusOf(m).logBaseIndex() == 0);
-    assertThat(Tree.statusOf(emptied).counters().snapshotsInstalled()).isEqualTo(1);
-    assertThat(Tree.statusOf(behind).counters().snapshotsInstalled()).isZero();
+    assertThat(Tree.statusOf(emptied).counters().checkpointsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(behind).counters().checkpointsInstalled()).isZero();
   }
 
   @ParameterizedTest
@@ -148,17 +148,17 @@ class CatchUpTest {
   void aReleasedListenerSpoolsTheLogWhileItConvertsAndCopiesNothing(long retentionBytes) {
     Story story = new Story(1, Setup.plain(3, 1).withCatchUp(retentionBytes, CHUNK_BYTES, 1000));
     Machine listener = story.cluster.machine("l1");
-    node(listener).snapshots().leaveReleasedFolder();
+    node(listener).checkpoints().leaveReleasedFolder();
     listener.kill();
     listener.start();
-    node(listener).snapshots().slowConversions(20 * SECONDS);
+    node(listener).checkpoints().slowConversions(20 * SECONDS);
     story.world.runFor(SECONDS);
     keepWriting(story);
 
     assertThat(story.servesRead(listener)).isFalse();
     story.read(listener);
-    assertThat(Tree.statusOf(listener).counters().snapshotsInstalled()).isEqualTo(1);
-    assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived()).isZero();
+    assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(listener).counters().checkpointBytesReceived()).isZero();
   }
 
   /** Below format level 2 a source reads its whole store first: 130 GB at 185 and 85 MB/s. */
@@ -167,12 +167,12 @@ class CatchUpTest {
   void aSourceMayTakeAnyTimeToPrepare(String id, long seconds) {
     Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, CHUNK_BYTES, 100_000));
     keepWriting(story, 2 * SECONDS);
-    story.cluster.voters().forEach(voter -> node(voter).snapshots().slowDown(seconds * SECONDS));
+    story.cluster.voters().forEach(voter -> node(voter).checkpoints().slowDown(seconds * SECONDS));
     Machine machine = story.cluster.machine(id);
     comeBackEmpty(story, List.of(machine), 100 * SECONDS);
 
     story.world.runFor(3 * seconds * SECONDS);
-    assertThat(Tree.statusOf(machine).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(machine).counters().checkpointsInstalled()).isEqualTo(1);
     story.read(machine);
   }
 
@@ -197,7 +197,7 @@ class CatchUpTest {
 
     story.world.runFor(bytes * SECONDS);
     story.read(listener);
-    assertThat(Tree.statusOf(listener).counters().snapshotBytesReceived()).isEqualTo(bytes);
+    assertThat(Tree.statusOf(listener).counters().checkpointBytesReceived()).isEqualTo(bytes);
   }
 
   private static void assertOneCheckpointIsEnough(Story story, Machine machine) {
@@ -207,7 +207,7 @@ class CatchUpTest {
     long spoolStart = Tree.statusOf(machine).logBaseIndex();
     story.read(machine);
 
-    assertThat(Tree.statusOf(machine).counters().snapshotsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(machine).counters().checkpointsInstalled()).isEqualTo(1);
     assertThat(Tree.statusOf(story.cluster.machine(transfer.sourceId())).logBaseIndex())
         .isGreaterThan(spoolStart);
     assertThat(story.world.now() - start)

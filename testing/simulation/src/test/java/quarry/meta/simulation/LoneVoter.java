@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
@@ -102,7 +102,8 @@ final class LoneVoter {
       ByteString named = id.equals("v1") ? startId : ByteString.copyFromUtf8(id);
       membership.addMembers(Member.newBuilder().setId(id).setAddress(id).setStartId(named));
     }
-    return Chain.next(log.last(), term, Entry.Kind.MEMBERSHIP, membership.build().toByteString());
+    return HashChain.next(
+        log.last(), term, Entry.Kind.MEMBERSHIP, membership.build().toByteString());
   }
 
   /** Sends entries as the leader v2. */

@@ -186,7 +186,7 @@ class MembershipTest {
     Machine third = story.cluster.machine("v3");
     story.addVoter(third);
 
-    assertThat(Story.node(third).replica().status().counters().snapshotsInstalled()).isPositive();
+    assertThat(Story.node(third).replica().status().counters().checkpointsInstalled()).isPositive();
   }
 
   @OnManySeeds

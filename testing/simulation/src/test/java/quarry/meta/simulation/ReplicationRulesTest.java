@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
@@ -111,10 +111,10 @@ class ReplicationRulesTest {
     LoneVoter voter = LoneVoter.verified();
     Entry good = data(voter.log.last(), 1);
     Entry flipped =
-        data(Chain.positionOf(good), 1).toBuilder().setPayload(PAYLOAD.substring(1)).build();
+        data(HashChain.positionOf(good), 1).toBuilder().setPayload(PAYLOAD.substring(1)).build();
     voter.append(1, voter.log.last(), 3, good, flipped);
 
-    assertThat(voter.log.last()).isEqualTo(Chain.positionOf(good));
+    assertThat(voter.log.last()).isEqualTo(HashChain.positionOf(good));
     assertThat(voter.raft.commitIndex()).isEqualTo(2);
   }
 
@@ -150,6 +150,6 @@ class ReplicationRulesTest {
   }
 
   private static Entry data(Position previous, long term) {
-    return Chain.next(previous, term, Entry.Kind.DATA, PAYLOAD);
+    return HashChain.next(previous, term, Entry.Kind.DATA, PAYLOAD);
   }
 }

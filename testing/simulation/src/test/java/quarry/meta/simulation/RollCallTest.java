@@ -142,6 +142,6 @@ class RollCallTest {
     victims.forEach(story::read);
     story.write();
     assertThat(victims)
-        .allMatch(victim -> node(victim).replica().status().counters().snapshotsInstalled() == 1);
+        .allMatch(victim -> node(victim).replica().status().counters().checkpointsInstalled() == 1);
   }
 }

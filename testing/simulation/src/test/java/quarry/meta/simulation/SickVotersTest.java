@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import quarry.meta.consensus.service.Service;
+import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
@@ -124,7 +124,7 @@ class SickVotersTest {
     Machine sick = story.followers().getFirst();
     sickness.strike(story, sick);
     story.world.runFor(2 * SECONDS);
-    Map<String, Service> all = node(story.leader()).voter().service();
+    Map<String, VoterLatency> all = node(story.leader()).voter().latencies();
 
     assertThat(all.keySet().stream().filter(id -> !slowParts(all, id).isEmpty()))
         .containsExactly(sick.id());
@@ -171,7 +171,7 @@ class SickVotersTest {
     }
   }
 
-  private static String slowParts(Map<String, Service> all, String id) {
+  private static String slowParts(Map<String, VoterLatency> all, String id) {
     return Objects.requireNonNull(all.get(id)).slowParts(all.values());
   }
 

@@ -80,13 +80,13 @@ class TwoHistoriesTest {
 
     Machine listener = restore(story, survivor);
     // The checkers would take the end of the conversion for a fork.
-    node(listener).snapshots().slowConversions(1000 * SECONDS);
+    node(listener).checkpoints().slowConversions(1000 * SECONDS);
     story.world.runFor(2 * SECONDS);
     assertThat(node(listener).replica().holdsOtherHistory()).isTrue();
     write(story, 200);
     story.world.runFor(5 * SECONDS);
 
-    assertThat(node(listener).snapshots().unfinishedConversion()).isNotNull();
+    assertThat(node(listener).checkpoints().unfinishedConversion()).isNotNull();
     assertThat(node(listener).replica().status().commitIndex()).isEqualTo(survivor.index());
   }
 
@@ -99,7 +99,7 @@ class TwoHistoriesTest {
     write(story, 200);
 
     Machine empty = restartEmpty(story);
-    node(empty).snapshots().slowConversions(10 * SECONDS);
+    node(empty).checkpoints().slowConversions(10 * SECONDS);
     story.cluster.machine("l1").alsoSeed(empty.peer());
     restore(story, survivor);
     story.read(empty);
@@ -180,7 +180,7 @@ class TwoHistoriesTest {
     old.world.runFor(SECONDS);
     long index = node(listener).namespace().appliedIndex();
     if (released) {
-      node(listener).snapshots().leaveReleasedFolder();
+      node(listener).checkpoints().leaveReleasedFolder();
     }
     listener.kill();
     return new Survivor(listener.disk().copy(), index);

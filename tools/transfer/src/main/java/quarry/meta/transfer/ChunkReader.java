@@ -23,7 +23,7 @@ final class ChunkReader implements Closeable {
   private @Nullable TextFile text;
   private @Nullable RowReader rows;
 
-  ChunkReader(List<Input> inputs, Checkpoint start, ImportOptions options, Observer observer)
+  ChunkReader(List<Input> inputs, ResumePoint start, ImportOptions options, Observer observer)
       throws IOException {
     this.inputs = inputs;
     this.options = options;

@@ -36,7 +36,7 @@ public final class Importer {
   /** Reads every row and stores none. */
   public ImportReport check() throws IOException {
     ImportReport report = ImportReport.EMPTY;
-    try (ChunkReader reader = new ChunkReader(inputs, Checkpoint.START, options, observer)) {
+    try (ChunkReader reader = new ChunkReader(inputs, ResumePoint.START, options, observer)) {
       while (reader.hasMore()) {
         Chunk chunk = reader.next();
         report = report.plus(chunk.dropped()).plus(chunk.kept());
@@ -52,18 +52,18 @@ public final class Importer {
    */
   public ImportReport load(QuarryClient client, Path stateFolder) throws IOException {
     String history = client.clusterId() + "/" + client.historyId();
-    Path stateFile = Checkpoint.fileFor(stateFolder, history, inputs, options);
-    Checkpoint start = Checkpoint.read(stateFile);
-    if (!start.equals(Checkpoint.START)) {
+    Path stateFile = ResumePoint.fileFor(stateFolder, history, inputs, options);
+    ResumePoint start = ResumePoint.read(stateFile);
+    if (!start.equals(ResumePoint.START)) {
       observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
     }
     ChunkWriter writer = new ChunkWriter(client, options.overwrite(), observer::onNotice);
-    CompletableFuture<Checkpoint> stored = CompletableFuture.completedFuture(start);
+    CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor();
         ChunkReader reader = new ChunkReader(inputs, start, options, observer)) {
       while (reader.hasMore()) {
         Chunk chunk = reader.next();
-        Checkpoint reached =
+        ResumePoint reached =
             stored.join().advancedTo(reader.input(), reader.rowsInInput(), chunk.dropped());
         stored =
             CompletableFuture.supplyAsync(() -> store(writer, chunk, reached, stateFile), writing);
@@ -74,9 +74,9 @@ public final class Importer {
     return report;
   }
 
-  private Checkpoint store(ChunkWriter writer, Chunk chunk, Checkpoint reached, Path stateFile) {
+  private ResumePoint store(ChunkWriter writer, Chunk chunk, ResumePoint reached, Path stateFile) {
     ImportCounts tally = writer.write(chunk);
-    Checkpoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
+    ResumePoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
     long bad = done.report().bad();
     // Before the checkpoint, since a resumed import does not meet these rows again.
     tally.notices().stream()

@@ -233,7 +233,7 @@ class ReadingTest {
         Input.resolve(Files.write(dir.resolve(name), content), ImportOptions.DEFAULTS);
     List<String> rows = new ArrayList<>();
     try (ChunkReader reader =
-        new ChunkReader(inputs, Checkpoint.START, ImportOptions.DEFAULTS, observer)) {
+        new ChunkReader(inputs, ResumePoint.START, ImportOptions.DEFAULTS, observer)) {
       reader
           .next()
           .objects

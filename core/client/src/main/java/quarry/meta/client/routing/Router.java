@@ -14,7 +14,7 @@ final class Router {
   final WriteSession session;
   final Balancer balancer;
   final Deadlines deadlines;
-  final Shedding shedding;
+  final LoadShedding shedding;
   final LeaderClock leaderClock = new LeaderClock();
 
   private final Remotes remotes;
@@ -42,7 +42,7 @@ final class Router {
     this.inFlight = inFlight;
     this.now = now;
     this.hedging = hedging;
-    this.shedding = new Shedding(now);
+    this.shedding = new LoadShedding(now);
     this.deadlines = new Deadlines(now);
     this.discovery = new Discovery(options.seeds(), random, this::start, remotes::hint);
     this.session = new WriteSession(this::start, this::failWaitingWrites);

@@ -9,13 +9,13 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Host;
-import quarry.meta.consensus.Snapshots;
+import quarry.meta.consensus.wire.CheckpointFile;
+import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.ChunkRequest;
-import quarry.meta.consensus.wire.SnapshotFile;
-import quarry.meta.consensus.wire.SnapshotManifest;
 
 /**
  * Copies what is not yet staged of one checkpoint, through a window of chunks. They may arrive in
@@ -39,8 +39,8 @@ final class Download {
     }
   }
 
-  private final SnapshotManifest manifest;
-  private final Snapshots snapshots;
+  private final CheckpointManifest manifest;
+  private final Checkpoints checkpoints;
   private final Clock clock;
   private final int chunkBytes;
   private final Consumer<ChunkRequest> request;
@@ -55,23 +55,23 @@ final class Download {
   private int file;
   private long offset;
 
-  Download(SnapshotManifest manifest, Host host, int chunkBytes, Consumer<ChunkRequest> request) {
+  Download(CheckpointManifest manifest, Host host, int chunkBytes, Consumer<ChunkRequest> request) {
     this.manifest = manifest;
-    this.snapshots = host.snapshots();
+    this.checkpoints = host.checkpoints();
     this.clock = host.clock();
     this.advancedNanos = clock.nanos();
     this.chunkBytes = chunkBytes;
     this.request = request;
-    snapshots.stage(
+    checkpoints.stage(
         manifest, held -> bytesHeld = held.stream().mapToLong(Long::longValue).toArray());
   }
 
-  SnapshotManifest manifest() {
+  CheckpointManifest manifest() {
     return manifest;
   }
 
   long totalBytes() {
-    return manifest.getFilesList().stream().mapToLong(SnapshotFile::getSize).sum();
+    return manifest.getFilesList().stream().mapToLong(CheckpointFile::getSize).sum();
   }
 
   /** Counts what an earlier transfer left. */
@@ -122,7 +122,7 @@ final class Download {
       if (length > 0) {
         ChunkRequest range =
             ChunkRequest.newBuilder()
-                .setSnapshotId(manifest.getId())
+                .setCheckpointId(manifest.getId())
                 .setFile(file)
                 .setOffset(offset)
                 .setLength(length)
@@ -157,7 +157,7 @@ final class Download {
       window.removeFirst();
       writing++;
 
-      snapshots.write(
+      checkpoints.write(
           first.range.getFile(),
           first.range.getOffset(),
           first.data,

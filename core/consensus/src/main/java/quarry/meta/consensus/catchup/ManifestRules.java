@@ -3,7 +3,7 @@ package quarry.meta.consensus.catchup;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.CheckpointManifest;
 
 /** What a receiver requires of a manifest before it stages anything. */
 public final class ManifestRules {
@@ -12,9 +12,9 @@ public final class ManifestRules {
   private ManifestRules() {}
 
   /** Whether its engine is known, and no file would land outside the folder or on another. */
-  public static boolean isWellFormed(SnapshotManifest manifest) {
+  public static boolean isWellFormed(CheckpointManifest manifest) {
     Set<String> names = new HashSet<>();
-    return manifest.getEngine() != SnapshotManifest.Engine.UNRECOGNIZED
+    return manifest.getEngine() != CheckpointManifest.Engine.UNRECOGNIZED
         && manifest.getFilesList().stream()
             .allMatch(
                 file ->

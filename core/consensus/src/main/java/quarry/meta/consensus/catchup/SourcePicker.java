@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.LocalProgress;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 
@@ -30,7 +30,7 @@ final class SourcePicker {
   record Choice(Peer source, boolean lastResort) {}
 
   private final String selfId;
-  private final Progress progress;
+  private final LocalProgress progress;
   private final KnownVoters voters;
   private final RandomGenerator random;
   private final Map<String, Long> failedNanos = new HashMap<>();
@@ -38,7 +38,7 @@ final class SourcePicker {
   private @Nullable Peer referral;
 
   SourcePicker(
-      String selfId, Progress progress, KnownVoters voters, RandomGenerator random, long now) {
+      String selfId, LocalProgress progress, KnownVoters voters, RandomGenerator random, long now) {
     this.selfId = selfId;
     this.progress = progress;
     this.voters = voters;
@@ -120,11 +120,11 @@ final class SourcePicker {
 
   /** Only listeners offer runs, and only listeners ask them. */
   private static boolean isOffering(NodeInfo node) {
-    return node.getOffersSnapshot() || node.getOffersRuns();
+    return node.getOffersCheckpoint() || node.getOffersRuns();
   }
 
   private boolean canResume(NodeInfo node) {
-    return node.getSnapshotReceiversList().contains(selfId);
+    return node.getCheckpointReceiversList().contains(selfId);
   }
 
   private int rank(NodeInfo node) {

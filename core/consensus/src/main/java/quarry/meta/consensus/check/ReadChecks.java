@@ -9,7 +9,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.Log;
@@ -67,7 +67,7 @@ public final class ReadChecks {
     this.self = settings.self();
     this.host = host;
     this.run = host.random().nextLong();
-    StateMetadata converting = host.snapshots().unfinishedConversion();
+    StateMetadata converting = host.checkpoints().unfinishedConversion();
     this.convertedIndex = converting == null ? 0 : converting.getPosition().getIndex();
     this.lateAfterNanos = maxLagNanos / 4;
     this.lastAnsweredNanos = host.clock().nanos() - lateAfterNanos;
@@ -276,7 +276,7 @@ public final class ReadChecks {
 
   private boolean agreesWithLog(Position commit) {
     Log log = host.log();
-    if (commit.getIndex() >= log.base().getIndex() && !Chain.holds(log, commit)) {
+    if (commit.getIndex() >= log.base().getIndex() && !HashChain.holds(log, commit)) {
       onDiverged(commit.getIndex());
     }
     return !diverged;

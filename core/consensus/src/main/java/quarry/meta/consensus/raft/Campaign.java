@@ -16,14 +16,14 @@ import quarry.meta.consensus.wire.VoteRequest;
 final class Campaign {
   private record Answer(Incarnation incarnation, boolean granted, long at) {}
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final VoteRequest request;
   private final long answerLifeNanos;
   private final Map<String, Answer> answers = new HashMap<>();
   private long askAt;
 
   /** An answer is forgotten after {@code answerLifeNanos}. */
-  Campaign(Voter voter, boolean preVote, long answerLifeNanos) {
+  Campaign(VoterContext voter, boolean preVote, long answerLifeNanos) {
     this.voter = voter;
     this.answerLifeNanos = answerLifeNanos;
     this.request =
@@ -50,7 +50,7 @@ final class Campaign {
     askAt = voter.now() + heartbeat / 2 + voter.random().nextLong(heartbeat);
     for (Member member : membership().getMembersList()) {
       if (!member.getId().equals(voter.id())) {
-        voter.send(Members.peer(member), RaftMessage.newBuilder().setVoteRequest(request));
+        voter.send(Memberships.peer(member), RaftMessage.newBuilder().setVoteRequest(request));
       }
     }
   }
@@ -107,7 +107,7 @@ final class Campaign {
   }
 
   private boolean needsRollCall() {
-    List<Member> voters = Members.voters(membership());
+    List<Member> voters = Memberships.voters(membership());
     long answered = voters.stream().filter(member -> answering(member.getId()) != null).count();
     return 2 * answered > voters.size() && !Quorum.isMet(membership(), this::answering);
   }

@@ -8,14 +8,14 @@ final class Candidate implements Role {
   /** Each failed election doubles the next one's time, up to 16-fold, to outlast slow disks. */
   private static final int MAX_DOUBLINGS = 4;
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final Campaign campaign;
   private final RollCall rollCall;
   private final int failedElections;
   private final long timeoutNanos;
   private long giveUpAt;
 
-  Candidate(Voter voter, RollCall rollCall, int failedElections) {
+  Candidate(VoterContext voter, RollCall rollCall, int failedElections) {
     this.voter = voter;
     this.rollCall = rollCall;
     this.failedElections = failedElections;

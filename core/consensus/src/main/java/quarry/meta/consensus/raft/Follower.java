@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
@@ -14,7 +14,7 @@ import quarry.meta.consensus.wire.RaftMessage;
 
 /** Takes entries from the term's leader, if there is one, and notices when it has gone. */
 final class Follower implements Role {
-  private final Voter voter;
+  private final VoterContext voter;
   private @Nullable Peer leader;
   private ByteString leaderStartId = ByteString.EMPTY;
   private long leaderLiveUntil;
@@ -29,12 +29,12 @@ final class Follower implements Role {
   private long ackedIndex;
   private boolean ackDue;
   private boolean isHoldingBack;
-  private @Nullable Position snapshotNeeded;
+  private @Nullable Position checkpointNeeded;
 
   /** The vote that this follower has cast, until it is saved and can be sent. */
   private @Nullable Runnable heldVote;
 
-  Follower(Voter voter) {
+  Follower(VoterContext voter) {
     this.voter = voter;
     campaignAt = voter.now() + voter.options().electionNanos() + stagger();
   }
@@ -48,8 +48,8 @@ final class Follower implements Role {
     return voter.now() < leaderLiveUntil;
   }
 
-  @Nullable Position snapshotNeeded() {
-    return snapshotNeeded;
+  @Nullable Position checkpointNeeded() {
+    return checkpointNeeded;
   }
 
   /** Takes a message from the leader of the current term. */
@@ -129,11 +129,11 @@ final class Follower implements Role {
     RaftLog log = voter.log();
     highestSerial = Math.max(highestSerial, append.getSerial());
     Position previous = append.getPrevious();
-    if (!Chain.holds(log.entries(), previous)) {
+    if (!HashChain.holds(log.entries(), previous)) {
       refuse(append);
       return;
     }
-    snapshotNeeded = null;
+    checkpointNeeded = null;
     long matchedBefore = matchedIndex;
     matchedIndex = Math.max(matchedIndex, log.accept(previous, append.getEntriesList()));
     long commitBefore = log.commitIndex();
@@ -148,7 +148,7 @@ final class Follower implements Role {
     long previousIndex = append.getPrevious().getIndex();
     // A late message may name a base that this log has meanwhile passed.
     if (append.hasCatchUpTo() && previousIndex > voter.log().commitIndex()) {
-      snapshotNeeded = append.getCatchUpTo();
+      checkpointNeeded = append.getCatchUpTo();
     }
     if (voter.record().isSaved()) {
       acknowledge(
@@ -187,14 +187,14 @@ final class Follower implements Role {
    * member would have to hand over, so it lets them all try first.
    */
   private long turn() {
-    if (!Members.isVoter(voter.log().membership(), voter.id())) {
+    if (!Memberships.isVoter(voter.log().membership(), voter.id())) {
       return voter.options().electionNanos();
     }
     if (leader == null) {
       return 0;
     }
     List<String> ids =
-        Members.voters(voter.log().membership()).stream().map(Member::getId).toList();
+        Memberships.voters(voter.log().membership()).stream().map(Member::getId).toList();
     int places = ids.indexOf(voter.id()) - ids.indexOf(leader.id()) - 1;
     return Math.floorMod(places, Math.max(1, ids.size())) * voter.options().staggerNanos();
   }

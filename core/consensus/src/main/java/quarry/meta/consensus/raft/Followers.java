@@ -14,12 +14,12 @@ import quarry.meta.consensus.wire.Membership;
 
 /** A leader's links to the other members, and what their answers add up to. */
 final class Followers {
-  private final Voter voter;
+  private final VoterContext voter;
   private final RollCall rollCall;
   private final Map<String, Replicator> links = new LinkedHashMap<>();
   private Membership linked = Membership.getDefaultInstance();
 
-  Followers(Voter voter, RollCall rollCall) {
+  Followers(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
     this.rollCall = rollCall;
   }
@@ -30,9 +30,9 @@ final class Followers {
     if (!membership.equals(linked)) {
       linked = membership;
       // A member that has moved keeps its link. The transport finds it.
-      links.keySet().removeIf(id -> Members.find(membership, id) == null);
+      links.keySet().removeIf(id -> Memberships.find(membership, id) == null);
       for (Member member : membership.getMembersList()) {
-        Peer peer = Members.peer(member);
+        Peer peer = Memberships.peer(member);
         if (!peer.id().equals(voter.id())) {
           links.computeIfAbsent(peer.id(), id -> new Replicator(voter, peer));
         }
@@ -68,7 +68,7 @@ final class Followers {
   }
 
   boolean isVerified(Replicator link) {
-    Member member = Members.find(voter.log().membership(), link.peer().id());
+    Member member = Memberships.find(voter.log().membership(), link.peer().id());
     Incarnation incarnation = link.incarnation();
     return member != null && incarnation != null && Quorum.isVerified(member, incarnation);
   }

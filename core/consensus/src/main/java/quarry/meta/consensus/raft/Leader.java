@@ -14,7 +14,7 @@ import quarry.meta.consensus.wire.TakeOver;
 final class Leader implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final Followers followers;
   private final Reconfiguration reconfiguration;
   private final long barrierIndex;
@@ -30,7 +30,7 @@ final class Leader implements Role {
   private long handoverEndsAt;
   private long takeOverDueAt;
 
-  Leader(Voter voter, RollCall rollCall) {
+  Leader(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
     followers = new Followers(voter, rollCall);
     // Linking first makes the first probe name the entry before the barrier, which others hold.
@@ -70,7 +70,7 @@ final class Leader implements Role {
     if (!id.equals(voter.id())) {
       return reconfiguration.remove(id);
     }
-    if (isVoter() && Members.voters(voter.log().membership()).size() == 1) {
+    if (isVoter() && Memberships.voters(voter.log().membership()).size() == 1) {
       return AdminResult.refused(id + " is the last voter");
     }
     return AdminResult.busy(id + " leads, and must hand over first: " + handOver(null).message());
@@ -81,7 +81,7 @@ final class Leader implements Role {
     if (voter.id().equals(id)) {
       return AdminResult.accepted(id + " already leads");
     }
-    if (id != null && !Members.isVoter(voter.log().membership(), id)) {
+    if (id != null && !Memberships.isVoter(voter.log().membership(), id)) {
       return AdminResult.refused(id + " is not a voter");
     }
     if (successor == null) {
@@ -132,7 +132,7 @@ final class Leader implements Role {
   }
 
   private boolean isVoter() {
-    return Members.isVoter(voter.log().membership(), voter.id());
+    return Memberships.isVoter(voter.log().membership(), voter.id());
   }
 
   private boolean hasLostQuorum() {
@@ -179,7 +179,7 @@ final class Leader implements Role {
   private @Nullable Replicator bestSuccessor(@Nullable String id) {
     return followers.all().stream()
         .filter(link -> id == null || link.peer().id().equals(id))
-        .filter(link -> Members.isVoter(voter.log().membership(), link.peer().id()))
+        .filter(link -> Memberships.isVoter(voter.log().membership(), link.peer().id()))
         .filter(link -> followers.isVerified(link) && followers.isReachable(link))
         .max(Comparator.comparingLong(Replicator::durableIndex))
         .orElse(null);

@@ -21,20 +21,21 @@ final class MembershipRules {
   static Membership name(Membership membership, Member member, Incarnation incarnation) {
     return isSuperseded(member, incarnation) || member.getStartId().equals(incarnation.getStartId())
         ? membership
-        : Members.with(membership, member.toBuilder().setStartId(incarnation.getStartId()).build());
+        : Memberships.with(
+            membership, member.toBuilder().setStartId(incarnation.getStartId()).build());
   }
 
   /** Records the address of the start that is named, which changes nothing about who counts. */
   static Membership move(Membership membership, String id, Incarnation incarnation) {
-    Member member = Members.find(membership, id);
+    Member member = Memberships.find(membership, id);
     String address = incarnation.getAddress();
     return member == null
-            || !Members.isVoter(member)
+            || !Memberships.isVoter(member)
             || address.isEmpty()
             || address.equals(member.getAddress())
             || !member.getStartId().equals(incarnation.getStartId())
         ? membership
-        : Members.with(membership, member.toBuilder().setAddress(address).build());
+        : Memberships.with(membership, member.toBuilder().setAddress(address).build());
   }
 
   /** A member without a start id has yet to be named, which supersedes nobody. */
@@ -49,22 +50,22 @@ final class MembershipRules {
    * that entry may never commit. Level 1 has no leaving members, but a joining one does as well.
    */
   static Membership remove(Membership membership, Member member, String leaderId) {
-    boolean firstLevel = Members.isAtFirstLevel(membership);
-    if (Members.isVoter(member)) {
-      return Members.with(
+    boolean firstLevel = Memberships.isAtFirstLevel(membership);
+    if (Memberships.isVoter(member)) {
+      return Memberships.with(
           membership, member.toBuilder().setJoining(firstLevel).setLeaving(!firstLevel).build());
     }
     if (member.getId().equals(leaderId)) {
       // After a power cut it might hold the only log that could win, and have no right to campaign.
       return membership;
     }
-    Membership rest = Members.without(membership, member);
+    Membership rest = Memberships.without(membership, member);
     return firstLevel ? rest.toBuilder().setLastRemoved(member.getId()).build() : rest;
   }
 
   /** Whoever is on a roll may hold the only log that all will vote for, so any member may. */
   static boolean mayCampaign(Membership membership, String id) {
-    return Members.find(membership, id) != null;
+    return Memberships.find(membership, id) != null;
   }
 
   /**
@@ -89,7 +90,7 @@ final class MembershipRules {
     if (count <= harmedAfterPromotion(membership) || !hasRecorded(membership, newcomer)) {
       return membership;
     }
-    return Members.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
+    return Memberships.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
         .setVotersAdded(membership.getVotersAdded() + membership.getNumbersToSkip() + 1)
         .clearNumbersToSkip()
         .setVotersAddedToRecord(votersAddedToRecord(membership))
@@ -103,7 +104,7 @@ final class MembershipRules {
    */
   static Membership beginTerm(Membership membership) {
     boolean mayBePromoted =
-        !Members.isAtFirstLevel(membership)
+        !Memberships.isAtFirstLevel(membership)
             && RollCall.roll(membership).stream().anyMatch(Member::getJoining);
     return mayBePromoted
         ? membership.toBuilder().setNumbersToSkip(membership.getNumbersToSkip() + 1).build()
@@ -131,6 +132,6 @@ final class MembershipRules {
 
   /** The largest minority of one more voter than there are now. */
   static int harmedAfterPromotion(Membership membership) {
-    return Members.voters(membership).size() / 2;
+    return Memberships.voters(membership).size() / 2;
   }
 }

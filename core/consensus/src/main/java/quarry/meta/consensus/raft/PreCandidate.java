@@ -5,11 +5,11 @@ package quarry.meta.consensus.raft;
  * until it could, or hears a leader.
  */
 final class PreCandidate implements Role {
-  private final Voter voter;
+  private final VoterContext voter;
   private final Campaign campaign;
   private final int failedElections;
 
-  PreCandidate(Voter voter, int failedElections) {
+  PreCandidate(VoterContext voter, int failedElections) {
     this.voter = voter;
     this.failedElections = failedElections;
     this.campaign = new Campaign(voter, true, voter.options().leaderTimeoutNanos());

@@ -27,7 +27,7 @@ public final class Quorum {
     int voters = 0;
     int verified = 0;
     for (Member member : membership.getMembersList()) {
-      if (Members.isVoter(member)) {
+      if (Memberships.isVoter(member)) {
         voters++;
         Incarnation incarnation = agreeing.apply(member.getId());
         verified += incarnation != null && isVerified(member, incarnation) ? 1 : 0;

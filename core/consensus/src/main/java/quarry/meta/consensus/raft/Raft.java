@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Chain;
 import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
@@ -28,7 +28,7 @@ public final class Raft {
   private static final AdminResult NOT_LEADER =
       new AdminResult(AdminResult.Outcome.NOT_LEADER, "this voter is not the leader");
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final VoterRecord record;
   private final RaftLog log;
   private Role role;
@@ -48,9 +48,9 @@ public final class Raft {
       VoterStore store,
       StateMetadata stateMetadata) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    log = new RaftLog(entries, stateMetadata, Members.of(options.startupVoters()));
+    log = new RaftLog(entries, stateMetadata, Memberships.of(options.startupVoters()));
     record = new VoterRecord(store, options, log.membership(), random);
-    voter = new Voter(options, awake, random, transport, record, log);
+    voter = new VoterContext(options, awake, random, transport, record, log);
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
   }
@@ -81,8 +81,8 @@ public final class Raft {
     log.sync();
     ByteString startId = record.startId();
     record.review(
-        Members.find(log.membership(), voter.id()),
-        Members.find(log.settledMembership(), voter.id()));
+        Memberships.find(log.membership(), voter.id()),
+        Memberships.find(log.settledMembership(), voter.id()));
     if (!startId.equals(record.startId())) {
       role = new Follower(voter);
     }
@@ -154,8 +154,8 @@ public final class Raft {
   }
 
   /** A committed position that this log lacks, if the leader has compacted what leads up to it. */
-  public @Nullable Position snapshotNeeded() {
-    return role instanceof Follower follower ? follower.snapshotNeeded() : null;
+  public @Nullable Position checkpointNeeded() {
+    return role instanceof Follower follower ? follower.checkpointNeeded() : null;
   }
 
   /**
@@ -177,7 +177,8 @@ public final class Raft {
 
   /** Takes word from elsewhere that an entry is committed. Ignored unless the log holds it. */
   public void learnCommitted(long index, long hash) {
-    if (Chain.holds(log.entries(), Position.newBuilder().setIndex(index).setHash(hash).build())) {
+    if (HashChain.holds(
+        log.entries(), Position.newBuilder().setIndex(index).setHash(hash).build())) {
       log.commit(index);
     }
   }

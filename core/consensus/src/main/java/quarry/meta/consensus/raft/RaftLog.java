@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
@@ -34,7 +34,7 @@ final class RaftLog {
   /** Continues from a state machine's position. */
   void rebase(StateMetadata stateMetadata) {
     long index = stateMetadata.getPosition().getIndex();
-    if (!Chain.holds(log, stateMetadata.getPosition())) {
+    if (!HashChain.holds(log, stateMetadata.getPosition())) {
       throw new IllegalArgumentException("the log does not hold the state at index " + index);
     }
     commitIndex = index;
@@ -43,7 +43,7 @@ final class RaftLog {
     memberships.put(index, named ? stateMetadata.getMembership() : startupMembership);
     for (Entry entry : log.membershipEntries()) {
       if (entry.getIndex() > index) {
-        memberships.put(entry.getIndex(), Chain.membershipOf(entry));
+        memberships.put(entry.getIndex(), HashChain.membershipOf(entry));
       }
     }
   }
@@ -102,7 +102,7 @@ final class RaftLog {
 
   /** Adds an entry of this voter's own making, and returns its index. */
   long append(long term, Entry.Kind kind, ByteString payload) {
-    Entry entry = Chain.next(log.last(), term, kind, payload);
+    Entry entry = HashChain.next(log.last(), term, kind, payload);
     append(entry);
     return entry.getIndex();
   }
@@ -116,11 +116,11 @@ final class RaftLog {
   long accept(Position previous, List<Entry> entries) {
     Position reached = previous;
     for (Entry entry : entries) {
-      if (!Chain.follows(reached, entry)) {
+      if (!HashChain.follows(reached, entry)) {
         break;
       }
-      Position position = Chain.positionOf(entry);
-      if (!Chain.holds(log, position)) {
+      Position position = HashChain.positionOf(entry);
+      if (!HashChain.holds(log, position)) {
         if (entry.getIndex() <= commitIndex) {
           break;
         }
@@ -156,7 +156,7 @@ final class RaftLog {
   private void append(Entry entry) {
     log.append(entry);
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
-      memberships.put(entry.getIndex(), Chain.membershipOf(entry));
+      memberships.put(entry.getIndex(), HashChain.membershipOf(entry));
     }
   }
 

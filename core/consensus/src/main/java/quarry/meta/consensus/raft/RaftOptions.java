@@ -56,7 +56,7 @@ public record RaftOptions(
 
   /** The membership of an empty log. */
   public Membership startupMembership() {
-    return Members.of(startupVoters);
+    return Memberships.of(startupVoters);
   }
 
   /** The silence after which the first follower campaigns. */

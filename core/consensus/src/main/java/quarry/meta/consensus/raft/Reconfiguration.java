@@ -28,7 +28,7 @@ final class Reconfiguration {
 
   private static final AdminResult BUSY = AdminResult.busy("an earlier change has yet to commit");
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final Followers followers;
   private final long barrierIndex;
   private final BooleanSupplier acceptsProposals;
@@ -39,7 +39,10 @@ final class Reconfiguration {
   private long witnessesDueAt;
 
   Reconfiguration(
-      Voter voter, Followers followers, long barrierIndex, BooleanSupplier acceptsProposals) {
+      VoterContext voter,
+      Followers followers,
+      long barrierIndex,
+      BooleanSupplier acceptsProposals) {
     this.voter = voter;
     this.followers = followers;
     this.barrierIndex = barrierIndex;
@@ -82,7 +85,7 @@ final class Reconfiguration {
     if (peer.id().isEmpty() || peer.address().isEmpty()) {
       return AdminResult.refused("a voter needs an id and an address");
     }
-    Member member = Members.find(membership(), peer.id());
+    Member member = Memberships.find(membership(), peer.id());
     for (Member other : membership().getMembersList()) {
       if (other.getId().equals(peer.id()) != other.getAddress().equals(peer.address())) {
         return AdminResult.refused(other.getId() + " is already a member at " + other.getAddress());
@@ -105,12 +108,12 @@ final class Reconfiguration {
     if (!mayChange()) {
       return BUSY;
     }
-    append(Members.with(membership(), Members.member(peer).setJoining(true).build()));
+    append(Memberships.with(membership(), Memberships.member(peer).setJoining(true).build()));
     return AdminResult.pending(joins);
   }
 
   AdminResult remove(String id) {
-    Member member = Members.find(membership(), id);
+    Member member = Memberships.find(membership(), id);
     if (member == null) {
       return onceSettled(id + " is not a member");
     }
@@ -123,7 +126,7 @@ final class Reconfiguration {
     }
     Membership rest = MembershipRules.remove(membership(), member, voter.id());
     if (!Quorum.isMet(rest, followers.standingsIf(followers::isReachable))) {
-      List<Member> voters = Members.voters(rest);
+      List<Member> voters = Memberships.voters(rest);
       long up = voters.stream().filter(each -> !followers.isDown(each.getId())).count();
       return 2 * up > voters.size()
           ? AdminResult.busy("without " + id + ", too few voters are verified and answering")
@@ -160,7 +163,7 @@ final class Reconfiguration {
         && followers.isVerified(link)
         && followers.isReachable(link)
         && link.isCaughtUp()
-        && !Members.isAtFirstLevel(membership());
+        && !Memberships.isAtFirstLevel(membership());
   }
 
   /** Waits a while for every voter that is up to be a witness, since each one more is safer. */
@@ -171,7 +174,7 @@ final class Reconfiguration {
       witnessesDueAt = voter.now() + voter.options().witnessWaitNanos();
     }
     List<Incarnation> witnesses = new ArrayList<>();
-    for (Member each : Members.voters(membership())) {
+    for (Member each : Memberships.voters(membership())) {
       Incarnation incarnation = followers.incarnationIfStored(each.getId(), index);
       if (incarnation != null && !isAboutToRecord(incarnation)) {
         witnesses.add(incarnation);
@@ -193,12 +196,12 @@ final class Reconfiguration {
 
   /** Why no member could be promoted until an operator has acted, if that is so. */
   private @Nullable AdminResult refusalToGrow(String newcomerId) {
-    if (Members.isAtFirstLevel(membership())) {
+    if (Memberships.isAtFirstLevel(membership())) {
       return new AdminResult(
           AdminResult.Outcome.UPGRADE_REQUIRED,
           "adding a voter needs format level 2; run 'quarry-meta upgrade'");
     }
-    List<Member> voters = Members.voters(membership());
+    List<Member> voters = Memberships.voters(membership());
     List<String> stuck =
         new ArrayList<>(voters.stream().map(Member::getId).filter(this::cannotRecord).toList());
     if (!MembershipRules.outgrowsWitnesses(membership())

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.service.Lag;
+import quarry.meta.consensus.latency.LagTimer;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
@@ -24,11 +24,11 @@ final class Replicator {
 
   private record InFlight(long lastIndex, int bytes) {}
 
-  private final Voter voter;
+  private final VoterContext voter;
   private final Peer peer;
   private final Deque<InFlight> window = new ArrayDeque<>();
   private long windowBytes;
-  private final Lag transit = new Lag();
+  private final LagTimer transit = new LagTimer();
 
   private @Nullable Incarnation incarnation;
   private long heardAt;
@@ -53,7 +53,7 @@ final class Replicator {
   private boolean fetching;
   private List<Entry> fetched = List.of();
 
-  Replicator(Voter voter, Peer peer) {
+  Replicator(VoterContext voter, Peer peer) {
     this.voter = voter;
     this.peer = peer;
     this.sentIndex = voter.log().lastIndex();
@@ -175,7 +175,7 @@ final class Replicator {
 
   private void rewind(long retryAfter) {
     long index = Math.clamp(retryAfter, baseIndex(), voter.log().lastIndex());
-    // Asking the same again at once would spin while the member fetches a snapshot.
+    // Asking the same again at once would spin while the member fetches a checkpoint.
     probeDue |= streaming || index != sentIndex;
     sentIndex = index;
     streaming = false;

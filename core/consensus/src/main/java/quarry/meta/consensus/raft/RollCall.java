@@ -76,7 +76,7 @@ final class RollCall {
   /** Then the harm is plainly more than a minority. */
   static boolean haveMostLostData(
       Membership membership, Function<String, @Nullable Incarnation> answering) {
-    List<Member> voters = Members.voters(membership);
+    List<Member> voters = Memberships.voters(membership);
     long lost =
         voters.stream()
             .map(voter -> answering.apply(voter.getId()))
@@ -93,7 +93,7 @@ final class RollCall {
     if (incarnation.getConfiguredVotersAdded() > membership.getVotersAdded()) {
       return true;
     }
-    if (!Members.isAtFirstLevel(membership)) {
+    if (!Memberships.isAtFirstLevel(membership)) {
       return false;
     }
     List<String> known = roll(membership).stream().map(Member::getId).toList();

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Entry;
@@ -78,7 +78,7 @@ final class ChildFeed {
       return FeedRefusal.Reason.BEHIND;
     }
     boolean committed = last.getIndex() <= node.progress().commitIndex();
-    return committed && !Chain.holds(node.log(), last) ? FeedRefusal.Reason.DIVERGED : null;
+    return committed && !HashChain.holds(node.log(), last) ? FeedRefusal.Reason.DIVERGED : null;
   }
 
   long subscription() {
@@ -103,7 +103,7 @@ final class ChildFeed {
   /** When entries that are being held back are due. */
   long deadline() {
     long due = pacer == null ? Long.MAX_VALUE : pacer.deadline(node.progress().commitIndex());
-    return heldBack ? Math.min(due, node.spare().freeAtNanos()) : due;
+    return heldBack ? Math.min(due, node.backgroundRate().freeAtNanos()) : due;
   }
 
   /** Sends what the window allows. Returns why the feed cannot go on, or null. */
@@ -114,9 +114,9 @@ final class ChildFeed {
         pacer == null
             ? Math.min(log.last().getIndex(), commitIndex + MAX_UNCOMMITTED_ENTRIES)
             : pacer.release(now, commitIndex);
-    if (!Chain.holds(log, sent)) {
+    if (!HashChain.holds(log, sent)) {
       sent = anchor;
-      if (!Chain.holds(log, anchor)) {
+      if (!HashChain.holds(log, anchor)) {
         return obstacle(node, anchor);
       }
     }
@@ -124,7 +124,7 @@ final class ChildFeed {
     heldBack = false;
     while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
       earn(limit);
-      if (creditBytes <= 0 && hasBacklog(limit) && !node.spare().allows(now)) {
+      if (creditBytes <= 0 && hasBacklog(limit) && !node.backgroundRate().allows(now)) {
         heldBack = true;
         break;
       }
@@ -164,7 +164,7 @@ final class ChildFeed {
     if (creditBytes > 0) {
       creditBytes -= bytes;
     } else {
-      node.spare().spend(bytes, node.now());
+      node.backgroundRate().spend(bytes, node.now());
     }
   }
 
@@ -176,8 +176,8 @@ final class ChildFeed {
     fetching = false;
     if (!entries.isEmpty()
         && entries.getFirst().getIndex() == sent.getIndex() + 1
-        && Chain.holds(node.log(), sent)
-        && Chain.holds(node.log(), Chain.positionOf(entries.getLast()))) {
+        && HashChain.holds(node.log(), sent)
+        && HashChain.holds(node.log(), HashChain.positionOf(entries.getLast()))) {
       send(entries);
     }
   }
@@ -188,7 +188,7 @@ final class ChildFeed {
       bytes += entry.getSerializedSize();
     }
     if (!entries.isEmpty()) {
-      sent = Chain.positionOf(entries.getLast());
+      sent = HashChain.positionOf(entries.getLast());
       pay(bytes - MESSAGE_OVERHEAD_BYTES);
     }
     Feed.Builder feed =

@@ -192,7 +192,7 @@ final class Children {
 
   /** A spooling listener's log is all committed, but a spooling voter's may not be. */
   private boolean canFeed() {
-    return !(node.progress().isVoter() && node.progress().needsSnapshot());
+    return !(node.progress().isVoter() && node.progress().needsCheckpoint());
   }
 
   private boolean isOpen() {

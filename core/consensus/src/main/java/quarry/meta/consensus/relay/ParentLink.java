@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.service.Samples;
+import quarry.meta.consensus.latency.RecentDurations;
 import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.Feeding;
 import quarry.meta.consensus.wire.Follow;
@@ -29,7 +29,7 @@ final class ParentLink {
   /** When each unanswered ping was sent. Bounded, since a long silence ends the link. */
   private final Deque<Long> pings = new ArrayDeque<>();
 
-  private final Samples trips = new Samples();
+  private final RecentDurations trips = new RecentDurations();
   private long tripNanos;
   private final long openedNanos;
   private long subscription;

@@ -58,7 +58,7 @@ final class ParentSearch {
   /** By address, since a seed may give the old address of a voter that has moved. */
   private final Map<String, Long> avoidedUntilNanos = new HashMap<>();
 
-  private @Nullable Candidates round;
+  private @Nullable ParentCandidates round;
   private @Nullable Peer awaited;
   private long nextTryNanos;
   private int failedRounds;
@@ -170,10 +170,10 @@ final class ParentSearch {
     return nextTryNanos;
   }
 
-  private Candidates startRound(Follow follow, @Nullable ParentLink parent, long now) {
+  private ParentCandidates startRound(Follow follow, @Nullable ParentLink parent, long now) {
     avoidedUntilNanos.values().removeIf(until -> now >= until);
-    Candidates candidates =
-        new Candidates(node, follow, avoidedUntilNanos::containsKey, suits, parent);
+    ParentCandidates candidates =
+        new ParentCandidates(node, follow, avoidedUntilNanos::containsKey, suits, parent);
     candidates.learn(directory.get());
     candidates.learn(hints.values());
     hints.clear();

@@ -5,11 +5,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.LocalProgress;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.check.CheckRoute;
-import quarry.meta.consensus.service.SpareRate;
+import quarry.meta.consensus.latency.BackgroundSendRate;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RelayMessage;
@@ -50,12 +50,18 @@ public final class RelayTree {
   public RelayTree(
       ReplicaSettings settings,
       Host host,
-      Progress progress,
+      LocalProgress progress,
       KnownVoters voters,
-      SpareRate spare,
+      BackgroundSendRate backgroundRate,
       Owner owner) {
     this.node =
-        new TreeNode(settings, host, progress, voters, new Pace(settings.pace().toNanos()), spare);
+        new TreeNode(
+            settings,
+            host,
+            progress,
+            voters,
+            new CheckSpacing(settings.pace().toNanos()),
+            backgroundRate);
     this.owner = owner;
     this.rootPath = List.of(node.id());
     this.children = new Children(node, this::self, owner::isLeaderBusy);
@@ -109,7 +115,7 @@ public final class RelayTree {
 
   /** The newest entry in the log that a parent or a check has named as committed. */
   public long spooledIndex() {
-    return uplink.intake().committedIndex();
+    return uplink.appender().committedIndex();
   }
 
   public NodeInfo self() {
@@ -126,7 +132,7 @@ public final class RelayTree {
 
   /** Logs the held entries up to one that a check has shown to be committed. */
   public void learnCommitted(Position commit) {
-    uplink.intake().commit(commit);
+    uplink.appender().commit(commit);
   }
 
   /** A child is about to be told that its reads need an index. Call before the poll. */
@@ -213,13 +219,13 @@ public final class RelayTree {
   }
 
   private boolean needsParent() {
-    return !node.progress().isVoter() || node.progress().needsSnapshot();
+    return !node.progress().isVoter() || node.progress().needsCheckpoint();
   }
 
   /** From a voter down to this node, or empty if nobody should join below it now. */
   private List<String> path() {
     if (node.progress().isVoter()) {
-      return node.progress().needsSnapshot() ? List.of() : rootPath;
+      return node.progress().needsCheckpoint() ? List.of() : rootPath;
     }
     ParentLink link = uplink.parent();
     return link == null ? List.of() : link.ownPath();

@@ -52,7 +52,7 @@ final class RestartPoint {
 
   Position position() {
     Position base = node.log().base();
-    if (node.progress().needsSnapshot()) {
+    if (node.progress().needsCheckpoint()) {
       return base; // Whichever checkpoint this node gets will do for the child too.
     }
     long commitIndex = node.progress().commitIndex();

@@ -2,13 +2,13 @@ package quarry.meta.consensus.relay;
 
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.LocalProgress;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
-import quarry.meta.consensus.Progress;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
-import quarry.meta.consensus.service.Service;
-import quarry.meta.consensus.service.SpareRate;
+import quarry.meta.consensus.latency.BackgroundSendRate;
+import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.RelayMessage;
@@ -17,10 +17,10 @@ import quarry.meta.consensus.wire.RelayMessage;
 record TreeNode(
     ReplicaSettings settings,
     Host host,
-    Progress progress,
+    LocalProgress progress,
     KnownVoters voters,
-    Pace pace,
-    SpareRate spare) {
+    CheckSpacing pace,
+    BackgroundSendRate backgroundRate) {
   String id() {
     return settings.self().id();
   }
@@ -40,7 +40,7 @@ record TreeNode(
 
   /** Compares two delays of entries. A paced node's vary by about twice its pace. */
   boolean isClearlyLater(long delayNanos, long otherNanos) {
-    return Service.isClearlyLonger(delayNanos, otherNanos + settings.pace().toNanos());
+    return VoterLatency.isClearlyLonger(delayNanos, otherNanos + settings.pace().toNanos());
   }
 
   /** A leader feeds others only when no follower can. */

@@ -55,7 +55,7 @@ final class Uplink {
   private final TreeNode node;
   private final RelayTree.Owner owner;
   private final IntSupplier subtreeSize;
-  private final Intake intake;
+  private final RelayAppender appender;
   private final ParentJudge judge;
   private final ParentSearch search;
   private final Rebalancer rebalancer;
@@ -77,7 +77,7 @@ final class Uplink {
     this.judge = new ParentJudge(node.slackNanos());
     this.subtreeSize = subtreeSize;
     this.lastPollNanos = node.now();
-    this.intake = new Intake(node);
+    this.appender = new RelayAppender(node);
     this.unapplied = new ApplyBacklog(node.settings(), node.log(), node.progress());
     this.rebalancer = new Rebalancer(node, directory);
     this.search = new ParentSearch(node, directory, this::suits, owner::restartLogAt);
@@ -87,8 +87,8 @@ final class Uplink {
     return parent;
   }
 
-  Intake intake() {
-    return intake;
+  RelayAppender appender() {
+    return appender;
   }
 
   long parentChanges() {
@@ -108,7 +108,7 @@ final class Uplink {
 
   /** The log has been restarted at another position. */
   void onLogRestarted() {
-    intake.forget();
+    appender.forget();
     if (parent != null) {
       parent.resubscribe();
     }
@@ -118,7 +118,7 @@ final class Uplink {
   void stop() {
     leaveParent();
     search.stop();
-    intake.forget();
+    appender.forget();
     motive = Motive.NONE;
   }
 
@@ -142,10 +142,10 @@ final class Uplink {
   void onFeed(Peer from, long subscription, Feed feed) {
     ParentLink link = linkFor(from, subscription);
     if (link != null && link.onFeed(feed)) {
-      if (!intake.hold(feed.getEntriesList())) {
+      if (!appender.hold(feed.getEntriesList())) {
         link.resubscribe();
       }
-      intake.commit(feed.getCommit());
+      appender.commit(feed.getCommit());
     }
   }
 
@@ -243,7 +243,7 @@ final class Uplink {
     Follow.Builder follow = follow();
     ParentLink link = parent;
     if (link == null) {
-      follow.setMayCopy(!node.progress().needsSnapshot());
+      follow.setMayCopy(!node.progress().needsCheckpoint());
     } else {
       follow.setMinCommitIndex(judge.overdueIndex());
       if (motive == Motive.SLOW) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.consensus.wire.SnapshotManifest;
+import quarry.meta.consensus.wire.CheckpointManifest;
 
 class ManifestRulesTest {
   @ParameterizedTest
@@ -20,8 +20,8 @@ class ManifestRulesTest {
     assertThat(ManifestRules.isWellFormed(manifestOf("CURRENT", "CURRENT"))).isFalse();
   }
 
-  private static SnapshotManifest manifestOf(String... names) {
-    SnapshotManifest.Builder manifest = SnapshotManifest.newBuilder();
+  private static CheckpointManifest manifestOf(String... names) {
+    CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder();
     for (String name : names) {
       manifest.addFilesBuilder().setName(name);
     }

@@ -71,7 +71,7 @@ final class ModelLog {
 
   boolean isVoter(int node) {
     Member member = members[node];
-    return member != null && Members.isVoter(member);
+    return member != null && Memberships.isVoter(member);
   }
 
   /** The start id named for a node, or 0. */

@@ -112,18 +112,18 @@ final class ModelProtocol {
       if (state.may(Event.ADD)) {
         Member joining = Member.newBuilder().setId(id(n)).setJoining(true).build();
         ModelState after = state.then("%d adds %d", l, n, 0).spend(Event.ADD);
-        change(after, l, Members.with(membership, joining));
+        change(after, l, Memberships.with(membership, joining));
       }
       return;
     }
     Incarnation incarnation = answers(state, l, 0).apply(id(n));
     if (member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation)) {
       Membership promoted = rules.promote(membership, member, incarnation, witnesses(state, l));
-      if (!Objects.requireNonNull(Members.find(promoted, id(n))).getJoining()) {
+      if (!Objects.requireNonNull(Memberships.find(promoted, id(n))).getJoining()) {
         change(state.then("%d promotes %d", l, n, 0), l, promoted);
       }
     }
-    if (state.may(Event.REMOVE) && (n != l || Members.voters(membership).size() > 1)) {
+    if (state.may(Event.REMOVE) && (n != l || Memberships.voters(membership).size() > 1)) {
       ModelState after = state.then("%d removes %d", l, n, 0).spend(Event.REMOVE);
       change(after, l, rules.remove(membership, member, id(l)));
     }
@@ -132,7 +132,7 @@ final class ModelProtocol {
   private static List<Incarnation> witnesses(ModelState state, int l) {
     ModelLog log = state.nodes[l].log;
     ModelRules.Answers stored = answers(state, l, Math.max(log.membershipIndex, log.barrierIndex));
-    return Members.voters(log.membership).stream()
+    return Memberships.voters(log.membership).stream()
         .map(voter -> stored.apply(voter.getId()))
         .filter(Objects::nonNull)
         .toList();

@@ -19,7 +19,7 @@ enum ModelRules {
   RELEASED {
     @Override
     boolean elects(Membership membership, Answers votes) {
-      List<Member> voters = Members.voters(membership);
+      List<Member> voters = Memberships.voters(membership);
       for (Member voter : voters) {
         Incarnation incarnation = votes.apply(voter.getId());
         if (incarnation == null
@@ -44,13 +44,15 @@ enum ModelRules {
 
     @Override
     Membership remove(Membership membership, Member member, String leaderId) {
-      return Members.without(membership, member).toBuilder().setLastRemoved(member.getId()).build();
+      return Memberships.without(membership, member).toBuilder()
+          .setLastRemoved(member.getId())
+          .build();
     }
 
     @Override
     Membership promote(
         Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
-      return Members.with(membership, member.toBuilder().setJoining(false).build());
+      return Memberships.with(membership, member.toBuilder().setJoining(false).build());
     }
 
     @Override
@@ -79,7 +81,7 @@ enum ModelRules {
   MOST_OF_THE_ROLL_COMMITS {
     @Override
     boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
-      List<Member> voters = Members.voters(membership);
+      List<Member> voters = Memberships.voters(membership);
       long count =
           voters.stream()
               .map(voter -> acks.apply(voter.getId()))
@@ -118,7 +120,7 @@ enum ModelRules {
   REMOVES_IN_ONE_STEP {
     @Override
     Membership remove(Membership membership, Member member, String leaderId) {
-      return member.getId().equals(leaderId) ? membership : Members.without(membership, member);
+      return member.getId().equals(leaderId) ? membership : Memberships.without(membership, member);
     }
   },
   A_LEADER_DROPS_ITSELF {
@@ -130,7 +132,7 @@ enum ModelRules {
   ONLY_VOTERS_CAMPAIGN {
     @Override
     boolean mayCampaign(Membership membership, String id) {
-      return Members.isVoter(membership, id);
+      return Memberships.isVoter(membership, id);
     }
   },
   OUTGROWS_ITS_WITNESSES {
@@ -154,7 +156,7 @@ enum ModelRules {
     @Override
     Membership promote(
         Membership membership, Member member, Incarnation newcomer, List<Incarnation> witnesses) {
-      int voters = Members.voters(membership).size();
+      int voters = Memberships.voters(membership).size();
       return super.promote(
           membership, member, newcomer, Collections.nCopies(voters, witnesses.getFirst()));
     }

@@ -10,15 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The content of one log entry: the results of many writes, in the order they were decided. Each
  * key is stored as its difference from the one before, which shrinks batches.
  */
-public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> events, Annex annex) {
+public record Payload(
+    Totals totals, List<Effect> effects, List<SessionEvent> events, PayloadExtension extension) {
   private static final int FORMAT = 1;
 
-  /** Ends with an {@link Annex}. The number between belongs to {@link Compression}. */
+  /** Ends with an {@link PayloadExtension}. The number between belongs to {@link Compression}. */
   private static final int SECOND_LEVEL_FORMAT = 3;
 
   /** Whether it holds anything that format level 1 lacks, apart from records' own fields. */
   public boolean needsSecondLevel() {
-    return !annex.isEmpty() || events.stream().anyMatch(SessionEvent.Claimed.class::isInstance);
+    return !extension.isEmpty() || events.stream().anyMatch(SessionEvent.Claimed.class::isInstance);
   }
 
   public ByteString encode() {
@@ -36,7 +37,7 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
       previous = key;
     }
     SessionEvent.writeAll(events, totals.timeMs(), out);
-    annex.write(out);
+    extension.write(out);
     return Compression.pack(out);
   }
 
@@ -59,7 +60,11 @@ public record Payload(Totals totals, List<Effect> effects, List<SessionEvent> ev
       previous = key;
     }
     List<SessionEvent> events = SessionEvent.readAll(in, totals.timeMs());
-    return new Payload(totals, effects, events, format == FORMAT ? Annex.EMPTY : Annex.read(in));
+    return new Payload(
+        totals,
+        effects,
+        events,
+        format == FORMAT ? PayloadExtension.EMPTY : PayloadExtension.read(in));
   }
 
   private int likelyBytes() {

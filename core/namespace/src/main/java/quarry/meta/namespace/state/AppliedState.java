@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -30,7 +30,7 @@ public final class AppliedState {
   private volatile Settings settings;
 
   /** The sessions, settings and totals from which a new leader starts to decide. */
-  public record Handover(Totals totals, SessionTable sessions, Settings settings) {}
+  public record EpochStart(Totals totals, SessionTable sessions, Settings settings) {}
 
   public AppliedState(OrderedStore store, long cacheBytes) {
     this.store = store;
@@ -71,8 +71,8 @@ public final class AppliedState {
     payloads.forEach(logged -> effects.addAll(logged.getValue().effects()));
     List<Row> batch = new ArrayList<>(effects.size() + 2);
     effects.forEach(effect -> batch.add(effect.toRow()));
-    List<Annex.Setting> changed = new ArrayList<>(0);
-    payloads.forEach(logged -> changed.addAll(logged.getValue().annex().settings()));
+    List<PayloadExtension.Setting> changed = new ArrayList<>(0);
+    payloads.forEach(logged -> changed.addAll(logged.getValue().extension().settings()));
     changed.forEach(setting -> batch.add(Settings.toRow(setting)));
     synchronized (applyLock) {
       Totals totals = recordSessions(payloads);
@@ -106,9 +106,9 @@ public final class AppliedState {
     }
   }
 
-  public Handover handover() {
+  public EpochStart epochStart() {
     synchronized (applyLock) {
-      return new Handover(views.position().totals(), journal.table().copy(), settings);
+      return new EpochStart(views.position().totals(), journal.table().copy(), settings);
     }
   }
 

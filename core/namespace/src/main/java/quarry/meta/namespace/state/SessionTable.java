@@ -42,7 +42,7 @@ public final class SessionTable {
     require(id).claim(owner);
   }
 
-  public void add(long id, Answer answer, long settledBelow) {
+  public void add(long id, LoggedOutcome answer, long settledBelow) {
     StoredSession session = require(id);
     answers -= session.size();
     session.add(answer, settledBelow);
@@ -55,7 +55,7 @@ public final class SessionTable {
       case SessionEvent.Expired(long id) -> expire(id);
       case SessionEvent.Claimed(long id, String owner) -> claim(id, owner);
       case SessionEvent.Answered(long id, long sequence, long settledBelow, Outcome outcome) ->
-          add(id, new Answer(sequence, outcome, index), settledBelow);
+          add(id, new LoggedOutcome(sequence, outcome, index), settledBelow);
     }
   }
 

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
@@ -64,11 +64,11 @@ public final class Settings {
   }
 
   public Settings with(String name, ByteString value) {
-    return apply(List.of(new Annex.Setting(name, value)));
+    return apply(List.of(new PayloadExtension.Setting(name, value)));
   }
 
   public Settings without(String name) {
-    return apply(List.of(new Annex.Setting(name, null)));
+    return apply(List.of(new PayloadExtension.Setting(name, null)));
   }
 
   /** Returns about how much room they take. */
@@ -79,24 +79,24 @@ public final class Settings {
   }
 
   /** Returns the changes that lead from these settings to others. */
-  public List<Annex.Setting> changesTo(Settings next) {
-    List<Annex.Setting> changes = new ArrayList<>();
+  public List<PayloadExtension.Setting> changesTo(Settings next) {
+    List<PayloadExtension.Setting> changes = new ArrayList<>();
     for (String name : values.keySet()) {
       if (next.get(name) == null) {
-        changes.add(new Annex.Setting(name, null));
+        changes.add(new PayloadExtension.Setting(name, null));
       }
     }
     next.values.forEach(
         (name, value) -> {
           if (!value.equals(get(name))) {
-            changes.add(new Annex.Setting(name, value));
+            changes.add(new PayloadExtension.Setting(name, value));
           }
         });
     return changes;
   }
 
   /** Returns this same object if there are no changes. */
-  public Settings apply(List<Annex.Setting> changes) {
+  public Settings apply(List<PayloadExtension.Setting> changes) {
     if (changes.isEmpty()) {
       return this;
     }
@@ -106,7 +106,7 @@ public final class Settings {
   }
 
   /** A row's value is never empty, so it begins with its length. */
-  public static Row toRow(Annex.Setting change) {
+  public static Row toRow(PayloadExtension.Setting change) {
     ByteString value = change.value();
     return new Row(
         Keys.of(Keys.SETTING, ByteString.copyFromUtf8(change.name())),

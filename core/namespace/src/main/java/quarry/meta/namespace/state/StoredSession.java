@@ -13,7 +13,7 @@ public final class StoredSession {
   private static final long OWNER_MARK = 0;
 
   /** Ascending by sequence. Those before {@code head} are settled, and await removal in bulk. */
-  private final List<Answer> answers = new ArrayList<>(0);
+  private final List<LoggedOutcome> answers = new ArrayList<>(0);
 
   private int head;
   private long settledBelow;
@@ -27,7 +27,7 @@ public final class StoredSession {
 
   /** Returns the index of its latest write, which no write has settled; 0 if there was none. */
   public long lastIndex() {
-    return live().stream().mapToLong(Answer::index).max().orElse(0);
+    return live().stream().mapToLong(LoggedOutcome::index).max().orElse(0);
   }
 
   public long settledBelow() {
@@ -38,7 +38,7 @@ public final class StoredSession {
     return answers.size() - head;
   }
 
-  public @Nullable Answer find(long sequence) {
+  public @Nullable LoggedOutcome find(long sequence) {
     int position = ceiling(sequence);
     boolean found = position < answers.size() && answers.get(position).sequence() == sequence;
     return found ? answers.get(position) : null;
@@ -49,7 +49,7 @@ public final class StoredSession {
     return answers.size() - ceiling(sequence);
   }
 
-  void add(Answer answer, long newSettledBelow) {
+  void add(LoggedOutcome answer, long newSettledBelow) {
     answers.add(ceiling(answer.sequence()), answer);
     settledBelow = Math.max(settledBelow, newSettledBelow);
     while (head < answers.size() && answers.get(head).sequence() < settledBelow) {
@@ -78,7 +78,7 @@ public final class StoredSession {
     if (!owner.isEmpty()) {
       out.varint(OWNER_MARK).text(owner);
     }
-    for (Answer answer : live()) {
+    for (LoggedOutcome answer : live()) {
       answer.outcome().write(out.varint(answer.sequence()).varint(answer.index()), 0);
     }
     return out.toArray();
@@ -93,13 +93,13 @@ public final class StoredSession {
         session.owner = in.text();
       } else {
         long index = in.varint();
-        session.answers.add(new Answer(sequence, Outcome.read(in, 0), index));
+        session.answers.add(new LoggedOutcome(sequence, Outcome.read(in, 0), index));
       }
     }
     return session;
   }
 
-  private List<Answer> live() {
+  private List<LoggedOutcome> live() {
     return answers.subList(head, answers.size());
   }
 

@@ -2,11 +2,11 @@ package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
-import quarry.meta.namespace.state.Answer;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
@@ -34,7 +34,7 @@ final class Decider {
 
   Decider(
       long epoch,
-      AppliedState.Handover start,
+      AppliedState.EpochStart start,
       PendingRows pending,
       PipelineHost host,
       WriteLimits limits) {
@@ -75,10 +75,10 @@ final class Decider {
     }
     if (request.getWrite().hasOpenSession() || request.getWrite().hasCloseSession()) {
       Outcome outcome = openOrClose(request, draft, isSecondLevel);
-      return WriteReplies.of(attempt.kind(), new Answer(0, outcome, 0));
+      return WriteReplies.of(attempt.kind(), new LoggedOutcome(0, outcome, 0));
     }
     // A retry is answered even if it is late: the first attempt was not.
-    Answer earlier =
+    LoggedOutcome earlier =
         request.hasWriteId() ? sessions.screen(request.getWriteId(), request.getSender()) : null;
     if (earlier != null) {
       Draft.Result again = WriteReplies.of(attempt.kind(), earlier);
@@ -118,7 +118,7 @@ final class Decider {
     if (isSecondLevel) {
       classes.onWritten(effects, draft);
     }
-    Answer answer = new Answer(request.getWriteId().getSequence(), outcome, 0);
+    LoggedOutcome answer = new LoggedOutcome(request.getWriteId().getSequence(), outcome, 0);
     if (request.hasWriteId()) {
       sessions.claim(request.getWriteId().getSession(), request.getSender(), draft, isSecondLevel);
       sessions.remember(request.getWriteId(), answer, draft);
@@ -129,7 +129,9 @@ final class Decider {
     }
     if (request.hasWriteId()) {
       WriteId id = request.getWriteId();
-      draft.add(new Annex.Span(id.getSession(), id.getSequence(), firstEffect, effects.size()));
+      draft.add(
+          new PayloadExtension.Span(
+              id.getSession(), id.getSequence(), firstEffect, effects.size()));
     }
     List<Effect> own = List.copyOf(effects);
     return index -> DisplacedRecords.with(result.at(index), request.getWrite(), own);

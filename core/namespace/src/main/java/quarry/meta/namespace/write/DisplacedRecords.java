@@ -4,10 +4,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.protocol.Writes;
@@ -35,7 +35,7 @@ public final class DisplacedRecords {
   /** Completes the reply to a retry from the payload at the reply's index. Any thread. */
   public static Reply recover(Request request, Reply reply, Payload payload) {
     WriteId id = request.getWriteId();
-    for (Annex.Span span : payload.annex().spans()) {
+    for (PayloadExtension.Span span : payload.extension().spans()) {
       if (span.session() == id.getSession() && span.sequence() == id.getSequence()) {
         int first = span.firstEffect();
         return with(

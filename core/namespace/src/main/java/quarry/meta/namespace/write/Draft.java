@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Annex;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.SessionEvent;
@@ -30,8 +30,9 @@ final class Draft {
   private final List<Effect> effects = new ArrayList<>();
   private final List<SessionEvent> events = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
-  private final Annex annex =
-      new Annex(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
+  private final PayloadExtension extension =
+      new PayloadExtension(
+          new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
   private String author = "";
   private long serial;
   private long objects;
@@ -103,26 +104,26 @@ final class Draft {
   void markAuthor(String name) {
     if (!name.equals(author)) {
       author = name;
-      annex.authors().add(new Annex.Author(effects.size(), name));
+      extension.authors().add(new PayloadExtension.Author(effects.size(), name));
       bytes += name.length();
     }
   }
 
   /** Says that the next two effects are a rename. */
   void markMove() {
-    annex.moves().add(effects.size());
+    extension.moves().add(effects.size());
   }
 
-  void add(Annex.Span span) {
-    annex.spans().add(span);
+  void add(PayloadExtension.Span span) {
+    extension.spans().add(span);
   }
 
   void add(SessionEvent event) {
     events.add(event);
   }
 
-  void add(Annex.Setting setting) {
-    annex.settings().add(setting);
+  void add(PayloadExtension.Setting setting) {
+    extension.settings().add(setting);
     bytes += setting.name().length() + (setting.value() == null ? 0 : setting.value().size());
   }
 
@@ -136,7 +137,8 @@ final class Draft {
   }
 
   Payload toPayload() {
-    return new Payload(new Totals(number, timeMs, serial, objects, digest), effects, events, annex);
+    return new Payload(
+        new Totals(number, timeMs, serial, objects, digest), effects, events, extension);
   }
 
   void committed(long committedIndex) {

@@ -58,10 +58,10 @@ public final class Epoch {
     this.limits = limits;
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.undecided = new UndecidedWrites(state, host, old);
-    AppliedState.Handover handover = state.handover();
-    this.totals = handover.totals();
-    this.decider = new Decider(number, handover, pending, host, limits);
-    this.survey = new ClassSurvey(state, handover.settings(), host, this::submit);
+    AppliedState.EpochStart epochStart = state.epochStart();
+    this.totals = epochStart.totals();
+    this.decider = new Decider(number, epochStart, pending, host, limits);
+    this.survey = new ClassSurvey(state, epochStart.settings(), host, this::submit);
   }
 
   public void submit(PendingWrite attempt) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.SessionEvent;
-import quarry.meta.namespace.state.Answer;
+import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.SessionTable;
 import quarry.meta.namespace.state.StoredSession;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -84,7 +84,7 @@ final class LeaderSessions {
   }
 
   /** Returns the answer to a write that must not be decided now, or null if it is new. */
-  @Nullable Answer screen(WriteId id, String sender) {
+  @Nullable LoggedOutcome screen(WriteId id, String sender) {
     StoredSession session = find(id.getSession(), sender);
     if (session == null) {
       return refusal(ErrorCode.SESSION_EXPIRED);
@@ -92,14 +92,14 @@ final class LeaderSessions {
     if (id.getSequence() < session.settledBelow()) {
       return refusal(ErrorCode.OUTCOME_UNKNOWN);
     }
-    Answer earlier = session.find(id.getSequence());
+    LoggedOutcome earlier = session.find(id.getSequence());
     boolean isFull =
         session.size() >= limits.sessionAnswers()
             && session.sizeFrom(settledBelow(id)) >= limits.sessionAnswers();
     return earlier == null && isFull ? refusal(ErrorCode.UNAVAILABLE) : earlier;
   }
 
-  void remember(WriteId id, Answer answer, Draft draft) {
+  void remember(WriteId id, LoggedOutcome answer, Draft draft) {
     table.add(id.getSession(), answer, settledBelow(id));
     draft.add(
         new SessionEvent.Answered(
@@ -140,7 +140,7 @@ final class LeaderSessions {
     return Math.min(id.getSettledBelow(), id.getSequence());
   }
 
-  private static Answer refusal(ErrorCode error) {
-    return new Answer(0, Outcome.refused(error), 0);
+  private static LoggedOutcome refusal(ErrorCode error) {
+    return new LoggedOutcome(0, Outcome.refused(error), 0);
   }
 }

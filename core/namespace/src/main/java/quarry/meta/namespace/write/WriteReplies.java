@@ -1,7 +1,7 @@
 package quarry.meta.namespace.write;
 
 import quarry.meta.namespace.codec.Outcome;
-import quarry.meta.namespace.state.Answer;
+import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -25,7 +25,7 @@ public final class WriteReplies {
 
   private WriteReplies() {}
 
-  static Draft.Result of(Write.KindCase kind, Answer answer) {
+  static Draft.Result of(Write.KindCase kind, LoggedOutcome answer) {
     return index -> {
       answer.committedAt(index);
       return replyTo(kind, answer);
@@ -37,7 +37,7 @@ public final class WriteReplies {
     return index -> reply.toBuilder().setIndex(index).build();
   }
 
-  private static Reply replyTo(Write.KindCase kind, Answer answer) {
+  private static Reply replyTo(Write.KindCase kind, LoggedOutcome answer) {
     Outcome outcome = answer.outcome();
     Reply.Builder reply = Reply.newBuilder().setIndex(answer.index());
     if (outcome.error() != ErrorCode.OK) {

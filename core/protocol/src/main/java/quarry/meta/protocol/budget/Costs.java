@@ -42,22 +42,22 @@ public final class Costs {
   /** A shorter page is parsed without being weighed: it cannot grow past a few megabytes. */
   private static final int SHORT_PAGE_BYTES = 64 << 10;
 
-  private static final Map<Request.OperationCase, Shape> PAGES =
+  private static final Map<Request.OperationCase, ParseCost> PAGES =
       Map.of(
-          Request.OperationCase.STAT_MANY, Shape.of(StatResults.getDescriptor()),
-          Request.OperationCase.LIST_OBJECTS, Shape.of(ObjectPage.getDescriptor()),
-          Request.OperationCase.SCAN, Shape.of(ScanPage.getDescriptor()),
-          Request.OperationCase.READ_CHANGES, Shape.of(ChangePage.getDescriptor()));
+          Request.OperationCase.STAT_MANY, ParseCost.of(StatResults.getDescriptor()),
+          Request.OperationCase.LIST_OBJECTS, ParseCost.of(ObjectPage.getDescriptor()),
+          Request.OperationCase.SCAN, ParseCost.of(ScanPage.getDescriptor()),
+          Request.OperationCase.READ_CHANGES, ParseCost.of(ChangePage.getDescriptor()));
 
   private Costs() {}
 
   /** The parsed form of a read's reply, for a front end that must translate it. */
   public static long ofParsing(Request request, ByteString body) throws IOException {
-    Shape page = body.size() > SHORT_PAGE_BYTES ? PAGES.get(request.getOperationCase()) : null;
+    ParseCost page = body.size() > SHORT_PAGE_BYTES ? PAGES.get(request.getOperationCase()) : null;
     return page == null ? 0 : body.size() + page.cost(body.newCodedInput());
   }
 
-  /** A message as it arrived, and the content of its parsed form. Add {@link Shape#cost}. */
+  /** A message as it arrived, and the content of its parsed form. Add {@link ParseCost#cost}. */
   public static long ofFrame(long length) {
     return CALL_BYTES + 2 * length;
   }

@@ -31,7 +31,7 @@ final class StatusGauges {
     addUsage(status);
     CatchUpStatus copy = status.getCatchUp();
     long remaining = copy.getTotalBytes() - copy.getCopiedBytes();
-    gauge("catch_up_remaining_bytes", "What is left of a snapshot being copied", remaining);
+    gauge("catch_up_remaining_bytes", "What is left of a checkpoint being copied", remaining);
     if (!status.getRole().equals("listener")) {
       addVoter(status);
     }

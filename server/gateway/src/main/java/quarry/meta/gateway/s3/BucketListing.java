@@ -26,7 +26,7 @@ final class BucketListing {
     this.call = call;
     this.request = call.request();
     this.pageSize =
-        Math.min(request.count(Member.MAX_BUCKETS, Limits.PAGE_BUCKETS), Limits.PAGE_BUCKETS);
+        Math.min(request.count(RequestField.MAX_BUCKETS, Limits.PAGE_BUCKETS), Limits.PAGE_BUCKETS);
     if (pageSize == 0) {
       throw Refusal.invalidArgument("max-buckets must be at least 1");
     }
@@ -34,13 +34,13 @@ final class BucketListing {
 
   void start() {
     xml.markup(Xml.OWNER).markup("<Buckets>");
-    fetchAfter(request.getOrEmpty(Member.CONTINUATION_TOKEN));
+    fetchAfter(request.getOrEmpty(RequestField.CONTINUATION_TOKEN));
   }
 
   private void fetchAfter(String bucket) {
     ListBuckets.Builder list =
         ListBuckets.newBuilder()
-            .setPrefix(request.getOrEmpty(Member.PREFIX))
+            .setPrefix(request.getOrEmpty(RequestField.PREFIX))
             .setStartAfter(bucket)
             .setMaxBuckets(pageSize);
     call.ask(
@@ -56,9 +56,9 @@ final class BucketListing {
     }
     listed += page.getBucketsCount();
     String next = page.getTruncated() ? page.getBucketsList().getLast().getName() : null;
-    if (next == null || request.has(Member.MAX_BUCKETS)) {
+    if (next == null || request.has(RequestField.MAX_BUCKETS)) {
       xml.markup("</Buckets>").element("ContinuationToken", next);
-      xml.element("Prefix", request.get(Member.PREFIX));
+      xml.element("Prefix", request.get(RequestField.PREFIX));
       call.respond(xml.finish(HttpResponseStatus.OK));
     } else if (listed < MAX_UNPAGED_BUCKETS) {
       fetchAfter(next);

@@ -52,7 +52,7 @@ final class CanonicalRequest {
     for (Iterator<Map.Entry<CharSequence, CharSequence>> all = headers.iteratorCharSequence();
         all.hasNext(); ) {
       CharSequence name = all.next().getKey();
-      if (Member.startsWith(name, Member.S3_HEADER_PREFIX)
+      if (RequestField.startsWith(name, RequestField.S3_HEADER_PREFIX)
           && !AsciiString.containsContentEqualsIgnoreCase(signed, name)
           && !AsciiString.contentEqualsIgnoreCase(name, Signature.PAYLOAD_HEADER)) {
         throw Refusal.accessDenied("the header " + name + " must be signed");

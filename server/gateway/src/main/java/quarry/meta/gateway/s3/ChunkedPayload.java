@@ -44,11 +44,11 @@ final class ChunkedPayload {
       chunks.writeBytes(chunk);
     }
     byte[] body = chunks.toByteArray();
-    if (!request.has(Member.DECODED_LENGTH)) {
-      throw incomplete("it comes without " + Member.DECODED_LENGTH);
+    if (!request.has(RequestField.DECODED_LENGTH)) {
+      throw incomplete("it comes without " + RequestField.DECODED_LENGTH);
     }
     List<String> trailer = sent.substring(position).lines().filter(l -> !l.isEmpty()).toList();
-    String checksumName = request.get(Member.TRAILER);
+    String checksumName = request.get(RequestField.TRAILER);
     if (checksumName != null) {
       String name = checksumName.toLowerCase(Locale.ROOT);
       return new RequestBody(body, Map.of(name, checkTrailer(trailer, name, body)));

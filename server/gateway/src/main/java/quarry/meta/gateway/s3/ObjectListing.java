@@ -49,47 +49,47 @@ final class ObjectListing {
     this.call = call;
     request = call.request();
     operation = request.operation();
-    requireIfSet(Member.LIST_TYPE, "2");
-    requireIfSet(Member.ENCODING_TYPE, "url");
-    urlEncoded = request.has(Member.ENCODING_TYPE);
-    maxKeys = Math.min(request.count(Member.MAX_KEYS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
-    if (!request.getOrEmpty(Member.VERSION_ID_MARKER).isEmpty()) {
-      S3Request.requireNullVersion(request.get(Member.VERSION_ID_MARKER));
-      if (request.getOrEmpty(Member.KEY_MARKER).isEmpty()) {
+    requireIfSet(RequestField.LIST_TYPE, "2");
+    requireIfSet(RequestField.ENCODING_TYPE, "url");
+    urlEncoded = request.has(RequestField.ENCODING_TYPE);
+    maxKeys = Math.min(request.count(RequestField.MAX_KEYS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
+    if (!request.getOrEmpty(RequestField.VERSION_ID_MARKER).isEmpty()) {
+      S3Request.requireNullVersion(request.get(RequestField.VERSION_ID_MARKER));
+      if (request.getOrEmpty(RequestField.KEY_MARKER).isEmpty()) {
         throw Refusal.invalidArgument("version-id-marker needs a key-marker");
       }
     }
   }
 
-  private void requireIfSet(Member parameter, String onlyValue) {
+  private void requireIfSet(RequestField parameter, String onlyValue) {
     if (request.has(parameter) && !onlyValue.equals(request.get(parameter))) {
       throw Refusal.invalidArgument(parameter + " must be " + onlyValue);
     }
   }
 
   void start() {
-    fetch(request.getOrEmpty(Member.CONTINUATION_TOKEN));
+    fetch(request.getOrEmpty(RequestField.CONTINUATION_TOKEN));
   }
 
   private void fetch(String token) {
-    Member startAfter =
+    RequestField startAfter =
         switch (operation) {
-          case LIST_OBJECTS_V2 -> Member.START_AFTER;
-          case LIST_VERSIONS -> Member.KEY_MARKER;
-          default -> Member.MARKER;
+          case LIST_OBJECTS_V2 -> RequestField.START_AFTER;
+          case LIST_VERSIONS -> RequestField.KEY_MARKER;
+          default -> RequestField.MARKER;
         };
     ListObjects.Builder list =
         ListObjects.newBuilder()
             .setBucket(request.bucket())
-            .setPrefix(utf8(Member.PREFIX))
-            .setDelimiter(utf8(Member.DELIMITER))
+            .setPrefix(utf8(RequestField.PREFIX))
+            .setDelimiter(utf8(RequestField.DELIMITER))
             .setStartAfter(utf8(startAfter))
             .setMaxKeys(maxKeys)
             .setContinuationToken(token);
     call.ask(Request.newBuilder().setListObjects(list), body -> respond(new ListedPage(body)));
   }
 
-  private ByteString utf8(Member parameter) {
+  private ByteString utf8(RequestField parameter) {
     return ByteString.copyFromUtf8(request.getOrEmpty(parameter));
   }
 
@@ -112,8 +112,8 @@ final class ObjectListing {
       default -> writeV1Position(xml, page);
     }
     xml.markup("<MaxKeys>").number(maxKeys).markup("</MaxKeys>");
-    xml.element("Delimiter", shownUnlessEmpty(Member.DELIMITER));
-    xml.element("EncodingType", request.get(Member.ENCODING_TYPE));
+    xml.element("Delimiter", shownUnlessEmpty(RequestField.DELIMITER));
+    xml.element("EncodingType", request.get(RequestField.ENCODING_TYPE));
     xml.element("IsTruncated", String.valueOf(truncated));
     writeEntries(xml, page, markup);
     FullHttpResponse response = xml.finish(HttpResponseStatus.OK);
@@ -122,8 +122,8 @@ final class ObjectListing {
   }
 
   private void writeV2Position(Xml xml, ListedPage page, int entries) {
-    xml.element("StartAfter", shownUnlessEmpty(Member.START_AFTER));
-    xml.element("ContinuationToken", request.get(Member.CONTINUATION_TOKEN));
+    xml.element("StartAfter", shownUnlessEmpty(RequestField.START_AFTER));
+    xml.element("ContinuationToken", request.get(RequestField.CONTINUATION_TOKEN));
     if (!page.continuationToken().isEmpty()) {
       xml.element("NextContinuationToken", page.continuationToken());
     }
@@ -131,15 +131,16 @@ final class ObjectListing {
   }
 
   private void writeV1Position(Xml xml, ListedPage page) throws IOException {
-    xml.element("Marker", shown(request.getOrEmpty(Member.MARKER)));
-    if (!page.continuationToken().isEmpty() && !request.getOrEmpty(Member.DELIMITER).isEmpty()) {
+    xml.element("Marker", shown(request.getOrEmpty(RequestField.MARKER)));
+    if (!page.continuationToken().isEmpty()
+        && !request.getOrEmpty(RequestField.DELIMITER).isEmpty()) {
       xml.element("NextMarker", shown(lastEntry(page).toStringUtf8()));
     }
   }
 
   private void writeVersionsPosition(Xml xml, ListedPage page) throws IOException {
-    xml.element("KeyMarker", shown(request.getOrEmpty(Member.KEY_MARKER)));
-    xml.element("VersionIdMarker", request.getOrEmpty(Member.VERSION_ID_MARKER));
+    xml.element("KeyMarker", shown(request.getOrEmpty(RequestField.KEY_MARKER)));
+    xml.element("VersionIdMarker", request.getOrEmpty(RequestField.VERSION_ID_MARKER));
     if (!page.continuationToken().isEmpty()) {
       xml.element("NextKeyMarker", shown(lastEntry(page).toStringUtf8()));
       xml.element("NextVersionIdMarker", S3Request.NULL_VERSION);
@@ -156,7 +157,7 @@ final class ObjectListing {
   private EntryMarkup entryMarkup() {
     boolean withOwner =
         operation != Operation.LIST_OBJECTS_V2
-            || Boolean.parseBoolean(request.get(Member.FETCH_OWNER));
+            || Boolean.parseBoolean(request.get(RequestField.FETCH_OWNER));
     boolean versions = operation == Operation.LIST_VERSIONS;
     String element = versions ? "Version" : "Contents";
     String version = versions ? "<VersionId>null</VersionId><IsLatest>true</IsLatest>" : "";
@@ -203,7 +204,7 @@ final class ObjectListing {
    * encoded only where it must be.
    */
   private String shownPrefix() {
-    String prefix = request.getOrEmpty(Member.PREFIX);
+    String prefix = request.getOrEmpty(RequestField.PREFIX);
     return operation == Operation.LIST_OBJECTS && !NEEDS_CODING.matcher(prefix).find()
         ? prefix
         : shown(prefix);
@@ -213,7 +214,7 @@ final class ObjectListing {
     return urlEncoded ? PercentCoding.encodePath(key) : key;
   }
 
-  private @Nullable String shownUnlessEmpty(Member parameter) {
+  private @Nullable String shownUnlessEmpty(RequestField parameter) {
     String value = request.getOrEmpty(parameter);
     return value.isEmpty() ? null : shown(value);
   }

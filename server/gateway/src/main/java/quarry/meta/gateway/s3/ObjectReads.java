@@ -22,8 +22,9 @@ import quarry.meta.protocol.wire.ObjectRecord;
 /** HeadObject and GetObject. Both are one stat. */
 final class ObjectReads {
   /** Each sets the header whose name follows {@code response-} in its own. */
-  private static final List<Member> OVERRIDES =
-      List.copyOf(EnumSet.range(Member.RESPONSE_CACHE_CONTROL, Member.RESPONSE_EXPIRES));
+  private static final List<RequestField> OVERRIDES =
+      List.copyOf(
+          EnumSet.range(RequestField.RESPONSE_CACHE_CONTROL, RequestField.RESPONSE_EXPIRES));
 
   /** As in S3. */
   private static final int MAX_PARTS = 10_000;
@@ -32,11 +33,11 @@ final class ObjectReads {
 
   static void serve(S3Call call) {
     S3Request request = call.request();
-    int part = request.count(Member.PART_NUMBER, 1);
+    int part = request.count(RequestField.PART_NUMBER, 1);
     if (part < 1 || part > MAX_PARTS) {
       throw Refusal.invalidArgument("partNumber must be from 1 to " + MAX_PARTS);
     }
-    if (request.has(Member.PART_NUMBER) && request.has(Member.RANGE)) {
+    if (request.has(RequestField.PART_NUMBER) && request.has(RequestField.RANGE)) {
       throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
     }
     call.stat(record -> call.respond(answer(request, record)));
@@ -54,10 +55,10 @@ final class ObjectReads {
     headers.add(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     String storageClass = StorageClasses.of(record);
     if (!storageClass.equals(StorageClasses.STANDARD)) {
-      headers.add(Member.STORAGE_CLASS.toString(), EncodedWords.encodeIfNeeded(storageClass));
+      headers.add(RequestField.STORAGE_CLASS.toString(), EncodedWords.encodeIfNeeded(storageClass));
     }
     UserMetadata.write(record.getUserMetadataList(), headers);
-    for (Member override : OVERRIDES) {
+    for (RequestField override : OVERRIDES) {
       String value = request.get(override);
       if (value != null) {
         override(headers, override.toString(), value);
@@ -76,8 +77,8 @@ final class ObjectReads {
   }
 
   private static void requireUnchanged(S3Request request, ObjectRecord record) {
-    String etags = request.get(Member.IF_MATCH);
-    OptionalLong since = Dates.parseHttp(request.get(Member.IF_UNMODIFIED_SINCE));
+    String etags = request.get(RequestField.IF_MATCH);
+    OptionalLong since = Dates.parseHttp(request.get(RequestField.IF_UNMODIFIED_SINCE));
     boolean changed =
         etags != null
             ? !Etags.matchesStrongly(etags, record.getEtag())
@@ -88,8 +89,8 @@ final class ObjectReads {
   }
 
   private static boolean isCurrentAtCaller(S3Request request, ObjectRecord record) {
-    String etags = request.get(Member.IF_NONE_MATCH);
-    OptionalLong since = Dates.parseHttp(request.get(Member.IF_MODIFIED_SINCE));
+    String etags = request.get(RequestField.IF_NONE_MATCH);
+    OptionalLong since = Dates.parseHttp(request.get(RequestField.IF_MODIFIED_SINCE));
     return etags != null
         ? Etags.matchesWeakly(etags, record.getEtag())
         : since.isPresent() && !isModifiedAfter(record, since.getAsLong());
@@ -119,15 +120,15 @@ final class ObjectReads {
 
   /** A caller resuming a download gets the whole object unless it is still the same one. */
   private static @Nullable ByteRange range(S3Request request, ObjectRecord record) {
-    if (request.has(Member.PART_NUMBER)) {
-      if (request.count(Member.PART_NUMBER, 1) > 1) {
+    if (request.has(RequestField.PART_NUMBER)) {
+      if (request.count(RequestField.PART_NUMBER, 1) > 1) {
         throw new Refusal(416, "InvalidPartNumber", "every object here has one part");
       }
       return record.getSize() == 0 ? null : new ByteRange(0, record.getSize() - 1);
     }
-    String ifRange = request.get(Member.IF_RANGE);
+    String ifRange = request.get(RequestField.IF_RANGE);
     return ifRange == null || Etags.matchesStrongly(ifRange, record.getEtag())
-        ? ByteRange.parse(request.get(Member.RANGE), record.getSize())
+        ? ByteRange.parse(request.get(RequestField.RANGE), record.getSize())
         : null;
   }
 

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
 
-/** The S3 operations that are served, and what selects each. {@link Member} has what they take. */
+/**
+ * The S3 operations that are served, and what selects each. {@link RequestField} has what they
+ * take.
+ */
 enum Operation {
   HEAD_OBJECT("HeadObject", "HEAD", Resource.OBJECT, null),
   GET_OBJECT("GetObject", "GET", Resource.OBJECT, null),

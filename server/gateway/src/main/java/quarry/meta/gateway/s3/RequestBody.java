@@ -15,13 +15,13 @@ import quarry.meta.gateway.http.Refusal;
 record RequestBody(byte[] body, Map<String, String> checksums) {
   private static final String SIGNED_CHUNKS = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";
   private static final String UNSIGNED_CHUNKS = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
-  private static final List<Member> ALGORITHMS =
-      List.of(Member.SDK_CHECKSUM_ALGORITHM, Member.CHECKSUM_ALGORITHM);
+  private static final List<RequestField> ALGORITHMS =
+      List.of(RequestField.SDK_CHECKSUM_ALGORITHM, RequestField.CHECKSUM_ALGORITHM);
 
   static RequestBody open(
       S3Request request, byte[] sent, Signature signature, SignatureChecker checker) {
     String framing = signature.payloadHash();
-    String trailer = request.get(Member.TRAILER);
+    String trailer = request.get(RequestField.TRAILER);
     if (framing.endsWith("-TRAILER") ? trailer == null : trailer != null) {
       throw new Refusal(
           400,
@@ -42,10 +42,10 @@ record RequestBody(byte[] body, Map<String, String> checksums) {
   }
 
   private static RequestBody plain(S3Request request, byte[] sent, SignatureChecker checker) {
-    if (request.getOrEmpty(Member.CONTENT_ENCODING).equalsIgnoreCase("aws-chunked")) {
+    if (request.getOrEmpty(RequestField.CONTENT_ENCODING).equalsIgnoreCase("aws-chunked")) {
       throw Refusal.invalidArgument("aws-chunked needs a STREAMING- " + Signature.PAYLOAD_HEADER);
     }
-    String claimed = request.get(Member.CONTENT_SHA256);
+    String claimed = request.get(RequestField.CONTENT_SHA256);
     if (claimed != null
         && !claimed.equals(Signature.UNSIGNED_PAYLOAD)
         && !claimed.equals(checker.sha256Hex(sent))) {
@@ -56,16 +56,16 @@ record RequestBody(byte[] body, Map<String, String> checksums) {
   }
 
   private RequestBody checkedAgainst(S3Request request) {
-    String length = request.get(Member.DECODED_LENGTH);
+    String length = request.get(RequestField.DECODED_LENGTH);
     if (length != null && !length.equals(String.valueOf(body.length))) {
-      throw new Refusal(400, "IncompleteBody", "the body is not of " + Member.DECODED_LENGTH);
+      throw new Refusal(400, "IncompleteBody", "the body is not of " + RequestField.DECODED_LENGTH);
     }
-    String md5 = request.get(Member.CONTENT_MD5);
+    String md5 = request.get(RequestField.CONTENT_MD5);
     if (md5 != null) {
-      BodyChecksum.check(Member.CONTENT_MD5.toString(), md5, body);
+      BodyChecksum.check(RequestField.CONTENT_MD5.toString(), md5, body);
     }
-    SortedMap<String, String> all = request.all(Member.CHECKSUMS);
-    for (Member algorithm : ALGORITHMS) {
+    SortedMap<String, String> all = request.all(RequestField.CHECKSUMS);
+    for (RequestField algorithm : ALGORITHMS) {
       String name = request.get(algorithm);
       if (name != null && all.isEmpty() && checksums.isEmpty()) {
         throw new Refusal(
@@ -83,7 +83,8 @@ record RequestBody(byte[] body, Map<String, String> checksums) {
    * the URL unasked. That says nothing about the body that is later sent. Any other value does.
    */
   private boolean isPlaceholder(S3Request request, Map.Entry<String, String> checksum) {
-    String algorithm = request.getOrEmpty(Member.SDK_CHECKSUM_ALGORITHM).toLowerCase(Locale.ROOT);
+    String algorithm =
+        request.getOrEmpty(RequestField.SDK_CHECKSUM_ALGORITHM).toLowerCase(Locale.ROOT);
     return checksum.getKey().equals(BodyChecksum.HEADER_PREFIX + algorithm)
         && request.isInUrl(checksum.getKey())
         && checksum.getValue().equals(BodyChecksum.of(checksum.getKey(), new byte[0]));

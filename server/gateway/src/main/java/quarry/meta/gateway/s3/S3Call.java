@@ -10,7 +10,7 @@ import quarry.meta.protocol.wire.Stat;
 
 /**
  * All that an operation has to work with. It hides the raw request, so that nothing can be read
- * that {@link Member} does not list. Event loop only.
+ * that {@link RequestField} does not list. Event loop only.
  */
 final class S3Call {
   private final Exchange exchange;
@@ -52,7 +52,7 @@ final class S3Call {
   }
 
   void respond(FullHttpResponse response) {
-    if (request.has(Member.VERSION_ID)) {
+    if (request.has(RequestField.VERSION_ID)) {
       response.headers().add("x-amz-version-id", S3Request.NULL_VERSION);
     }
     commonHeaders.addTo(response, commonHeaders.nextRequestId());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Utf8;
 
-/** A request's head, once {@link Member} has allowed each of its headers and parameters. */
+/** A request's head, once {@link RequestField} has allowed each of its headers and parameters. */
 final class S3Request {
   /** The id of the one version that an object has in a bucket without versioning. */
   static final String NULL_VERSION = "null";
@@ -21,7 +21,7 @@ final class S3Request {
   private final Operation operation;
   private final Target target;
 
-  private final Map<Member, String> values = new EnumMap<>(Member.class);
+  private final Map<RequestField, String> values = new EnumMap<>(RequestField.class);
 
   /** The headers of the rows that stand for many, by their names in lower case. */
   private final SortedMap<String, String> families = new TreeMap<>();
@@ -32,20 +32,20 @@ final class S3Request {
     target.query().forEach(this::addParameter);
     for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
       Map.Entry<CharSequence, CharSequence> header = all.next();
-      Member member = Member.ofHeader(header.getKey());
-      if (member != null) {
+      RequestField field = RequestField.ofHeader(header.getKey());
+      if (field != null) {
         String name =
-            member.isFamily()
+            field.isFamily()
                 ? header.getKey().toString().toLowerCase(Locale.ROOT)
-                : member.toString();
-        add(member, name, text(name, header.getValue().toString()));
+                : field.toString();
+        add(field, name, text(name, header.getValue().toString()));
       }
     }
-    String owner = get(Member.EXPECTED_OWNER);
+    String owner = get(RequestField.EXPECTED_OWNER);
     if (owner != null && !owner.equals(Xml.OWNER_ID)) {
       throw Refusal.accessDenied("the owner of every bucket here is " + Xml.OWNER_ID);
     }
-    requireNullVersion(get(Member.VERSION_ID));
+    requireNullVersion(get(RequestField.VERSION_ID));
   }
 
   /** A presigned URL may carry S3's headers as parameters, and the JavaScript SDK's all do. */
@@ -54,27 +54,29 @@ final class S3Request {
       return;
     }
     String lowerCase = name.toLowerCase(Locale.ROOT);
-    Member header =
-        lowerCase.startsWith(Member.S3_HEADER_PREFIX) ? Member.ofHeader(lowerCase) : null;
+    RequestField header =
+        lowerCase.startsWith(RequestField.S3_HEADER_PREFIX)
+            ? RequestField.ofHeader(lowerCase)
+            : null;
     if (header != null) {
       add(header, lowerCase, value);
     } else {
-      add(Member.ofParameter(name), name, value);
+      add(RequestField.ofParameter(name), name, value);
     }
   }
 
-  private void add(Member member, String name, String value) {
-    member.check(operation, value);
-    BinaryOperator<String> join = (earlier, later) -> repeated(member, name, earlier, later);
-    if (member.isFamily()) {
+  private void add(RequestField field, String name, String value) {
+    field.check(operation, value);
+    BinaryOperator<String> join = (earlier, later) -> repeated(field, name, earlier, later);
+    if (field.isFamily()) {
       families.merge(name, value, join);
     } else {
-      values.merge(member, value, join);
+      values.merge(field, value, join);
     }
   }
 
-  private static String repeated(Member member, String name, String earlier, String value) {
-    if (member.isList()) {
+  private static String repeated(RequestField field, String name, String earlier, String value) {
+    if (field.isList()) {
       return earlier + ',' + value;
     } else if (!earlier.equals(value)) {
       throw Refusal.invalidArgument(name + " is given twice");
@@ -110,29 +112,29 @@ final class S3Request {
     return target.key();
   }
 
-  @Nullable String get(Member member) {
-    return values.get(member);
+  @Nullable String get(RequestField field) {
+    return values.get(field);
   }
 
-  String getOrEmpty(Member member) {
-    return values.getOrDefault(member, "");
+  String getOrEmpty(RequestField field) {
+    return values.getOrDefault(field, "");
   }
 
-  boolean has(Member member) {
-    return get(member) != null;
+  boolean has(RequestField field) {
+    return get(field) != null;
   }
 
-  /** Whether a member that is usually a header was sent in the URL. */
+  /** Whether a field that is usually a header was sent in the URL. */
   boolean isInUrl(String name) {
     return target.query().keySet().stream().anyMatch(name::equalsIgnoreCase);
   }
 
   /** Returns the headers of a row that stands for many, by their whole names. */
-  SortedMap<String, String> all(Member family) {
+  SortedMap<String, String> all(RequestField family) {
     SortedMap<String, String> found = new TreeMap<>();
     families.forEach(
         (name, value) -> {
-          if (Member.ofHeader(name) == family) {
+          if (RequestField.ofHeader(name) == family) {
             found.put(name, value);
           }
         });
@@ -140,7 +142,7 @@ final class S3Request {
   }
 
   /** Reads a count. Callers clamp a page size: Hadoop asks for more than S3 ever returns. */
-  int count(Member parameter, int absent) {
+  int count(RequestField parameter, int absent) {
     return target.count(parameter.toString(), absent);
   }
 }

@@ -74,7 +74,7 @@ final class S3Writes {
     if (payload.body().length > Limits.INLINE_BODY_BYTES) {
       throw Operation.PUT_OBJECT.tooLarge();
     }
-    String ifNoneMatch = request.get(Member.IF_NONE_MATCH);
+    String ifNoneMatch = request.get(RequestField.IF_NONE_MATCH);
     if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
       throw Refusal.notImplemented("an If-None-Match on a put other than *");
     }
@@ -84,7 +84,7 @@ final class S3Writes {
     response.headers().add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     payload.checksums().forEach(response.headers()::add);
     if (!payload.checksums().isEmpty()) {
-      response.headers().add(Member.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
+      response.headers().add(RequestField.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
     }
     submitIfMatch(
         etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
@@ -96,12 +96,12 @@ final class S3Writes {
     }
     // SDKs send a type unasked. To refuse it where it cannot be stored would stop every put.
     String contentType =
-        formatLevel < FormatLevel.SECOND ? "" : request.getOrEmpty(Member.CONTENT_TYPE);
+        formatLevel < FormatLevel.SECOND ? "" : request.getOrEmpty(RequestField.CONTENT_TYPE);
     return ObjectRecord.newBuilder()
         .setKey(ByteString.copyFromUtf8(request.key()))
         .setSize(body.length)
         .setEtag(HexFormat.of().formatHex(BodyChecksum.digest("MD5").digest(body)))
-        .setStorageClass(request.getOrEmpty(Member.STORAGE_CLASS))
+        .setStorageClass(request.getOrEmpty(RequestField.STORAGE_CLASS))
         .setContentType(contentType)
         .addAllUserMetadata(UserMetadata.read(request))
         .setBody(ByteString.copyFrom(body))
@@ -135,7 +135,7 @@ final class S3Writes {
   }
 
   private void submitIfMatch(ConditionalWrite write, FullHttpResponse onSuccess) {
-    String header = request.get(Member.IF_MATCH);
+    String header = request.get(RequestField.IF_MATCH);
     String etag = header == null ? null : Etags.single(header);
     if (header != null && etag == null) {
       compareAndWrite(header, write, onSuccess);

@@ -15,7 +15,7 @@ final class UserMetadata {
   private UserMetadata() {}
 
   static List<MetadataEntry> read(S3Request request) {
-    return request.all(Member.METADATA).entrySet().stream()
+    return request.all(RequestField.METADATA).entrySet().stream()
         .map(
             header ->
                 MetadataEntry.newBuilder()

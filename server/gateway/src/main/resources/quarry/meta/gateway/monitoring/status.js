@@ -60,7 +60,7 @@ function findings(status, listeners) {
   if (status.catchUp) {
     const {source, copiedBytes, totalBytes} = status.catchUp;
     const percent = Math.floor(100 * copiedBytes / Math.max(1, totalBytes));
-    found.push(["warn", `${status.id} is copying a snapshot from ${source ?? "a peer"}: ${percent}%.`]);
+    found.push(["warn", `${status.id} is copying a checkpoint from ${source ?? "a peer"}: ${percent}%.`]);
   }
   for (const voter of status.voters) {
     const {tone, label} = judgeVoter(status, voter);

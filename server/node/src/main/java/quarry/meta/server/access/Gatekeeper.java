@@ -14,7 +14,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.RequestRate;
 import quarry.meta.security.Grant;
 import quarry.meta.security.NodeSecurity;
-import quarry.meta.server.status.Busiest;
+import quarry.meta.server.status.BusiestNames;
 
 /**
  * Judges each request of an authenticated caller, on every port, by the credential's grant and by
@@ -44,7 +44,7 @@ final class Gatekeeper {
   private final NodeSecurity security;
   private final ClusterState cluster;
   private final InstantSource clock;
-  private final Busiest callers = new Busiest(System::nanoTime);
+  private final BusiestNames callers = new BusiestNames(System::nanoTime);
   private volatile Logged logged;
 
   Gatekeeper(NodeSecurity security, ClusterState cluster, InstantSource clock) {

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import quarry.meta.namespace.codec.Annex;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.state.Settings;
 
 /**
@@ -40,7 +40,9 @@ record LoggedCredentials(Settings settings) {
 
   Settings revoke(Set<String> keyIds) {
     return settings.apply(
-        keyIds.stream().map(id -> new Annex.Setting(REVOKED + id, ByteString.EMPTY)).toList());
+        keyIds.stream()
+            .map(id -> new PayloadExtension.Setting(REVOKED + id, ByteString.EMPTY))
+            .toList());
   }
 
   /**
@@ -72,10 +74,12 @@ record LoggedCredentials(Settings settings) {
   }
 
   private Settings with(Map<String, Long> ends) {
-    List<Annex.Setting> changes = new ArrayList<>();
+    List<PayloadExtension.Setting> changes = new ArrayList<>();
     ends.forEach(
         (name, end) ->
-            changes.add(new Annex.Setting(SECRET + name, ByteString.copyFromUtf8(end.toString()))));
+            changes.add(
+                new PayloadExtension.Setting(
+                    SECRET + name, ByteString.copyFromUtf8(end.toString()))));
     return settings.apply(changes);
   }
 }

@@ -11,7 +11,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.budget.Costs;
-import quarry.meta.protocol.budget.Shape;
+import quarry.meta.protocol.budget.ParseCost;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Request;
  * cannot be paid for is read past and refused. Used on the connection's loop.
  */
 final class RequestReader {
-  private static final Shape REQUEST = Shape.of(Request.getDescriptor());
+  private static final ParseCost REQUEST = ParseCost.of(Request.getDescriptor());
 
   private static final Reply TOO_LONG =
       Replies.error(

@@ -16,18 +16,18 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
-import quarry.meta.requests.Histories;
+import quarry.meta.requests.HistoryGuard;
 import quarry.meta.requests.ReadPath;
 import quarry.meta.requests.ReadRoute;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.NettyLoop;
 import quarry.meta.server.state.CurrentNamespace;
-import quarry.meta.server.status.Busiest;
+import quarry.meta.server.status.BusiestNames;
 import quarry.meta.server.status.ClusterLevel;
 import quarry.meta.server.status.ControlRequests;
 import quarry.meta.server.status.Latencies;
-import quarry.meta.server.status.Usage;
+import quarry.meta.server.status.NodeUsage;
 
 /** Validates each request, from whichever front end, and sends it down its path. */
 public final class RequestDispatcher implements RequestHandler {
@@ -49,7 +49,7 @@ public final class RequestDispatcher implements RequestHandler {
       ClusterLevel level,
       RequestCounters counters,
       Latencies latencies,
-      Busiest buckets) {}
+      BusiestNames buckets) {}
 
   private final String clusterId;
   private final Parts parts;
@@ -90,7 +90,7 @@ public final class RequestDispatcher implements RequestHandler {
     } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
       done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
     } else {
-      parts.buckets().count(request, Usage::bucketOf);
+      parts.buckets().count(request, NodeUsage::bucketOf);
       switch (request.getOperationCase()) {
         case WRITE, ADMIN -> change(request, done);
         case GET_STATUS, DISCOVER -> parts.control().handle(request, done);
@@ -108,13 +108,13 @@ public final class RequestDispatcher implements RequestHandler {
   }
 
   private void change(Request request, Consumer<Reply> done) {
-    Reply objection = Histories.objectionToWrite(request, parts.gate());
+    Reply objection = HistoryGuard.objectionToWrite(request, parts.gate());
     if (objection != null) {
       done.accept(objection);
     } else if (request.hasAdmin()) {
       parts.control().handle(request, done);
     } else {
-      Consumer<Reply> telling = Histories.telling(request, parts.gate(), done);
+      Consumer<Reply> telling = HistoryGuard.telling(request, parts.gate(), done);
       long start = System.nanoTime();
       parts.writes().write(request, reply -> telling.accept(finishWrite(reply, start)));
     }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Log;
-import quarry.meta.consensus.service.WriteReads;
+import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.loop.PolledLoop;
@@ -35,7 +35,7 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   private final ReaderPool bulkReaders = new ReaderPool("read-for-bulk", BULK_READERS);
   private final ExecutorService encoder =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
-  private final WriteReads reads = new WriteReads();
+  private final OldRecordWaits reads = new OldRecordWaits();
   private final WritePath path;
   private final LongSupplier poll;
 
@@ -55,7 +55,7 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
     this.poll = path::poll;
   }
 
-  public WriteReads reads() {
+  public OldRecordWaits reads() {
     return reads;
   }
 

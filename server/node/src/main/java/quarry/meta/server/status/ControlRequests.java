@@ -38,7 +38,7 @@ public final class ControlRequests implements RequestHandler {
   private final DiscoveryReplies discovery;
   private final ClusterLevel level;
   private final LoggedAdmin logged;
-  private final Usage usage;
+  private final NodeUsage usage;
   private final @Nullable VoterReplica voter;
   private final AtomicInteger queued = new AtomicInteger();
 
@@ -48,7 +48,7 @@ public final class ControlRequests implements RequestHandler {
       DiscoveryReplies discovery,
       ClusterLevel level,
       LoggedAdmin logged,
-      Usage usage,
+      NodeUsage usage,
       @Nullable VoterReplica voter) {
     this.usage = usage;
     this.level = level;

@@ -111,12 +111,12 @@ public final class NodeMetrics {
     counter("checks", "Read checks started", () -> totals().checksStarted());
     counter("parent_changes", "Parents that have fed it", () -> totals().parentChanges());
     counter("relayed_bytes", "Entry bytes passed to children", () -> totals().relayedBytes());
-    counter("snapshot_sent_bytes", "Checkpoint bytes sent", () -> totals().snapshotBytesSent());
+    counter("snapshot_sent_bytes", "Checkpoint bytes sent", () -> totals().checkpointBytesSent());
     counter(
         "snapshot_received_bytes",
         "Checkpoint bytes received",
-        () -> totals().snapshotBytesReceived());
-    counter("snapshots_installed", "Checkpoints installed", () -> totals().snapshotsInstalled());
+        () -> totals().checkpointBytesReceived());
+    counter("snapshots_installed", "Checkpoints installed", () -> totals().checkpointsInstalled());
   }
 
   private ReplicaStatus.Counters totals() {

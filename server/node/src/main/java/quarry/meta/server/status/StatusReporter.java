@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.latency.VoterLatency;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.service.Service;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
@@ -69,9 +69,9 @@ public final class StatusReporter {
     RaftStatus raft = replica instanceof VoterReplica voter ? voter.raftStatus() : null;
     if (raft != null) {
       node.setVerified(raft.verified());
-      Map<String, Service> service = ((VoterReplica) replica).service();
+      Map<String, VoterLatency> latencies = ((VoterReplica) replica).latencies();
       for (Member member : raft.membership().getMembersList()) {
-        node.addVoters(withService(voterStatus(member, raft, self), service));
+        node.addVoters(withLatency(voterStatus(member, raft, self), latencies));
       }
       problem = voterProblem(raft, self, problem);
     } else {
@@ -132,7 +132,7 @@ public final class StatusReporter {
         VoterStatus.newBuilder()
             .setId(member.getId())
             .setAddress(member.getAddress())
-            .setJoining(!Members.isVoter(member));
+            .setJoining(!Memberships.isVoter(member));
     if (member.getId().equals(self.getId())) {
       voter.setVerified(raft.verified()).setReachable(true).setMatchIndex(raft.lastIndex());
     }
@@ -147,14 +147,14 @@ public final class StatusReporter {
     return voter;
   }
 
-  private static VoterStatus withService(VoterStatus.Builder voter, Map<String, Service> all) {
-    Service service = all.get(voter.getId());
-    if (service != null) {
+  private static VoterStatus withLatency(VoterStatus.Builder voter, Map<String, VoterLatency> all) {
+    VoterLatency latency = all.get(voter.getId());
+    if (latency != null) {
       voter
-          .setNetworkMicros(TimeUnit.NANOSECONDS.toMicros(service.network()))
-          .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(service.sync()))
-          .setApplyMicros(TimeUnit.NANOSECONDS.toMicros(service.apply()))
-          .setSlow(service.slowParts(all.values()));
+          .setNetworkMicros(TimeUnit.NANOSECONDS.toMicros(latency.network()))
+          .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(latency.sync()))
+          .setApplyMicros(TimeUnit.NANOSECONDS.toMicros(latency.apply()))
+          .setSlow(latency.slowParts(all.values()));
     }
     return voter.build();
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
@@ -18,7 +18,8 @@ import quarry.meta.namespace.store.MemoryStore;
 class ApplyThreadTest {
   @Test
   void nothingCountsAsAppliedFromTheBatchThatFailedOnward() throws Exception {
-    Entry good = Chain.next(Position.getDefaultInstance(), 1, Entry.Kind.BARRIER, ByteString.EMPTY);
+    Entry good =
+        HashChain.next(Position.getDefaultInstance(), 1, Entry.Kind.BARRIER, ByteString.EMPTY);
     Entry bad = after(good, Entry.Kind.DATA, "not a payload");
     Entry later = after(bad, Entry.Kind.BARRIER, "");
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -39,10 +40,11 @@ class ApplyThreadTest {
   }
 
   private static Entry after(Entry previous, Entry.Kind kind, String payload) {
-    return Chain.next(Chain.positionOf(previous), 1, kind, ByteString.copyFromUtf8(payload));
+    return HashChain.next(
+        HashChain.positionOf(previous), 1, kind, ByteString.copyFromUtf8(payload));
   }
 
   private static StateMetadata stateMetadataAt(Entry entry) {
-    return StateMetadata.newBuilder().setPosition(Chain.positionOf(entry)).build();
+    return StateMetadata.newBuilder().setPosition(HashChain.positionOf(entry)).build();
   }
 }

@@ -29,7 +29,7 @@ public final class Merge {
   }
 
   private final MergedEntries input;
-  private final Cuts cuts;
+  private final RunBoundaries cuts;
   private final boolean toBase;
   private final Output output;
   private final int stepEntries;
@@ -39,7 +39,8 @@ public final class Merge {
   private boolean hasEntry;
 
   /** With {@code toBase}, nothing lies below the layers, so no delete is kept. */
-  public Merge(MergedEntries input, Cuts cuts, boolean toBase, Output output, StoreLimits limits) {
+  public Merge(
+      MergedEntries input, RunBoundaries cuts, boolean toBase, Output output, StoreLimits limits) {
     this.input = input;
     this.cuts = cuts;
     this.toBase = toBase;

@@ -17,7 +17,7 @@ import quarry.meta.consensus.wire.Position;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
-import quarry.meta.storage.Worker;
+import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.format.SegmentStart;
 
 /**
@@ -35,7 +35,7 @@ public final class FileLog implements Log, AutoCloseable {
   private final Executor core;
   private final SegmentSupply supply;
   private final LogWriter writer;
-  private final Worker reader;
+  private final DiskWorker reader;
   private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READS);
 
   // Guarded by this.
@@ -106,7 +106,7 @@ public final class FileLog implements Log, AutoCloseable {
       supply.close();
       throw e;
     }
-    this.reader = new Worker("log-reader", host.onFailure());
+    this.reader = new DiskWorker("log-reader", host.onFailure());
     deleteDroppedSegments();
   }
 

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.storage.Disk;
-import quarry.meta.storage.Worker;
+import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.format.SegmentStart;
 
 /**
@@ -36,13 +36,13 @@ final class LogWriter implements AutoCloseable {
   private final SegmentSupply supply;
   private final Executor core;
   private final LongConsumer onDurable;
-  private final Worker worker;
+  private final DiskWorker worker;
   private final AtomicLong backlogBytes = new AtomicLong();
   private volatile long writtenCounter;
   private volatile boolean failed;
 
   // Guarded by this.
-  private List<Worker.Job> queue = new ArrayList<>();
+  private List<DiskWorker.Job> queue = new ArrayList<>();
   private int queuedBytes;
   private boolean scheduled;
   private boolean writeIsTimed;
@@ -75,7 +75,7 @@ final class LogWriter implements AutoCloseable {
     }
     this.writtenCounter = counter();
     this.worker =
-        new Worker(
+        new DiskWorker(
             "log-writer",
             failure -> {
               failed = true;
@@ -129,7 +129,7 @@ final class LogWriter implements AutoCloseable {
   }
 
   /** Deletes segments in the background, once a job has run there. */
-  void deleteBefore(long sequence, Worker.Job first) {
+  void deleteBefore(long sequence, DiskWorker.Job first) {
     enqueue(
         () -> {
           // A deletion must not reach the disk before the changes that made it safe.
@@ -139,7 +139,7 @@ final class LogWriter implements AutoCloseable {
         true);
   }
 
-  private synchronized void enqueue(Worker.Job job, boolean urgent) {
+  private synchronized void enqueue(DiskWorker.Job job, boolean urgent) {
     if (failed) {
       return;
     }
@@ -151,7 +151,7 @@ final class LogWriter implements AutoCloseable {
   }
 
   private void drain() throws IOException {
-    List<Worker.Job> jobs;
+    List<DiskWorker.Job> jobs;
     int bytes;
     synchronized (this) {
       jobs = queue;
@@ -160,7 +160,7 @@ final class LogWriter implements AutoCloseable {
       queuedBytes = 0;
       scheduled = false;
     }
-    for (Worker.Job job : jobs) {
+    for (DiskWorker.Job job : jobs) {
       job.run();
     }
     appender.flush();

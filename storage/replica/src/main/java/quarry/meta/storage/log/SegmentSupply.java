@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.storage.Disk;
-import quarry.meta.storage.Worker;
+import quarry.meta.storage.DiskWorker;
 
 /**
  * Creates and deletes segment files on a thread of its own. The next segment is filled with zeros,
@@ -38,7 +38,7 @@ final class SegmentSupply implements AutoCloseable {
   private final Disk disk;
   private final Path folder;
   private final int fillToBytes;
-  private final Worker worker;
+  private final DiskWorker worker;
   private volatile boolean closed;
 
   // Guarded by this.
@@ -57,7 +57,7 @@ final class SegmentSupply implements AutoCloseable {
     this.folder = folder;
     this.fillToBytes = options.preallocate() ? options.segmentBytes() : 0;
     this.nextSequence = nextSequence;
-    this.worker = new Worker("log-files", onFailure);
+    this.worker = new DiskWorker("log-files", onFailure);
   }
 
   /** Returns the next segment: the spare, or a bare file rather than wait for one. */
@@ -85,7 +85,7 @@ final class SegmentSupply implements AutoCloseable {
   }
 
   /** Deletes oldest first, and durably one by one, so that a crash leaves no gap. */
-  void deleteBefore(long sequence, Worker.Job first) {
+  void deleteBefore(long sequence, DiskWorker.Job first) {
     worker.submit(
         () -> {
           first.run();

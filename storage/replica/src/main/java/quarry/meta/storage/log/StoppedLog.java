@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.DamagedDataException;
@@ -99,9 +99,9 @@ public final class StoppedLog {
 
   private void offer(Entry entry, Consumer<Entry> each) {
     lastIndexSeen = Math.max(lastIndexSeen, entry.getIndex());
-    if (Chain.follows(reached, entry)) {
+    if (HashChain.follows(reached, entry)) {
       each.accept(entry);
-      reached = Chain.positionOf(entry);
+      reached = HashChain.positionOf(entry);
     }
   }
 

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.StoredFile;
-import quarry.meta.storage.Worker;
 import quarry.meta.storage.format.VoterRecord;
 import quarry.meta.storage.log.FileLog;
 
@@ -28,7 +28,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   private final Path file;
   private final StartMark mark;
   private final Executor core;
-  private final Worker worker;
+  private final DiskWorker worker;
   private VoterState initial;
   private Disk verdict = Disk.UNPROVEN;
 
@@ -65,7 +65,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedDataException(file + " cannot be parsed", e);
     }
-    this.worker = new Worker("voter-state", onFailure);
+    this.worker = new DiskWorker("voter-state", onFailure);
   }
 
   /** Durably notes that the disk has lost something. Only before {@link #recovered}. */

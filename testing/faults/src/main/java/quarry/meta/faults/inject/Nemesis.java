@@ -115,7 +115,7 @@ public final class Nemesis {
     }
   }
 
-  /** Kills something while nodes are starting, electing or copying snapshots. */
+  /** Kills something while nodes are starting, electing or copying checkpoints. */
   private void aftershock(Episode episode) throws IOException, InterruptedException {
     episode.releaseAll();
     Thread.sleep(random.nextInt(LONGEST_AFTERSHOCK_DELAY_MS));

@@ -61,7 +61,7 @@ final class ProcessFaults {
 
   /**
    * Keeps Ledgerview and some nodes away until the others' logs have moved past them. When they are
-   * back, and likely in the middle of a snapshot, it kills them once more.
+   * back, and likely in the middle of a catch-up, it kills them once more.
    */
   static Injury leaveBehind(Episode episode) throws IOException, InterruptedException {
     Rig rig = episode.rig;

@@ -26,11 +26,11 @@ import quarry.meta.server.NodeConfig;
 public final class Rig implements AutoCloseable {
   private static final long LAG_LIMIT_MS = 2_000;
 
-  /** A snapshot then takes long enough to be interrupted. */
-  private static final long SNAPSHOT_BYTES_PER_SECOND = 2 << 20;
+  /** A catch-up then takes long enough to be interrupted. */
+  private static final long CHECKPOINT_BYTES_PER_SECOND = 2 << 20;
 
   /** A large workload has about ten times the data. */
-  private static final long LARGE_SNAPSHOT_BYTES_PER_SECOND = 8 << 20;
+  private static final long LARGE_CHECKPOINT_BYTES_PER_SECOND = 8 << 20;
 
   private static final long AUDIT_INTERVAL_MS = 3_000;
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
@@ -100,7 +100,7 @@ public final class Rig implements AutoCloseable {
         shape.retentionBytes,
         LAG_LIMIT_MS,
         Memory.of(node, shape.large).bytes,
-        shape.large ? LARGE_SNAPSHOT_BYTES_PER_SECOND : SNAPSHOT_BYTES_PER_SECOND,
+        shape.large ? LARGE_CHECKPOINT_BYTES_PER_SECOND : CHECKPOINT_BYTES_PER_SECOND,
         shape.maxChildren,
         AUDIT_INTERVAL_MS);
   }

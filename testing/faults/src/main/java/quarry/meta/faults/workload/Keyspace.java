@@ -16,7 +16,7 @@ import quarry.meta.faults.history.Step;
 
 /**
  * The run's keys, and random requests on them. A few hot folders make clients collide, and many
- * cold ones keep a lost write missing and give snapshots some size. Thread-safe.
+ * cold ones keep a lost write missing and give checkpoints some size. Thread-safe.
  */
 sealed class Keyspace permits WideKeyspace {
   private static final int BUCKETS = 4;

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import quarry.meta.consensus.Chain;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -43,7 +43,7 @@ final class DurableWrites {
     Violation.unless(
         isMajority(history.membership(), holders)
             || proposedMemberships.values().stream()
-                .anyMatch(proposed -> isMajority(Chain.membershipOf(proposed), holders)),
+                .anyMatch(proposed -> isMajority(HashChain.membershipOf(proposed), holders)),
         NAME,
         () -> "entry " + entry.getIndex() + " was committed while on the disks of " + holders);
     proposedMemberships.values().removeIf(proposed -> proposed.getIndex() <= entry.getIndex());
@@ -51,7 +51,7 @@ final class DurableWrites {
 
   private static boolean isMajority(Membership membership, Set<String> holders) {
     int lead = 0;
-    for (Member member : Members.voters(membership)) {
+    for (Member member : Memberships.voters(membership)) {
       lead += holders.contains(member.getId()) ? 1 : -1;
     }
     return lead > 0;

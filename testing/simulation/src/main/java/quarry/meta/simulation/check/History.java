@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.namespace.Changes;
@@ -125,7 +125,7 @@ public final class History {
     List<Contents> stages = new ArrayList<>(List.of(contentsAt(lastIndex())));
     changes.forEach(change -> stages.add(stages.getLast().after(change)));
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
-      membership = Chain.membershipOf(entry);
+      membership = HashChain.membershipOf(entry);
     }
     steps.add(new Step(entry.getHash(), world.now(), changes, stages));
     return steps.getLast();

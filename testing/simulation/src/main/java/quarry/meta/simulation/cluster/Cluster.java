@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.ReplicaStatus;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.FormatLevel;
@@ -86,7 +86,7 @@ public final class Cluster {
 
   /** The voters of the newest committed membership. */
   public List<Machine> voters() {
-    return Members.voters(checkers.history().membership()).stream()
+    return Memberships.voters(checkers.history().membership()).stream()
         .map(member -> machine(member.getId()))
         .toList();
   }

@@ -27,8 +27,8 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.WritePath;
 import quarry.meta.simulation.check.NoRelayLoop;
 import quarry.meta.simulation.disk.Drive;
+import quarry.meta.simulation.disk.SimCheckpoints;
 import quarry.meta.simulation.disk.SimLog;
-import quarry.meta.simulation.disk.SimSnapshots;
 import quarry.meta.simulation.disk.SimState;
 import quarry.meta.simulation.disk.SimVoterStore;
 import quarry.meta.simulation.world.Probe;
@@ -43,7 +43,7 @@ public final class Node {
   private final SimLog log;
   private final SimVoterStore voterStore;
   private final SimState state;
-  private final SimSnapshots snapshots;
+  private final SimCheckpoints checkpoints;
   private final Configuration configuration;
   private final Replica replica;
   private final WritePort writes;
@@ -78,14 +78,14 @@ public final class Node {
     state =
         new SimState(
             drive, machine.isVoter(), options, entries -> entries.forEach(this::onCommitted));
-    snapshots =
-        new SimSnapshots(
+    checkpoints =
+        new SimCheckpoints(
             drive, machine.isVoter(), state, cluster::corruptsChunk, this::onInstalled);
     configuration = machine.configuration();
     PeerTransport transport = new PeerTransport(cluster, machine);
     replica =
         newReplica(
-            new Host(machine.clock(), random, transport, log, state, snapshots, new Events()),
+            new Host(machine.clock(), random, transport, log, state, checkpoints, new Events()),
             trustDisk);
     writes = new WritePort(cluster, this);
     reads = new ReadPort(cluster, this);
@@ -118,8 +118,8 @@ public final class Node {
     return reads;
   }
 
-  public SimSnapshots snapshots() {
-    return snapshots;
+  public SimCheckpoints checkpoints() {
+    return checkpoints;
   }
 
   SimState state() {
@@ -242,7 +242,7 @@ public final class Node {
     process.kill();
     log.crash();
     voterStore.crash();
-    snapshots.crash();
+    checkpoints.crash();
     state.crash();
     namespace().close();
     onDeath.forEach(Runnable::run);
@@ -272,7 +272,7 @@ public final class Node {
 
   private void onInstalled() {
     Probe probe =
-        machine.isVoter() ? Probe.VOTER_INSTALLED_SNAPSHOT : Probe.LISTENER_INSTALLED_SNAPSHOT;
+        machine.isVoter() ? Probe.VOTER_INSTALLED_CHECKPOINT : Probe.LISTENER_INSTALLED_CHECKPOINT;
     cluster.world().hit(probe, machine.id());
     cluster.checkers().onInstalled(machine.id(), state.stateMetadata().getPosition());
   }

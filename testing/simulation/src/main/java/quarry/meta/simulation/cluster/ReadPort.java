@@ -3,7 +3,7 @@ package quarry.meta.simulation.cluster;
 import java.util.function.Consumer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.check.ReadGate;
-import quarry.meta.consensus.raft.Members;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -142,7 +142,7 @@ public final class ReadPort {
 
   private long silentNanos() {
     RaftStatus status = node.raftStatus();
-    wasSoleVoter |= status != null && Members.voters(status.membership()).size() == 1;
+    wasSoleVoter |= status != null && Memberships.voters(status.membership()).size() == 1;
     return wasSoleVoter ? 0 : cluster.world().now() - heardAt;
   }
 }

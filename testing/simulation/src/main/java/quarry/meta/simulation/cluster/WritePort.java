@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.VoterClocks;
-import quarry.meta.consensus.service.WriteReads;
+import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.namespace.write.DisplacedRecords;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -26,7 +26,7 @@ final class WritePort implements WritePath.Threads, Leadership {
   private final WorkQueue encoder;
   private final WorkQueue core;
   private final WritePath path;
-  private final WriteReads reads = new WriteReads();
+  private final OldRecordWaits reads = new OldRecordWaits();
   private final long readNanos;
   private long readsStalledUntil;
   private boolean isReading;

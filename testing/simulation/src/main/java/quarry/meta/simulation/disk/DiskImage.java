@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.wire.SnapshotFile;
+import quarry.meta.consensus.wire.CheckpointFile;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.listenerstore.RunStore;
 import quarry.meta.listenerstore.io.MemoryFolder;
@@ -14,7 +14,7 @@ import quarry.meta.namespace.store.OrderedStore;
 /** Everything that is durable on one disk. */
 public final class DiskImage {
   /** The leading bytes of a checkpoint's file, as far as they have been received. */
-  record StagedFile(SnapshotFile file, ByteString bytes) {}
+  record StagedFile(CheckpointFile file, ByteString bytes) {}
 
   LogContents log = new LogContents();
   VoterState voter = VoterState.getDefaultInstance();

@@ -2,7 +2,7 @@ package quarry.meta.simulation.disk;
 
 import java.util.ArrayList;
 import java.util.List;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -46,7 +46,7 @@ final class LogContents {
   }
 
   Position positionAt(long index) {
-    return index == base.getIndex() ? base : Chain.positionOf(get(index));
+    return index == base.getIndex() ? base : HashChain.positionOf(get(index));
   }
 
   long bytesUpTo(long index) {

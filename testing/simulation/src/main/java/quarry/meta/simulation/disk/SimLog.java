@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -100,7 +100,7 @@ public final class SimLog implements Log {
   public void append(Entry entry) {
     appendedInStall++;
     log.append(entry);
-    last = Chain.positionOf(entry);
+    last = HashChain.positionOf(entry);
     onAppend.accept(entry);
     unsynced.add(
         disk -> {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import quarry.meta.consensus.Chain;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.simulation.check.History;
@@ -104,7 +104,7 @@ public final class Assumptions {
     if (entry.getKind() == Entry.Kind.BARRIER) {
       barrierIndex = entry.getIndex();
     } else if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
-      Membership next = Chain.membershipOf(entry);
+      Membership next = HashChain.membershipOf(entry);
       if (next.getVotersAdded() > membership.getVotersAdded()) {
         long witnessed = Math.max(barrierIndex, membership.getIndex());
         promotions.add(new Promotion(voters, witnessed, next.getVotersAdded()));

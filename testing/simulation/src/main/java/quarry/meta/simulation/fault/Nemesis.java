@@ -29,7 +29,7 @@ public final class Nemesis {
           Probe.LOG_TRUNCATED,
           Probe.LOG_RESET,
           Probe.CHUNK_STAGED,
-          Probe.SNAPSHOT_INSTALLED,
+          Probe.CHECKPOINT_INSTALLED,
           Probe.HANDOVER);
 
   private static final List<Probe> DISK_HARMS =

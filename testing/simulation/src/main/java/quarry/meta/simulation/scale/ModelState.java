@@ -4,19 +4,19 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.ReplicaSettings;
-import quarry.meta.consensus.Snapshots;
 import quarry.meta.consensus.StateMachine;
+import quarry.meta.consensus.wire.CheckpointFile;
+import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.ChunkRequest;
 import quarry.meta.consensus.wire.Entry;
-import quarry.meta.consensus.wire.SnapshotFile;
-import quarry.meta.consensus.wire.SnapshotManifest;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.World;
 
 /** A state machine that holds only its position, and whose checkpoints are files of zeros. */
-final class ModelState implements StateMachine, Snapshots {
+final class ModelState implements StateMachine, Checkpoints {
   private static final ByteString ZEROS =
       ByteString.copyFrom(new byte[ReplicaSettings.DEFAULT_BATCH_BYTES]);
 
@@ -64,12 +64,12 @@ final class ModelState implements StateMachine, Snapshots {
   public void requestFlush() {}
 
   @Override
-  public void create(Consumer<SnapshotManifest> done) {
-    SnapshotManifest manifest =
-        SnapshotManifest.newBuilder()
+  public void create(Consumer<CheckpointManifest> done) {
+    CheckpointManifest manifest =
+        CheckpointManifest.newBuilder()
             .setId(world.dice().fork().nextLong())
             .setStateMetadata(applied)
-            .addFiles(SnapshotFile.newBuilder().setName("zeros").setSize(Model.CHECKPOINT_BYTES))
+            .addFiles(CheckpointFile.newBuilder().setName("zeros").setSize(Model.CHECKPOINT_BYTES))
             .build();
     process.after(CHECKPOINT_NANOS, () -> done.accept(manifest));
   }
@@ -80,10 +80,10 @@ final class ModelState implements StateMachine, Snapshots {
   }
 
   @Override
-  public void release(long snapshotId) {}
+  public void release(long checkpointId) {}
 
   @Override
-  public void stage(SnapshotManifest manifest, Consumer<List<Long>> done) {
+  public void stage(CheckpointManifest manifest, Consumer<List<Long>> done) {
     staged = manifest.getStateMetadata();
     process.after(0, () -> done.accept(List.of(0L)));
   }

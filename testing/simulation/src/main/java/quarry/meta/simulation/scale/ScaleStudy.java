@@ -93,7 +93,7 @@ public final class ScaleStudy {
     System.out.printf("all serve after %d ms%n", fillCrowd(cluster) / World.MILLIS);
     LongSummaryStatistics installs =
         cluster.listeners().stream()
-            .mapToLong(node -> node.replica().status().counters().snapshotsInstalled())
+            .mapToLong(node -> node.replica().status().counters().checkpointsInstalled())
             .summaryStatistics();
     System.out.printf(
         "checkpoints installed: %d, at most %d by one node%n",

@@ -1,0 +1,74 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides when waiting reads are refused before their deadline. A burst, a deep pipeline and the
+ * backlog of a failover are all worked off in time, and are left alone. Only reads that go on
+ * arriving faster than busy nodes answer can never all be served.
+ */
+final class LoadShedding {
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
+
+  /**
+   * Shedding begins after this many samples of growth in a row, and ends as long after the last.
+   */
+  private static final int SAMPLES = 4;
+
+  /** The wait at which it begins. */
+  private static final long BEGIN_WAIT_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** The wait that it allows: enough to keep the nodes fed. */
+  private static final long ALLOWED_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
+  private long sampledAt;
+  private int sampledLength;
+  private int growingSamples;
+  private boolean turnedAway;
+  private int samplesLeft;
+
+  LoadShedding(long now) {
+    this.sampledAt = now;
+  }
+
+  /** The host has refused a call, so the queue would have grown if it could. */
+  void onTurnedAway() {
+    turnedAway = true;
+  }
+
+  /**
+   * Takes from the queue the reads that should be refused now.
+   *
+   * @param nodesAreBusy whether the reads wait for load, and not for a node to come back
+   */
+  List<Call> shed(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
+    if (now - sampledAt >= SAMPLE_NANOS) {
+      sample(reads, nodesAreBusy, now);
+    }
+    List<Call> shed = new ArrayList<>(0);
+    while (samplesLeft > 0 && nodesAreBusy && waitOfOldest(reads, now) > ALLOWED_WAIT_NANOS) {
+      shed.add(reads.removeFirst());
+      samplesLeft = SAMPLES;
+    }
+    return shed;
+  }
+
+  private void sample(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
+    boolean grew = nodesAreBusy && (turnedAway || reads.size() > sampledLength);
+    growingSamples = grew ? growingSamples + 1 : 0;
+    boolean begins = growingSamples >= SAMPLES && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS;
+    samplesLeft = begins ? SAMPLES : Math.max(0, samplesLeft - 1);
+    sampledAt = now;
+    sampledLength = reads.size();
+    turnedAway = false;
+  }
+
+  private static long waitOfOldest(ArrayDeque<Call> reads, long now) {
+    Call oldest = reads.peekFirst();
+    return oldest == null ? 0 : now - (oldest.deadline - oldest.timeoutNanos);
+  }
+}

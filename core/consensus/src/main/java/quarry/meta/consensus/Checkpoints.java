@@ -1,0 +1,79 @@
+package quarry.meta.consensus;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.CheckpointManifest;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.StateMetadata;
+
+/**
+ * Checkpoints of the state machine, as files. Every replica may be both a source and a receiver.
+ * Calls on the receiving side take effect, and call back, in order.
+ */
+public interface Checkpoints {
+  /**
+   * Makes a checkpoint that includes every entry whose apply has called back. It is kept until it
+   * is released, even if another is installed meanwhile. Those left by an earlier run may go.
+   */
+  void create(Consumer<CheckpointManifest> done);
+
+  /**
+   * Reads a range of a checkpoint that is kept, or bytes already held of the one being staged.
+   * Reads call back in order.
+   *
+   * @param done takes no bytes if staged ones have been deleted meanwhile
+   */
+  void read(ChunkRequest range, Consumer<ByteString> done);
+
+  /**
+   * A receiver has found a kept checkpoint damaged. If the files are so here too, the node fails,
+   * as for any damage, so that it stops handing them out.
+   */
+  default void recheck(long checkpointId) {}
+
+  /** Deletes a checkpoint, once the reads already asked for are done. */
+  void release(long checkpointId);
+
+  /**
+   * Starts or resumes receiving a checkpoint. Whatever was staged before, in this run or an earlier
+   * one, is kept for files of the same size and checksum and otherwise deleted. The manifest's file
+   * names have been checked to be plain and distinct.
+   *
+   * @param done takes the number of leading bytes already held of each file, in manifest order
+   */
+  void stage(CheckpointManifest manifest, Consumer<List<Long>> done);
+
+  /** Appends to a staged file, at the offset where its bytes end. They need not be durable yet. */
+  void write(int file, long offset, ByteString data, Runnable done);
+
+  /**
+   * Verifies and syncs the staged files, then replaces the state machine's data with them in one
+   * durable step, so that {@link StateMachine#stateMetadata} and its flushed index are the
+   * checkpoint's. No apply is outstanding meanwhile. The checkpoint is then kept, like one made
+   * here, until it is released.
+   *
+   * @param done takes false if a file was damaged; it is then deleted, and the state is unchanged
+   */
+  void install(Consumer<Boolean> done);
+
+  /**
+   * Whether installing this checkpoint means converting it to another engine, which takes long. Its
+   * files are kept all the same, and should be released early, since they double the room taken.
+   */
+  default boolean converts(CheckpointManifest manifest) {
+    return false;
+  }
+
+  /**
+   * Where the checkpoint stands whose conversion was found unfinished at the start, or else null.
+   * {@link #install} finishes it, and this is null again from when that calls back.
+   */
+  default @Nullable StateMetadata unfinishedConversion() {
+    return null;
+  }
+
+  /** Has a running conversion deleted, and its {@link #install} call back with false. */
+  default void abandonConversion() {}
+}

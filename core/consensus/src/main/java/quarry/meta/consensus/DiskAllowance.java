@@ -1,0 +1,15 @@
+package quarry.meta.consensus;
+
+/**
+ * What a replica's disk allows just now.
+ *
+ * @param isShort whether the disk is down to its reserve
+ * @param logBytes how much applied log to keep
+ * @param flushBytes how much log may be applied before the state machine is asked to flush
+ */
+public record DiskAllowance(boolean isShort, long logBytes, long flushBytes) {
+  /** For a disk with room for all of the log's retention. */
+  static DiskAllowance ample(long retentionBytes) {
+    return new DiskAllowance(false, retentionBytes, retentionBytes);
+  }
+}

@@ -1,0 +1,26 @@
+package quarry.meta.consensus;
+
+import quarry.meta.consensus.wire.NodeInfo;
+
+/** Where the local replica stands, as its parts need to know. Used on the core thread. */
+public interface LocalProgress {
+  NodeInfo.Role role();
+
+  /** The log holds every entry from its base up to here, and all of them are committed. */
+  long commitIndex();
+
+  long appliedIndex();
+
+  /** Whether the log starts after the state ends, so that only a checkpoint can join the two. */
+  boolean needsCheckpoint();
+
+  /** For a voter, its usual round trip to a majority. */
+  default long distanceNanos() {
+    return 0;
+  }
+
+  /** Whether the replica has a voter's credentials, even if it takes no part in Raft just now. */
+  default boolean isVoter() {
+    return role() != NodeInfo.Role.LISTENER;
+  }
+}

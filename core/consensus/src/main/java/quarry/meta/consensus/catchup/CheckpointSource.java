@@ -1,0 +1,255 @@
+package quarry.meta.consensus.catchup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Host;
+import quarry.meta.consensus.KnownVoters;
+import quarry.meta.consensus.LocalProgress;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.latency.BackgroundSendRate;
+import quarry.meta.consensus.wire.CatchUpMessage;
+import quarry.meta.consensus.wire.CheckpointDelay;
+import quarry.meta.consensus.wire.CheckpointFinished;
+import quarry.meta.consensus.wire.CheckpointManifest;
+import quarry.meta.consensus.wire.CheckpointRequest;
+import quarry.meta.consensus.wire.Chunk;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.NodeInfo;
+
+/**
+ * Sends checkpoints to a few receivers at a time, within one rate limit. Each receiver passes on
+ * what it has so far, so a crowd fills in little more than the time that one node takes. Used on
+ * the core thread.
+ */
+public final class CheckpointSource {
+  /** Voters may take places beyond those that listeners can, and their chunks go first. */
+  static final int MAX_PLACES = 4;
+
+  private static final int LISTENER_PLACES = 2;
+
+  /** Several times the interval at which a waiting receiver repeats its request. */
+  private static final long PLACE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The most that one read may ask for, whatever the receiver's settings. */
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** Time lost to a late poll is made up for, up to this much. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final class Place {
+    final Peer receiver;
+    final boolean voter;
+    final Deque<ChunkRequest> wanted = new ArrayDeque<>();
+    @Nullable CheckpointRequest unanswered;
+    int reading;
+    long heardNanos;
+
+    Place(Peer receiver, boolean voter) {
+      this.receiver = receiver;
+      this.voter = voter;
+    }
+  }
+
+  private final ReplicaSettings settings;
+  private final Host host;
+  private final LocalProgress progress;
+  private final KnownVoters voters;
+  private final BackgroundSendRate backgroundRate;
+  private final BulkLane lane;
+  private final OfferedCheckpoints checkpoints;
+
+  /** The one served longest ago comes first. */
+  private final LinkedHashMap<String, Place> places = new LinkedHashMap<>();
+
+  private long nextChunkNanos;
+  private long bytesSent;
+
+  public CheckpointSource(
+      ReplicaSettings settings,
+      Host host,
+      LocalProgress progress,
+      KnownVoters voters,
+      BackgroundSendRate backgroundRate) {
+    this.backgroundRate = backgroundRate;
+    this.settings = settings;
+    this.host = host;
+    this.progress = progress;
+    this.voters = voters;
+    this.lane = new BulkLane(host.transport());
+    this.checkpoints = new OfferedCheckpoints(host);
+    this.nextChunkNanos = host.clock().nanos();
+  }
+
+  /** Whether a listener that asked now would get a place. */
+  public boolean isOffering() {
+    return places.size() < LISTENER_PLACES
+        && isWilling(false)
+        && canServe(Math.max(1, host.log().base().getIndex()));
+  }
+
+  OfferedCheckpoints checkpoints() {
+    return checkpoints;
+  }
+
+  /** The receivers that could resume here. */
+  public List<String> unfinishedReceivers() {
+    return checkpoints.unfinishedReceivers();
+  }
+
+  /** Frees the files that no receiver needs. */
+  public void dropIdleCheckpoints() {
+    checkpoints.dropIdle(host.clock().nanos());
+  }
+
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  public void onRequest(Peer from, boolean fromVoter, CheckpointRequest request) {
+    Place place = places.get(from.id());
+    if (place == null) {
+      boolean room = places.size() < (fromVoter ? MAX_PLACES : LISTENER_PLACES);
+      if (!room
+          || !(progress.isVoter() || request.getTakesRuns())
+          || !isWilling(request.getLastResort())
+          || !canServe(request.getAtLeast().getIndex())) {
+        delay(from, false);
+        return;
+      }
+      place = new Place(from, fromVoter);
+      places.put(from.id(), place);
+    }
+    place.heardNanos = host.clock().nanos();
+    place.unanswered = request;
+    answer(place, place.heardNanos);
+    if (place.unanswered != null) {
+      delay(from, true);
+    }
+  }
+
+  public void onChunkRequest(Peer from, ChunkRequest range) {
+    Place place = places.get(from.id());
+    if (place != null
+        && range.getLength() > 0
+        && range.getLength() <= MAX_CHUNK_BYTES
+        && place.wanted.size() + place.reading < 2 * Download.WINDOW_CHUNKS
+        && !place.wanted.contains(range)) {
+      place.heardNanos = host.clock().nanos();
+      place.wanted.addLast(range);
+    }
+  }
+
+  public void onFinished(Peer from, CheckpointFinished finished) {
+    places.remove(from.id());
+    checkpoints.finished(from.id());
+    if (finished.getDamagedCheckpointId() != 0) {
+      checkpoints.recheck(finished.getDamagedCheckpointId());
+    }
+  }
+
+  /** Returns when the rate limit next lets a waiting chunk go. */
+  public long poll(long now) {
+    checkpoints.expire(now);
+    if (places.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    places.values().removeIf(place -> now - place.heardNanos > PLACE_TIMEOUT_NANOS);
+    List.copyOf(places.values()).forEach(place -> answer(place, now));
+    for (Place place = nextToServe(now); place != null; place = nextToServe(now)) {
+      if (now < nextChunkNanos) {
+        return nextChunkNanos;
+      }
+      if (!backgroundRate.allows(now)) {
+        return backgroundRate.freeAtNanos();
+      }
+      sendChunk(place, now);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private boolean isWilling(boolean lastResort) {
+    boolean spared = progress.role() == NodeInfo.Role.LEADER && voters.peers().size() > 1;
+    return lastResort || !spared;
+  }
+
+  private boolean canServe(long atLeastIndex) {
+    return (!progress.needsCheckpoint() && atLeastIndex <= progress.commitIndex())
+        || checkpoints.covers(atLeastIndex, host.clock().nanos());
+  }
+
+  private void answer(Place place, long now) {
+    CheckpointRequest request = place.unanswered;
+    if (request == null) {
+      return;
+    }
+    long atLeastIndex = request.getAtLeast().getIndex();
+    CheckpointManifest manifest = checkpoints.assign(place.receiver.id(), atLeastIndex, now);
+    if (manifest != null) {
+      place.unanswered = null;
+      place.wanted.removeIf(range -> range.getCheckpointId() != manifest.getId());
+      lane.send(place.receiver, CatchUpMessage.newBuilder().setManifest(manifest));
+    } else if (!canServe(atLeastIndex)) {
+      place.unanswered = null;
+      places.remove(place.receiver.id());
+      delay(place.receiver, false);
+    } else if (atLeastIndex <= progress.appliedIndex()) {
+      checkpoints.create();
+    }
+  }
+
+  private void delay(Peer receiver, boolean preparing) {
+    CheckpointDelay.Builder delay = CheckpointDelay.newBuilder().setPreparing(preparing);
+    if (!preparing) {
+      places
+          .values()
+          .forEach(
+              place ->
+                  delay
+                      .addReceiversBuilder()
+                      .setId(place.receiver.id())
+                      .setAddress(place.receiver.address()));
+    }
+    lane.send(receiver, CatchUpMessage.newBuilder().setDelay(delay));
+  }
+
+  private @Nullable Place nextToServe(long now) {
+    return places.values().stream()
+        .filter(
+            place ->
+                !place.wanted.isEmpty()
+                    && checkpoints.availability(place.wanted.getFirst(), now)
+                        != OfferedCheckpoints.Availability.NOT_YET)
+        .min(Comparator.comparing(place -> !place.voter))
+        .orElse(null);
+  }
+
+  private void sendChunk(Place place, long now) {
+    ChunkRequest range = place.wanted.removeFirst();
+    places.putLast(place.receiver.id(), place);
+    if (checkpoints.availability(range, now) == OfferedCheckpoints.Availability.NEVER) {
+      return;
+    }
+    nextChunkNanos =
+        Math.max(nextChunkNanos, now - BURST_NANOS)
+            + SECONDS.toNanos(range.getLength()) / settings.snapshotBytesPerSecond();
+    backgroundRate.spend(range.getLength(), now);
+    place.reading++;
+    host.checkpoints()
+        .read(
+            range,
+            data -> {
+              place.reading--;
+              bytesSent += data.size();
+              Chunk.Builder chunk = Chunk.newBuilder().setRange(range).setData(data);
+              lane.send(place.receiver, CatchUpMessage.newBuilder().setChunk(chunk));
+            });
+  }
+}

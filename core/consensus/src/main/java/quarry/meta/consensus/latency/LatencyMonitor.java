@@ -1,0 +1,272 @@
+package quarry.meta.consensus.latency;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Transport;
+import quarry.meta.consensus.raft.Memberships;
+import quarry.meta.consensus.raft.Raft;
+import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.raft.RaftStatus.FollowerStatus;
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.Ping;
+import quarry.meta.consensus.wire.Pong;
+import quarry.meta.consensus.wire.PongOrBuilder;
+import quarry.meta.protocol.FormatLevel;
+
+/**
+ * Measures this voter's {@link VoterLatency}, and learns that of the others by pinging each once a
+ * heartbeat. On the leader it applies the rule of {@link SlowLeaderRule}. Used on the core thread.
+ */
+public final class LatencyMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(LatencyMonitor.class);
+
+  // All in heartbeats.
+
+  /** Work that has waited this long has hung. */
+  private static final int HUNG = 20;
+
+  /** A voter that has been silent this long is down, or runs a release that answers no pings. */
+  private static final int SILENCE = 40;
+
+  /** What only a leader does has nothing to be compared with, and counts only beyond this. */
+  private static final int LEADERS_SLACK = 2;
+
+  /** The cost presumed of a voter that cannot tell its own, so that a hung leader picks it. */
+  private static final int PRESUMED_COST = 2;
+
+  /**
+   * A request needs about four of the leader's packets, and losing one can cost TCP's 200 ms. So
+   * one loss in 400 reaches the p99, and is charged the 10 ms that make a difference clear.
+   */
+  private static final long NANOS_IF_ALL_ARE_LOST = SECONDS.toNanos(4);
+
+  private static final class Other {
+    final RoundTrips trips = new RoundTrips();
+    Pong report = Pong.getDefaultInstance();
+    long heardNanos;
+  }
+
+  private record Rival(String id, long cost) {}
+
+  private final String selfId;
+  private final long heartbeatNanos;
+  private final Clock clock;
+  private final Transport transport;
+  private final BackgroundSendRate backgroundRate;
+  private final Map<String, Other> others = new TreeMap<>();
+  private final LagTimer syncing = new LagTimer();
+  private final LagTimer applying = new LagTimer();
+  private final LagTimer deciding = new LagTimer();
+  private final LagTimer reading = new LagTimer();
+  private final RecentDurations networks = new RecentDurations();
+  private final RecentDurations decides = new RecentDurations();
+  private final RecentDurations syncs = new RecentDurations();
+  private final RecentDurations applies = new RecentDurations();
+  private final Pong.Builder report = Pong.newBuilder();
+  private VoterLatency own = new VoterLatency(0, 0, 0, 0);
+  private SlowLeaderRule slowLeaderRule;
+  private long slowLeaderTerm;
+  private long lossNanos;
+  private long distanceNanos;
+  private long nextLookNanos;
+
+  public LatencyMonitor(
+      RaftOptions options, Clock clock, Transport transport, BackgroundSendRate backgroundRate) {
+    this.selfId = options.self().id();
+    this.heartbeatNanos = options.heartbeatNanos();
+    this.clock = clock;
+    this.transport = transport;
+    this.backgroundRate = backgroundRate;
+    this.slowLeaderRule = new SlowLeaderRule(heartbeatNanos);
+    this.nextLookNanos = clock.nanos();
+  }
+
+  /** This voter and those that it hears, by id, over the last two seconds. */
+  public Map<String, VoterLatency> voters() {
+    Map<String, VoterLatency> all = new TreeMap<>(Map.of(selfId, serviceIn(report)));
+    others.forEach((id, other) -> all.put(id, serviceIn(other.report)));
+    return all;
+  }
+
+  /** The usual round trip to a majority: about how late entries get here, whoever leads. */
+  public long distanceNanos() {
+    return distanceNanos;
+  }
+
+  public void setLoss(double share) {
+    lossNanos = (long) (share * NANOS_IF_ALL_ARE_LOST);
+  }
+
+  public void onPing(Peer from, Ping ping) {
+    send(from, PeerMessage.newBuilder().setPong(report.setPingNanos(ping.getNanos())));
+  }
+
+  public void onPong(Peer from, Pong pong) {
+    Other other = others.computeIfAbsent(from.id(), _ -> new Other());
+    other.report = pong;
+    other.heardNanos = clock.nanos();
+    other.trips.onPong(pong.getPingNanos(), other.heardNanos);
+  }
+
+  /**
+   * Call at every poll. Returns when to call again.
+   *
+   * @param writesWaiting whether the leader holds writes that it has not been able to propose
+   */
+  public long poll(
+      Raft raft, long lastIndex, long appliedIndex, boolean writesWaiting, OldRecordWaits reads) {
+    long now = clock.nanos();
+    syncing.observe(lastIndex, raft.durableIndex(), now);
+    applying.observe(raft.commitIndex(), appliedIndex, now);
+    // Writes that wait behind an uncommitted entry say nothing of this voter.
+    boolean undecided = writesWaiting && raft.acceptsProposals() && raft.commitIndex() == lastIndex;
+    deciding.observe(undecided ? lastIndex + 1 : lastIndex, lastIndex, now);
+    reads.showTo(reading, now);
+    if (now >= nextLookNanos) {
+      nextLookNanos = now + heartbeatNanos;
+      RaftStatus status = raft.status();
+      List<Member> voters = Memberships.voters(status.membership());
+      forgetAbsent(voters, now);
+      measure(status, voters.size() / 2, now);
+      if (raft.acceptsProposals()) {
+        judge(raft, status, now);
+      }
+      ping(voters, now);
+    }
+    return nextLookNanos;
+  }
+
+  private void forgetAbsent(List<Member> voters, long now) {
+    others.keySet().retainAll(voters.stream().map(Member::getId).toList());
+    others.values().removeIf(other -> now - other.heardNanos > SILENCE * heartbeatNanos);
+  }
+
+  private void measure(RaftStatus status, int needed, long now) {
+    syncs.add(syncing.takeLongest(now));
+    applies.add(applying.takeLongest(now));
+    List<RoundTrips> trips = others.values().stream().map(other -> other.trips).toList();
+    OptionalLong trip =
+        slowestOfBest(needed, trips.stream().mapToLong(each -> each.typicalNanos(now) + lossNanos));
+    distanceNanos = trip.orElse(0);
+    // A fair queue lets pings pass entries that wait for a full link.
+    LongStream transits =
+        status.followers().stream()
+            .filter(follower -> Memberships.isVoter(status.membership(), follower.id()))
+            .mapToLong(FollowerStatus::transitNanos);
+    long slack = LEADERS_SLACK * heartbeatNanos;
+    own =
+        new VoterLatency(
+            Math.max(trip.orElse(0), slowestOfBest(needed, transits).orElse(0) - slack),
+            syncs.typical(),
+            applies.typical(),
+            Math.max(Math.max(0, reading.takeLongest(now) - slack), stuckNanos(now)));
+    networks.add(own.network());
+    decides.add(own.decide());
+    report
+        .setNetworkNanos(networks.usual())
+        .setSyncNanos(syncs.usual())
+        .setApplyNanos(applies.usual())
+        .setDecideNanos(decides.usual())
+        .clearOfferNanos();
+    // A leader must be twice as slow as an offer, and so slower than this disk at its worst. That
+    // keeps the lead where it is while all disks stall by turns.
+    long sync = (syncs.usual() + syncs.tail()) / 2;
+    long apply = (applies.usual() + applies.tail()) / 2;
+    trip.ifPresent(nanos -> report.setOfferNanos(new VoterLatency(nanos, sync, apply, 0).cost()));
+    trips.stream()
+        .mapToLong(each -> each.queuedNanos(now))
+        .min()
+        .ifPresentOrElse(backgroundRate::look, backgroundRate::lift);
+  }
+
+  /** Bulk writes are held back on purpose, so only a long wait without any progress counts. */
+  private long stuckNanos(long now) {
+    long waited = deciding.waitingNanos(now);
+    return waited >= 2 * HUNG * heartbeatNanos ? waited : 0;
+  }
+
+  private void judge(Raft raft, RaftStatus status, long now) {
+    if (slowLeaderTerm != status.term()) {
+      slowLeaderTerm = status.term();
+      slowLeaderRule = new SlowLeaderRule(heartbeatNanos);
+    }
+    others.values().stream()
+        .filter(other -> other.report.getGaveWayInTerm() == status.term() - 1)
+        .forEach(other -> slowLeaderRule.owe(other.report.getProofHeartbeats()));
+    long unsynced = Math.min(status.lastIndex(), raft.durableIndex() + 1);
+    Rival best =
+        status.followers().stream()
+            .filter(follower -> Memberships.isVoter(status.membership(), follower.id()))
+            .filter(follower -> follower.verified() && follower.reachable())
+            .flatMap(follower -> asRival(follower, unsynced).stream())
+            .min(Comparator.comparingLong(Rival::cost))
+            .orElse(null);
+    boolean hung =
+        LongStream.of(
+                syncing.waitingNanos(now),
+                applying.waitingNanos(now),
+                reading.waitingNanos(now),
+                stuckNanos(now))
+            .anyMatch(nanos -> nanos >= HUNG * heartbeatNanos);
+    if (best != null && slowLeaderRule.shouldGiveWay(own.cost(), best.cost(), hung)) {
+      report.setGaveWayInTerm(status.term()).setProofHeartbeats(slowLeaderRule.nextProof());
+      LOG.warn(
+          "This leader takes {}, and another would serve better: {}",
+          own.describe(),
+          raft.transferLeadership(best.id()).message());
+    }
+  }
+
+  /** A voter that makes no offer may run 0.1.0. It will do if its disk keeps up with this one. */
+  private Optional<Rival> asRival(FollowerStatus follower, long unsyncedIndex) {
+    Other other = others.get(follower.id());
+    if (other != null && other.report.hasOfferNanos()) {
+      return Optional.of(new Rival(follower.id(), other.report.getOfferNanos()));
+    }
+    return transport.requiredLevel() < FormatLevel.SECOND
+            && follower.durableIndex() >= unsyncedIndex
+        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos))
+        : Optional.empty();
+  }
+
+  private void ping(List<Member> voters, long now) {
+    others.values().forEach(other -> other.trips.onPing(now));
+    for (Member voter : voters) {
+      if (!voter.getId().equals(selfId)) {
+        send(
+            Memberships.peer(voter),
+            PeerMessage.newBuilder().setPing(Ping.newBuilder().setNanos(now)));
+      }
+    }
+  }
+
+  private void send(Peer to, PeerMessage.Builder message) {
+    transport.send(to, Transport.Lane.CONTROL, message.build());
+  }
+
+  /** The longest among so many of the shortest times, if there are that many. */
+  private static OptionalLong slowestOfBest(int count, LongStream nanos) {
+    return count == 0 ? OptionalLong.of(0) : nanos.sorted().skip(count - 1).findFirst();
+  }
+
+  private static VoterLatency serviceIn(PongOrBuilder report) {
+    return new VoterLatency(
+        report.getNetworkNanos(),
+        report.getSyncNanos(),
+        report.getApplyNanos(),
+        report.getDecideNanos());
+  }
+}

@@ -1,0 +1,105 @@
+package quarry.meta.consensus.relay;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.LocalProgress;
+import quarry.meta.consensus.Log;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+
+/**
+ * Puts relayed entries into the log. An entry is held in memory until it, or a later one, is named
+ * as committed by the parent or by a check, so the log never needs truncating.
+ */
+final class RelayAppender {
+  /** Nothing waits for these syncs. They keep what a crash loses, and each sync, small. */
+  private static final int SYNC_EVERY_BATCHES = 32;
+
+  private final Log log;
+  private final LocalProgress progress;
+  private final long batchBytes;
+
+  /** Chained to the log's last entry, and not known to be committed. */
+  private final List<Entry> held = new ArrayList<>();
+
+  private long committedIndex;
+  private long appendedBytes;
+  private long syncedBytes;
+  private boolean syncing;
+
+  RelayAppender(TreeNode node) {
+    this.log = node.log();
+    this.progress = node.progress();
+    this.batchBytes = node.settings().batchBytes();
+  }
+
+  /** Returns false if an entry does not follow those before it, and so the feed must restart. */
+  boolean hold(List<Entry> entries) {
+    long lastIndex = log.last().getIndex();
+    for (Entry entry : entries) {
+      long place = entry.getIndex() - lastIndex - 1;
+      if (place > held.size() || (place >= 0 && !holdAt((int) place, entry))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes word that an entry is committed, which means nothing unless that very entry is here. */
+  void commit(Position commit) {
+    long count = commit.getIndex() - log.last().getIndex();
+    if (count > 0
+        && count <= held.size()
+        && held.get((int) count - 1).getHash() == commit.getHash()) {
+      List<Entry> committed = held.subList(0, (int) count);
+      for (Entry entry : committed) {
+        log.append(entry);
+        appendedBytes += entry.getSerializedSize();
+      }
+      committed.clear();
+      syncIfDue();
+    }
+    if (commit.getIndex() > committedIndex && HashChain.holds(log, commit)) {
+      committedIndex = commit.getIndex();
+    }
+  }
+
+  /** The newest entry in the log that has been named as committed, or else the log's base. */
+  long committedIndex() {
+    return Math.clamp(committedIndex, log.base().getIndex(), log.last().getIndex());
+  }
+
+  /** The log has been changed by someone else, so held entries may no longer follow it. */
+  void forget() {
+    held.clear();
+  }
+
+  private boolean holdAt(int place, Entry entry) {
+    if (place < held.size() && held.get(place).getHash() == entry.getHash()) {
+      return true;
+    }
+    if (!HashChain.follows(
+        place == 0 ? log.last() : HashChain.positionOf(held.get(place - 1)), entry)) {
+      return false;
+    }
+    held.subList(place, held.size()).clear();
+    held.add(entry);
+    return true;
+  }
+
+  private void syncIfDue() {
+    // A crash that cut a spool short of the others' logs would make its checkpoint useless.
+    int batches = progress.needsCheckpoint() ? 1 : SYNC_EVERY_BATCHES;
+    if (!syncing && appendedBytes - syncedBytes >= batches * batchBytes) {
+      long covered = appendedBytes;
+      syncing = true;
+      log.sync(
+          () -> {
+            syncing = false;
+            syncedBytes = covered;
+            syncIfDue();
+          });
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package quarry.meta.namespace.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What format level 2 adds to a payload: sections, each a tag, a count and that many items. An
+ * empty section is left out, and an unknown one is an error.
+ *
+ * @param authors ascending by their first effects
+ * @param moves ascending positions of the effects that delete a rename's source. The next effect
+ *     writes its target
+ * @param spans of the writes whose retries must learn what they displaced
+ */
+public record PayloadExtension(
+    List<Setting> settings, List<Author> authors, List<Integer> moves, List<Span> spans) {
+  public static final PayloadExtension EMPTY =
+      new PayloadExtension(List.of(), List.of(), List.of(), List.of());
+
+  private static final int SETTINGS = 1;
+  private static final int AUTHORS = 2;
+  private static final int MOVES = 3;
+  private static final int SPANS = 4;
+
+  /** A cluster-wide setting gets a value, or with null is removed. */
+  public record Setting(String name, @Nullable ByteString value) {}
+
+  /** The credential that made the effects from this one up to the next author's; may be empty. */
+  public record Author(int firstEffect, String name) {}
+
+  /** The effects of one write. */
+  public record Span(long session, long sequence, int firstEffect, int effects) {}
+
+  boolean isEmpty() {
+    return settings.isEmpty() && authors.isEmpty() && moves.isEmpty() && spans.isEmpty();
+  }
+
+  void write(ByteWriter out) {
+    section(SETTINGS, settings, out, setting -> writeSetting(setting, out));
+    section(AUTHORS, authors, out, author -> out.varint(author.firstEffect).text(author.name));
+    section(MOVES, moves, out, move -> out.varint(move));
+    section(
+        SPANS,
+        spans,
+        out,
+        span ->
+            out.varint(span.session)
+                .varint(span.sequence)
+                .varint(span.firstEffect)
+                .varint(span.effects));
+  }
+
+  /** Reads to the end. */
+  static PayloadExtension read(ByteReader in) {
+    PayloadExtension extension =
+        new PayloadExtension(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    while (in.remaining() > 0) {
+      int tag = in.u8();
+      for (int left = in.count(); left > 0; left--) {
+        switch (tag) {
+          case SETTINGS -> extension.settings.add(readSetting(in));
+          case AUTHORS -> extension.authors.add(new Author((int) in.varint(), in.text()));
+          case MOVES -> extension.moves.add((int) in.varint());
+          case SPANS ->
+              extension.spans.add(
+                  new Span(in.varint(), in.varint(), (int) in.varint(), (int) in.varint()));
+          default -> throw new MalformedException("a log entry has the unknown section " + tag);
+        }
+      }
+    }
+    return extension;
+  }
+
+  private static <T> void section(int tag, List<T> items, ByteWriter out, Consumer<T> writer) {
+    if (!items.isEmpty()) {
+      out.u8(tag).varint(items.size());
+      items.forEach(writer);
+    }
+  }
+
+  private static void writeSetting(Setting setting, ByteWriter out) {
+    out.text(setting.name).u8(setting.value == null ? 0 : 1);
+    if (setting.value != null) {
+      out.varint(setting.value.size()).raw(setting.value);
+    }
+  }
+
+  private static Setting readSetting(ByteReader in) {
+    return new Setting(in.text(), in.u8() == 0 ? null : ByteString.copyFrom(in.raw(in.count())));
+  }
+}

@@ -1,0 +1,64 @@
+package quarry.meta.server;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.server.loop.PolledLoop;
+
+/** Passes the leadership on before a clean stop, so that the stop costs no election timeout. */
+final class HandoverOnStop {
+  private static final Logger LOG = LoggerFactory.getLogger(HandoverOnStop.class);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PAUSE = Duration.ofMillis(5);
+
+  private final VoterReplica voter;
+  private boolean begun;
+
+  private HandoverOnStop(VoterReplica voter) {
+    this.voter = voter;
+  }
+
+  /** Returns once this voter does not lead, or after a second. */
+  static void await(PolledLoop core, VoterReplica voter) {
+    HandoverOnStop handover = new HandoverOnStop(voter);
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!CompletableFuture.supplyAsync(handover::step, core)
+            .completeOnTimeout(true, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .join()
+        && deadline - System.nanoTime() > 0) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  /**
+   * A leader with a wrong clock may take every new client's certificate for invalid, while its open
+   * links to the other voters keep it in office. On the core thread.
+   */
+  static void beginIfClockIsWrong(VoterReplica voter) {
+    for (String id : voter.clocks().fitterToLead()) {
+      if (voter.transferLeadership(id).outcome() == AdminResult.Outcome.ACCEPTED) {
+        LOG.warn("This leader's clock is wrong, so it hands over to {}", id);
+        return;
+      }
+    }
+  }
+
+  /** Returns whether there is nothing more to wait for. On the core thread. */
+  private boolean step() {
+    AdminResult.Outcome outcome = voter.transferLeadership(null).outcome();
+    if (outcome == AdminResult.Outcome.NOT_LEADER) {
+      // The successor may still need this voter's vote.
+      Peer successor = voter.status().leader();
+      return !begun || successor != null;
+    }
+    begun = true;
+    return outcome == AdminResult.Outcome.REFUSED;
+  }
+}

@@ -1,0 +1,237 @@
+package quarry.meta.server.backup;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.DiskStore;
+import quarry.meta.storage.StoppedFolder;
+import quarry.meta.storage.log.StoppedLog;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.StoreOptions;
+
+/**
+ * The namespace in a stopped node's folder: its store, and over it all the log that follows. The
+ * folder is only read. What the log changes goes into a scratch store, since it may not fit in
+ * memory.
+ */
+public final class StoppedNodeSource implements BackupSource, AutoCloseable {
+  private static final int RUN_OBJECTS = 1000;
+
+  /**
+   * How far a folder goes. Of two, the newer has the higher term, or else the higher index.
+   *
+   * @param committedIndex entries after this one may never have been acknowledged
+   * @param changesInDoubt how many changes to buckets and objects those entries make
+   * @param lastWriteMs the time of the last write, or 0 if there was none
+   * @param problems what was found that could hide later entries
+   */
+  public record Reach(
+      String clusterId,
+      String nodeId,
+      long term,
+      long index,
+      long committedIndex,
+      long changesInDoubt,
+      long lastWriteMs,
+      List<String> problems) {}
+
+  private final Deque<Closeable> opened = new ArrayDeque<>();
+  private final List<String> problems = new ArrayList<>();
+  private final OverlaidRows rows;
+  private final Reach reach;
+  private Totals totals;
+  private Settings settings;
+  private long replayedChanges;
+
+  /**
+   * @param scratchParent where a temporary folder may be made, as large as the node's log
+   */
+  public StoppedNodeSource(Path dataDir, Path scratchParent) throws IOException {
+    try {
+      StoppedFolder folder = new StoppedFolder(dataDir);
+      opened.push(folder::close);
+      if (scratchParent.toRealPath().startsWith(dataDir.toRealPath())) {
+        throw new IllegalArgumentException("nothing may be written inside " + dataDir);
+      }
+      StoreView stored = openRows(folder);
+      Path scratch = Files.createTempDirectory(scratchParent, "quarry-meta-replay.");
+      opened.push(() -> Disk.deleteTree(scratch));
+      RocksStore changes = RocksStore.create(scratch, StoreOptions.SMALL);
+      opened.push(changes::close);
+      rows = new OverlaidRows(stored, changes);
+
+      var storedAt =
+          quarry.meta.namespace.state.StorePosition.decode(
+              stored.get(quarry.meta.namespace.state.StorePosition.key()));
+      totals = storedAt.totals();
+      settings = Settings.read(stored);
+      reach = replay(folder, StateMetadata.parseFrom(storedAt.stateMetadata()).getPosition());
+    } catch (StoreException e) {
+      close();
+      throw DiskStore.asIoException(e);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Without its store a folder is still whole, if its log reaches back to the first entry. */
+  private StoreView openRows(StoppedFolder folder) throws IOException {
+    OrderedStore store;
+    try {
+      store = folder.openRows();
+    } catch (DamagedDataException e) {
+      problems.add("the store cannot be read: " + e.getMessage());
+      store = new MemoryStore();
+    }
+    opened.push(store::close);
+    StoreView view = store.view();
+    opened.push(view::close);
+    return view;
+  }
+
+  private Reach replay(StoppedFolder folder, Position stored) throws IOException {
+    StoppedLog log = folder.replayLog(stored, this::apply);
+    problems.addAll(log.problems());
+    Position reached = log.reached();
+    if (reached.getIndex() == 0) {
+      problems.addFirst(folder.nodeId() + " holds no data that can be read");
+      throw new IOException(String.join("; ", problems));
+    }
+    // A store holds only committed entries, and so does a listener's log.
+    return new Reach(
+        folder.clusterId(),
+        folder.nodeId(),
+        reached.getTerm(),
+        reached.getIndex(),
+        folder.isVoter() ? stored.getIndex() : reached.getIndex(),
+        folder.isVoter() ? replayedChanges : 0,
+        totals.timeMs(),
+        List.copyOf(problems));
+  }
+
+  private void apply(Entry entry) {
+    switch (entry.getKind()) {
+      case DATA -> {
+        Payload payload = Payload.decode(entry.getPayload());
+        rows.apply(payload.effects());
+        totals = payload.totals();
+        settings = settings.apply(payload.extension().settings());
+        replayedChanges += payload.effects().size();
+      }
+      case UNRECOGNIZED ->
+          throw new IllegalStateException(
+              "entry " + entry.getIndex() + " is of a kind that only a newer release can read");
+      default -> {}
+    }
+  }
+
+  public Reach reach() {
+    return reach;
+  }
+
+  @Override
+  public String clusterId() {
+    return reach.clusterId();
+  }
+
+  @Override
+  public long index() {
+    return reach.index();
+  }
+
+  @Override
+  public long loggedObjects() {
+    return totals.objects();
+  }
+
+  @Override
+  public OptionalLong loggedDigest() {
+    return OptionalLong.of(totals.digest());
+  }
+
+  @Override
+  public SortedMap<String, ByteString> settings() {
+    return settings.ofData();
+  }
+
+  @Override
+  public List<BucketRecord> buckets() throws IOException {
+    List<BucketRecord> buckets = new ArrayList<>();
+    rows.forEach(
+        Keys.BUCKET,
+        (key, value) ->
+            buckets.add(
+                Records.decodeBucket(
+                    ByteString.copyFrom(key, 1, key.length - 1), value, value.length)));
+    return buckets;
+  }
+
+  @Override
+  public Optional<String> token() {
+    return Optional.empty();
+  }
+
+  @Override
+  public int ranges() {
+    return 1;
+  }
+
+  @Override
+  public void scan(int range, Runs runs) throws IOException {
+    BucketObjects.Builder run = BucketObjects.newBuilder();
+    rows.forEach(
+        Keys.OBJECT,
+        (key, value) -> {
+          int name = Keys.nameOffset(key, key.length);
+          ByteString bucket = ByteString.copyFrom(key, 1, name - 2);
+          if (run.getObjectsCount() == RUN_OBJECTS || !bucket.equals(run.getBucketBytes())) {
+            finish(run, runs);
+            run.setBucketBytes(bucket);
+          }
+          run.addObjects(
+              Records.decode(value).toBuilder()
+                  .setKey(ByteString.copyFrom(key, name, key.length - name)));
+        });
+    finish(run, runs);
+  }
+
+  private static void finish(BucketObjects.Builder run, Runs runs) throws IOException {
+    if (run.getObjectsCount() > 0) {
+      runs.accept(run.build());
+      run.clear();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package quarry.meta.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.listenerstore.run.StoreLimits;
+
+/** What copying a checkpoint needs from the store. Called on background threads. */
+public interface CheckpointedStore {
+  /** Makes a checkpoint in a new folder. Never runs at the same time as {@link #switchTo}. */
+  void checkpoint(Path target) throws IOException;
+
+  /** Checks one of RocksDB's tables against its own checksums, and changes nothing. */
+  void verifyTable(Path table) throws IOException;
+
+  /** Reads where a checkpoint stands, and changes nothing. */
+  StateMetadata stateMetadataOf(Path checkpoint) throws IOException;
+
+  /** The sizes of the runs that a conversion writes. */
+  default StoreLimits runLimits() {
+    return StoreLimits.DEFAULT;
+  }
+
+  /** Serves from another folder. On return the old one is closed. */
+  void switchTo(Path folder) throws IOException;
+}

@@ -1,0 +1,238 @@
+package quarry.meta.storage.checkpoint;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Checkpoints;
+import quarry.meta.consensus.wire.CheckpointManifest;
+import quarry.meta.consensus.wire.ChunkRequest;
+import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.DiskWorker;
+
+/**
+ * Checkpoints as folders of hard links. Three threads keep slow steps apart: one changes the state
+ * folder, one reads whole files to check them, and one serves chunks.
+ */
+public final class FileCheckpoints implements Checkpoints, AutoCloseable {
+
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Long, KeptCheckpoint> kept = new ConcurrentHashMap<>();
+  private final Disk disk;
+  private final StateFolder folder;
+  private final CheckpointedStore state;
+  private final Manifests manifests;
+  private final IntSupplier requiredLevel;
+  private final Executor core;
+  private final DiskWorker changer;
+  private final DiskWorker checker;
+  private final DiskWorker sender;
+  private final Installer installer;
+
+  /** The core thread's. */
+  private @Nullable StateMetadata unfinishedConversion;
+
+  /** The changer's. */
+  private @Nullable Staging staging;
+
+  public FileCheckpoints(
+      Disk disk,
+      StateFolder folder,
+      CheckpointedStore state,
+      IntSupplier requiredLevel,
+      Executor core,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.disk = disk;
+    this.folder = folder;
+    this.state = state;
+    this.manifests = new Manifests(state);
+    this.requiredLevel = requiredLevel;
+    this.core = core;
+    this.changer = new DiskWorker("checkpoint-change", onFailure);
+    this.checker = new DiskWorker("checkpoint-check", onFailure);
+    this.sender = new DiskWorker("checkpoint-send", onFailure);
+    this.installer = new Installer(disk, folder, state, changer, onFailure);
+    this.unfinishedConversion = installer.openConversion();
+  }
+
+  @Override
+  public void create(Consumer<CheckpointManifest> done) {
+    changer.submit(
+        () -> {
+          long id = random.nextLong() | 1;
+          state.checkpoint(folder.checkpoint(id));
+          checker.submit(() -> condemnIfDamaged(() -> complete(done, describe(id))));
+        });
+  }
+
+  private CheckpointManifest describe(long id) throws IOException {
+    Path checkpoint = folder.checkpoint(id);
+    CheckpointManifest manifest =
+        CheckpointManifest.newBuilder()
+            .setId(id)
+            .setStateMetadata(state.stateMetadataOf(checkpoint))
+            .setEngine(folder.engine())
+            .addAllFiles(
+                folder.engine() == CheckpointManifest.Engine.RUNS
+                    ? Manifests.describeRuns(checkpoint)
+                    : manifests.describe(
+                        checkpoint, requiredLevel.getAsInt() >= FormatLevel.SECOND))
+            .build();
+    kept.put(id, KeptCheckpoint.madeHere(manifest, checkpoint));
+    return manifest;
+  }
+
+  /** For a job on a checkpoint that was made here, whose files are the live store's. */
+  private void condemnIfDamaged(DiskWorker.Job job) throws IOException {
+    try {
+      job.run();
+    } catch (DamagedDataException e) {
+      folder.condemn(String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+
+  @Override
+  public void read(ChunkRequest range, Consumer<ByteString> done) {
+    KeptCheckpoint checkpoint = kept(range.getCheckpointId());
+    sender.submit(() -> complete(done, checkpoint.read(range)));
+  }
+
+  @Override
+  public void recheck(long checkpointId) {
+    KeptCheckpoint checkpoint = kept(checkpointId);
+    if (!checkpoint.received()) {
+      checker.submit(() -> condemnIfDamaged(() -> checkpoint.verify(manifests)));
+    }
+  }
+
+  @Override
+  public void release(long checkpointId) {
+    KeptCheckpoint released = kept(checkpointId);
+    kept.remove(checkpointId);
+    if (released.received()) {
+      changer.submit(
+          () -> {
+            // Files whose install has failed are still staged, for the next attempt.
+            if (staging == null || !released.folder().equals(folder.staging())) {
+              Disk.deleteTree(released.folder());
+            }
+          });
+    } else {
+      // Behind any recheck and any read.
+      checker.submit(() -> sender.submit(() -> Disk.deleteTree(released.folder())));
+    }
+  }
+
+  @Override
+  public void stage(CheckpointManifest manifest, Consumer<List<Long>> done) {
+    changer.submit(
+        () -> {
+          if (staging != null) {
+            staging.supersede();
+            kept.remove(staging.manifest().getId());
+          }
+          Staging next = new Staging(disk, folder.staging(), manifest, manifests);
+          staging = next;
+          kept.put(
+              manifest.getId(), new KeptCheckpoint(manifest, folder.staging(), next.files(), true));
+          List<Long> held = next.resume();
+          for (int file = 0; file < held.size(); file++) {
+            verifyIfComplete(next, file, held.get(file));
+          }
+          complete(done, held);
+        });
+  }
+
+  @Override
+  public void write(int file, long offset, ByteString data, Runnable done) {
+    changer.submit(
+        () -> {
+          staged().write(file, offset, data);
+          verifyIfComplete(staged(), file, offset + data.size());
+          core.execute(done);
+        });
+  }
+
+  private void verifyIfComplete(Staging received, int file, long bytesHeld) {
+    if (received.isComplete(file, bytesHeld)) {
+      checker.submit(() -> received.verify(file));
+    }
+  }
+
+  @Override
+  public void install(Consumer<Boolean> done) {
+    Consumer<Boolean> finished =
+        installed ->
+            core.execute(
+                () -> {
+                  unfinishedConversion = null;
+                  done.accept(installed);
+                });
+    boolean resumed = unfinishedConversion != null;
+    changer.submit(
+        () -> {
+          if (resumed || assembleStaged()) {
+            installer.finish(finished);
+          } else {
+            finished.accept(false);
+          }
+        });
+  }
+
+  private boolean assembleStaged() throws IOException {
+    checker.await();
+    if (!staged().verifyAll() || !installer.assemble(staged())) {
+      return false;
+    }
+    staging = null;
+    return true;
+  }
+
+  @Override
+  public boolean converts(CheckpointManifest manifest) {
+    return installer.converts(manifest);
+  }
+
+  @Override
+  public @Nullable StateMetadata unfinishedConversion() {
+    return unfinishedConversion;
+  }
+
+  @Override
+  public void abandonConversion() {
+    installer.stopConversion();
+  }
+
+  private KeptCheckpoint kept(long checkpointId) {
+    return Objects.requireNonNull(kept.get(checkpointId), "not kept");
+  }
+
+  private Staging staged() {
+    return Objects.requireNonNull(staging, "nothing is staged");
+  }
+
+  private <T> void complete(Consumer<T> done, T result) {
+    core.execute(() -> done.accept(result));
+  }
+
+  @Override
+  public void close() {
+    installer.close();
+    changer.close();
+    checker.close();
+    sender.close();
+  }
+}

@@ -1,0 +1,146 @@
+package quarry.meta.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import quarry.meta.consensus.wire.CheckpointManifest.Engine;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.convert.Conversion;
+import quarry.meta.storage.format.LivePointer;
+import quarry.meta.storage.runs.ListenerStore;
+
+/**
+ * Holds numbered stores, and the one durable pointer that says which is live. Whatever of ours the
+ * pointer does not name is rubbish at start, except a download or a conversion that can be resumed.
+ * Thread-safe.
+ */
+public final class StateFolder {
+  private static final StoredFile<LivePointer> POINTER =
+      new StoredFile<>("QPTR", LivePointer.parser());
+  private static final String POINTER_NAME = "live";
+
+  /** An operator's copy of a store, or a mount's lost+found, is not rubbish. */
+  private static final Pattern OURS =
+      Pattern.compile(
+          "live\\.tmp|((rocksdb|runs|staging|converting)-\\d+|checkpoint-\\p{XDigit}+)(\\.tmp)?");
+
+  private final Disk disk;
+  private final Path root;
+  private final Engine engine;
+  private long generation;
+
+  /** Sets up a folder, and returns the path at which the first store must be made. */
+  public static Path create(Disk disk, Path root, Engine engine) throws IOException {
+    disk.createFolder(root);
+    POINTER.write(
+        disk, root.resolve(POINTER_NAME), LivePointer.newBuilder().setGeneration(1).build());
+    return store(root, engine, 1);
+  }
+
+  /** Returns the live store of a node that is not running, even a condemned one. Only reads. */
+  public static Path liveIn(Path root) throws IOException {
+    long generation = POINTER.read(root.resolve(POINTER_NAME)).getGeneration();
+    if (Conversion.existsIn(conversion(root, generation))) {
+      throw new IOException(
+          root + " is half converted. Start the listener, which needs no cluster to finish that");
+    }
+    Path runs = store(root, Engine.RUNS, generation);
+    return Files.isDirectory(runs) ? runs : store(root, Engine.ROCKSDB, generation);
+  }
+
+  public StateFolder(Disk disk, Path root, Engine engine) throws IOException {
+    this.disk = disk;
+    this.root = root;
+    this.engine = engine;
+    LivePointer pointer = POINTER.read(root.resolve(POINTER_NAME));
+    if (!pointer.getDamage().isEmpty()) {
+      throw new DamagedDataException(pointer.getDamage());
+    }
+    this.generation = pointer.getGeneration();
+    // The process may have died between a rename and its sync.
+    disk.syncFolder(root);
+    if (engine == Engine.RUNS && Files.notExists(live())) {
+      leaveRocksDb();
+    }
+    if (!Files.isDirectory(live())) {
+      throw new DamagedDataException(live() + " is missing");
+    }
+    deleteRubbish();
+  }
+
+  /** A listener of release 0.1.0 becomes an empty one that has just downloaded its old store. */
+  private void leaveRocksDb() throws IOException {
+    Path old = store(root, Engine.ROCKSDB, generation);
+    if (Files.isDirectory(old)) {
+      Conversion.prepare(disk, old, conversion());
+    }
+    if (Conversion.existsIn(conversion())) {
+      Disk.deleteTree(next());
+      ListenerStore.create(next(), StoreLimits.DEFAULT).close();
+      disk.rename(next(), live());
+    }
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  public synchronized Path live() {
+    return store(root, engine, generation);
+  }
+
+  /** Durably marks the live folder as damaged, so that opening it fails from now on. */
+  public synchronized void condemn(String reason) throws IOException {
+    point(LivePointer.newBuilder().setGeneration(generation).setDamage("found in use: " + reason));
+  }
+
+  synchronized Path next() {
+    return store(root, engine, generation + 1);
+  }
+
+  synchronized Path staging() {
+    return root.resolve("staging-" + (generation + 1));
+  }
+
+  synchronized Path conversion() {
+    return conversion(root, generation);
+  }
+
+  Path checkpoint(long id) {
+    return root.resolve("checkpoint-" + Long.toHexString(id));
+  }
+
+  /** Makes {@link #next}, which must be complete and durable, the live folder. */
+  synchronized void advance() throws IOException {
+    point(LivePointer.newBuilder().setGeneration(generation + 1));
+    generation++;
+  }
+
+  private void point(LivePointer.Builder pointer) throws IOException {
+    POINTER.write(disk, root.resolve(POINTER_NAME), pointer.build());
+  }
+
+  private void deleteRubbish() throws IOException {
+    Path resumed = Conversion.existsIn(conversion()) ? conversion() : staging();
+    Set<Path> kept = Set.of(root.resolve(POINTER_NAME), live(), resumed);
+    for (Path child : Disk.list(root)) {
+      if (!kept.contains(child) && OURS.matcher(child.getFileName().toString()).matches()) {
+        Disk.deleteTree(child);
+      }
+    }
+  }
+
+  private static Path store(Path root, Engine engine, long generation) {
+    return root.resolve(engine.name().toLowerCase(Locale.ROOT) + "-" + generation);
+  }
+
+  private static Path conversion(Path root, long liveGeneration) {
+    return root.resolve("converting-" + (liveGeneration + 1));
+  }
+}

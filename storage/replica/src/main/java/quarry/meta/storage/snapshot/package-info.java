@@ -1,8 +1,0 @@
-/**
- * The state machine's folder: which RocksDB folder is live, the checkpoints offered to other
- * replicas, and the one being received.
- */
-@NullMarked
-package quarry.meta.storage.snapshot;
-
-import org.jspecify.annotations.NullMarked;

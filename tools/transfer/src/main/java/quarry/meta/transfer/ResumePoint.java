@@ -1,0 +1,62 @@
+package quarry.meta.transfer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+import quarry.meta.files.WholeFile;
+
+/**
+ * How far an import has come: every row before this position is durable.
+ *
+ * @param version of the file's format
+ * @param input the number of the file being read, from 0
+ * @param rows how many rows of that file are done
+ */
+record ResumePoint(int version, int input, long rows, ImportReport report) {
+  /** An import of version 1 passed over delete markers, so it is not resumed. */
+  private static final int VERSION = 2;
+
+  static final ResumePoint START = new ResumePoint(VERSION, 0, 0, ImportReport.EMPTY);
+
+  /**
+   * The name covers everything that gives a position its meaning, so a changed file starts afresh.
+   * So does a cluster that was restored, and may have lost the rows that were done.
+   */
+  static Path fileFor(Path folder, String history, List<Input> inputs, ImportOptions options)
+      throws IOException {
+    StringBuilder job = new StringBuilder(history).append(options.reading());
+    for (Input input : inputs) {
+      Path file = input.file();
+      job.append(
+          List.of(
+              file.toRealPath(),
+              Files.size(file),
+              Files.getLastModifiedTime(file),
+              input.schema()));
+    }
+    return folder.resolve(
+        "quarry-import-" + DigestUtils.sha256Hex(job.toString()).substring(0, 16) + ".json");
+  }
+
+  /** Reads the file. If it is missing or unusable, starting again is slower but just as right. */
+  static ResumePoint read(Path file) throws IOException {
+    try {
+      ResumePoint saved =
+          Files.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
+      return saved != null && saved.version == VERSION && saved.report != null ? saved : START;
+    } catch (JsonProcessingException damaged) {
+      return START;
+    }
+  }
+
+  ResumePoint advancedTo(int newInput, long newRows, ImportReport added) {
+    return new ResumePoint(VERSION, newInput, newRows, report.plus(added));
+  }
+
+  void write(Path file) throws IOException {
+    WholeFile.ORDINARY.writeText(file, JsonRows.JSON.writeValueAsString(this) + "\n");
+  }
+}
