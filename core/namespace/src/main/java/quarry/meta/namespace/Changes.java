@@ -49,11 +49,14 @@ public final class Changes {
     }
   }
 
-  /** Adds an entry to the page, unless it changed nothing that the reader may see. */
+  /** Adds an entry to the page. A limited reader learns nothing of those that are not about it. */
   public void add(long index, long hash, ByteString encoded) {
     Payload payload = Payload.decode(encoded);
-    if (payload.effects().stream().anyMatch(this::isVisible)) {
-      int start = out.beginMessage(ChangePage.ENTRIES_FIELD_NUMBER);
+    boolean changes = payload.effects().stream().anyMatch(this::isVisible);
+    if (changes || buckets.isEmpty()) {
+      int start =
+          out.beginMessage(
+              changes ? ChangePage.ENTRIES_FIELD_NUMBER : ChangePage.TIME_ENTRIES_FIELD_NUMBER);
       writeEntry(index, payload);
       out.u8(HASH_TAG).fixed64(Long.reverseBytes(hash)); // Protobuf is little-endian.
       out.endMessage(start);

@@ -65,6 +65,14 @@ public final class WritePipeline {
     }
   }
 
+  /**
+   * Has the next poll log the time, unless the log has an entry in this second. Needs format level
+   * 2. Returns the milliseconds after which to call it again.
+   */
+  public long tick() {
+    return epoch == null ? 0 : epoch.tick();
+  }
+
   /** Starts reads, decides what has been read, and proposes. It needs no timer. */
   public void poll() {
     if (epoch != null) {

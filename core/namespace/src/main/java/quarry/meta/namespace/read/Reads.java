@@ -116,7 +116,7 @@ public final class Reads {
     if (!limited) {
       Totals totals = view.position().totals();
       pin.addAllSplits(splits).setEstimatedObjects(totals.objects()).setDigest(totals.digest());
-      pin.putAllSettings(state.settings().ofData());
+      pin.putAllSettings(state.settings().ofData()).setTimeMs(totals.timeMs());
     }
     return Replies.ok(view.index(), pin.build());
   }

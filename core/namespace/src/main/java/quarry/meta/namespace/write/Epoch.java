@@ -28,6 +28,9 @@ public final class Epoch {
   /** Their cache entries are fetched together, and the processor's cache must hold them. */
   private static final int MAX_GATHERED_KEYS = 128;
 
+  /** The log has an entry in each such span of its time. Billing periods are multiples of it. */
+  private static final long TICK_MS = 1000;
+
   private final long number;
   private final AppliedState state;
   private final PipelineHost host;
@@ -91,6 +94,20 @@ public final class Epoch {
       proposeOpen();
     }
     retireApplied();
+  }
+
+  /**
+   * Starts an entry, which may stay empty, unless the log has one in this second. So its readers
+   * see time pass while nobody writes. Returns the milliseconds until the next second.
+   */
+  public long tick() {
+    long nowMs = host.logMillis(totals.timeMs());
+    if (open == null
+        && uncommitted < limits.entriesInFlight()
+        && nowMs / TICK_MS > totals.timeMs() / TICK_MS) {
+      begin(nowMs);
+    }
+    return TICK_MS - Math.floorMod(nowMs, TICK_MS);
   }
 
   /** Answers every waiting caller. Only what was proposed can still take effect. */
