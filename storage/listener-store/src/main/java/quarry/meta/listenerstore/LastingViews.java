@@ -51,13 +51,13 @@ final class LastingViews {
 
   /**
    * Expires the oldest view if they keep too much of the disk, and all of them if it is nearly
-   * full.
+   * full and they keep more than is left. Ending pins that keep less would gain little.
    *
    * @param freeBytes what will be free once the next merge has been written
    */
   synchronized void limit(long liveBytes, long deadBytes, long freeBytes) {
     views.removeIf(LastingView::isClosed);
-    boolean isFull = freeBytes < limits.spareBytes() && deadBytes > 0;
+    boolean isFull = deadBytes > 0 && freeBytes < Math.min(limits.spareBytes(), deadBytes);
     if (isFull || deadBytes > StoreLimits.MAX_DEAD_SHARE * liveBytes + limits.spareBytes()) {
       for (LastingView view : views.subList(0, isFull ? views.size() : Math.min(1, views.size()))) {
         if (!view.isExpired()) {

@@ -75,14 +75,18 @@ class LastingViewTest {
   }
 
   @Test
-  void pinsExpireBeforeTheDiskIsFull() {
+  void onANearlyFullDiskPinsExpireOnceTheyKeepMoreThanIsLeft() {
     RunStore store = open(1 << 20);
     StoreView pin = requireNonNull(store.lastingView());
     rewrite(store);
-    folder.setCapacity(folder.usedBytes() + (1 << 20));
+    long kept = store.usage().deadBytes();
 
+    folder.setCapacity(folder.usedBytes() + 3 * kept);
     rewrite(store);
+    assertThat(pin.isExpired()).isFalse();
 
+    folder.setCapacity(folder.usedBytes() + 3 * kept / 2);
+    rewrite(store);
     assertThat(pin.isExpired()).isTrue();
   }
 }
