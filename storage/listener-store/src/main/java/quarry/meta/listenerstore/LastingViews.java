@@ -50,8 +50,8 @@ final class LastingViews {
   }
 
   /**
-   * Expires the oldest view if they keep too much of the disk, and all of them if it is nearly
-   * full and they keep more than is left. Ending pins that keep less would gain little.
+   * Expires the oldest view if they keep too much of the disk, and all of them if it is nearly full
+   * and they keep more than is left. Ending pins that keep less would gain little.
    *
    * @param freeBytes what will be free once the next merge has been written
    */

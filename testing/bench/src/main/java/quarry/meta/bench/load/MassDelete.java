@@ -1,17 +1,12 @@
 package quarry.meta.bench.load;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.ArraySampler;
-import quarry.meta.bench.check.WrongAnswer;
-import quarry.meta.bench.report.Op;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.Reply;
 
 /**
  * A job commit: a million keys under one prefix are deleted, and the prefix is listed at once and
@@ -22,7 +17,6 @@ import quarry.meta.protocol.wire.Reply;
  */
 record MassDelete(Traffic traffic, boolean shuffled) implements Subject {
   private static final int DELETED_BATCHES = 1000;
-  private static final int LISTED_KEYS = 100;
   private static final Duration LIST_PAUSE = Duration.ofMillis(20);
 
   @Override
@@ -48,27 +42,8 @@ record MassDelete(Traffic traffic, boolean shuffled) implements Subject {
     }
     // Each list differs from the last, so that no cache of pages can answer it.
     for (int round = 0; System.nanoTime() - traffic.schedule.endNanos() < 0; round++) {
-      list(keys, round == 0 ? "" : keys.name(round), deleted);
+      keys.timeList(traffic, round == 0 ? "" : keys.name(round), DELETED_BATCHES, deleted);
       Thread.sleep(LIST_PAUSE);
     }
-  }
-
-  private void list(ScratchKeys keys, String after, long floor) {
-    long sent = System.nanoTime();
-    Reply reply =
-        traffic.sessions.call(
-            Requests.list(SCRATCH_BUCKET, keys.prefix(), "/", after, LISTED_KEYS));
-    traffic.onRead(Op.SUBJECT, sent, floor, reply, answer -> checkSurvivors(keys, answer));
-  }
-
-  private static int checkSurvivors(ScratchKeys keys, Reply reply)
-      throws InvalidProtocolBufferException {
-    int first = DELETED_BATCHES * Limits.BATCH_KEYS;
-    List<String> listed =
-        Traffic.page(reply).getObjectsList().stream().map(o -> o.getKey().toStringUtf8()).toList();
-    if (!listed.equals(IntStream.range(first, first + LISTED_KEYS).mapToObj(keys::name).toList())) {
-      throw new WrongAnswer("the list behind the deletes has the wrong keys");
-    }
-    return listed.size();
   }
 }

@@ -16,6 +16,7 @@ public enum Workload {
   BATCHES(BatchWrites::new),
   MASS_DELETE(traffic -> new MassDelete(traffic, false)),
   RANDOM_DELETE(traffic -> new MassDelete(traffic, true)),
+  JOB_COMMITS(JobCommits::new),
   COLD_WRITES(Layout.LAKE, Skew.UNIFORM, ReadMix.PUBLIC),
   OVERLOAD(Layout.LAKE, Skew.ZIPF, ReadMix.PUBLIC),
   MANY_CONNECTIONS(ManyConnections::new),
