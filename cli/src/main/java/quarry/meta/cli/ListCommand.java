@@ -1,6 +1,7 @@
 package quarry.meta.cli;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ import quarry.meta.protocol.Texts;
 
 @Command(description = "List buckets, or the keys that begin with a prefix.")
 final class ListCommand extends ClientCommand {
+  private static final int SIZE_END_COLUMN = 35;
+
   @Parameters(arity = "0..1", paramLabel = "BUCKET[/PREFIX]", description = "Without it, buckets.")
   private @Nullable String target;
 
@@ -46,6 +49,9 @@ final class ListCommand extends ClientCommand {
   private boolean fullRecords;
 
   @Mixin private ReadOptions freshness;
+
+  private long lastSecond = Long.MIN_VALUE;
+  private String lastSecondText = "";
 
   @Override
   int run(QuarryClient client) {
@@ -124,7 +130,7 @@ final class ListCommand extends ClientCommand {
 
   private void print(ObjectInfo object, long index) {
     output.print(
-        () -> line(object.modified().truncatedTo(ChronoUnit.SECONDS), object.size(), object.key()),
+        () -> line(secondOf(object.modified()), Long.toString(object.size()), object.key()),
         () -> ObjectJson.of(object).put("index", index));
   }
 
@@ -134,7 +140,18 @@ final class ListCommand extends ClientCommand {
         () -> Output.object().put("prefix", prefix).put("index", index));
   }
 
-  private static String line(Object time, Object size, String key) {
-    return "%-20s %14s  %s".formatted(time, size, Texts.escape(key));
+  /** Neighbouring keys are often written together, and printing a time costs more than the rest. */
+  private String secondOf(Instant time) {
+    if (time.getEpochSecond() != lastSecond) {
+      lastSecond = time.getEpochSecond();
+      lastSecondText = Instant.ofEpochSecond(lastSecond).toString();
+    }
+    return lastSecondText;
+  }
+
+  /** Pads by hand, since a format string would take most of a long listing's time. */
+  private static String line(String time, String size, String key) {
+    int gap = Math.max(1, SIZE_END_COLUMN - time.length() - size.length());
+    return time + " ".repeat(gap) + size + "  " + Texts.escape(key);
   }
 }
