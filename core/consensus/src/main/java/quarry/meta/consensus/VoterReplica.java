@@ -213,7 +213,7 @@ public final class VoterReplica extends AbstractReplica {
             active.term(), active.leader(), active.membership(), host.log().last().getTerm()));
     Position committed = active.checkpointNeeded();
     if (committed != null) {
-      parts.restartLogAt(committed);
+      parts.catchUp().restartLogAt(committed);
       if (applier.needsCheckpoint()) {
         active.suspend();
         suspended = active;

@@ -37,7 +37,7 @@ public final class Audit implements AutoCloseable {
 
   Audit(AppliedState state, Pins pins) {
     this.pins = pins;
-    try (NamespaceView view = state.acquireLasting()) {
+    try (NamespaceView view = state.views().acquireLasting()) {
       this.position = view == null ? state.views().position() : view.position();
       this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
     }

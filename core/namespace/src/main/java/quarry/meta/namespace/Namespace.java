@@ -73,7 +73,7 @@ public final class Namespace implements AutoCloseable {
   /** Lets go of what only expired pins and old views hold, as an apply would. Any thread. */
   public void tidy() {
     pins.expire();
-    state.refresh();
+    state.views().refresh();
   }
 
   public long appliedIndex() {

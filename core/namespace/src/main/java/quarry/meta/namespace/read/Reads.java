@@ -55,7 +55,7 @@ public final class Reads {
   }
 
   private @Nullable NamespaceView newestView(Request request) {
-    return request.hasOpenPin() ? state.acquireLasting() : acquire();
+    return request.hasOpenPin() ? state.views().acquireLasting() : acquire();
   }
 
   private Reply read(NamespaceView view, Request request) {

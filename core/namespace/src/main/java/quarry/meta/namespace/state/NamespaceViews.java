@@ -5,18 +5,27 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.StoreView;
 
 /**
  * Publishes the newest {@link NamespaceView} and frees old ones. The apply thread does the freeing,
  * because it takes a lock in the store that readers must not wait for.
  */
 public final class NamespaceViews {
+  private final OrderedStore store;
+
+  /** Held by the apply step. It guards all that changes here. */
+  private final Object applyLock;
+
   private final List<NamespaceView> retired = new ArrayList<>();
   private volatile NamespaceView current;
   private volatile boolean closed;
 
-  NamespaceViews(NamespaceView first) {
-    current = first;
+  NamespaceViews(OrderedStore store, Object applyLock, NamespaceView first) {
+    this.store = store;
+    this.applyLock = applyLock;
+    this.current = first;
   }
 
   /** Returns the newest position. Any thread. */
@@ -39,14 +48,35 @@ public final class NamespaceViews {
     return null;
   }
 
-  void publish(NamespaceView next) {
+  /**
+   * As {@link #acquire}, for a view that may stay open for hours. It waits for the apply step, so
+   * the caller must hold no other view. Also null while the store is too busy.
+   */
+  public @Nullable NamespaceView acquireLasting() {
+    synchronized (applyLock) {
+      StoreView rows = closed ? null : store.lastingView();
+      return rows == null ? null : adopt(new NamespaceView(position(), rows));
+    }
+  }
+
+  /** Publishes the same rows anew, so that an idle replica lets go of files that were replaced. */
+  public void refresh() {
+    synchronized (applyLock) {
+      if (!closed) {
+        publish(position());
+      }
+    }
+  }
+
+  /** Shows readers what the store holds now. */
+  void publish(StorePosition position) {
     NamespaceView previous = current;
-    current = next;
+    current = new NamespaceView(position, store.view());
     retire(previous);
   }
 
   /** Sees to it that a view is freed once it has been closed. */
-  NamespaceView adopt(NamespaceView view) {
+  private NamespaceView adopt(NamespaceView view) {
     retired.add(view);
     freeUnused();
     return view;

@@ -5,7 +5,7 @@ import java.util.List;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PayloadExtension;
-import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
@@ -33,11 +33,7 @@ final class Decider {
   private final ClassRules classes;
 
   Decider(
-      long epoch,
-      AppliedState.EpochStart start,
-      PendingRows pending,
-      PipelineHost host,
-      WriteLimits limits) {
+      long epoch, EpochStart start, PendingRows pending, PipelineHost host, WriteLimits limits) {
     this.host = host;
     this.deadlines = new DeadlineClock(epoch, host);
     this.pending = pending;

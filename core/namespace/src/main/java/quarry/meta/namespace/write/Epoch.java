@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -61,7 +62,7 @@ public final class Epoch {
     this.limits = limits;
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.undecided = new UndecidedWrites(state, host, old);
-    AppliedState.EpochStart epochStart = state.epochStart();
+    EpochStart epochStart = state.epochStart();
     this.totals = epochStart.totals();
     this.decider = new Decider(number, epochStart, pending, host, limits);
     this.survey = new ClassSurvey(state, epochStart.settings(), host, this::submit);

@@ -17,7 +17,7 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.wire.DiskStatus;
-import quarry.meta.storage.DiskSpace;
+import quarry.meta.storage.DiskReserve;
 import quarry.meta.storage.ReplicaStorage;
 
 /**
@@ -58,7 +58,7 @@ public final class SpaceWatch implements AutoCloseable {
   }
 
   DiskStatus status() {
-    DiskSpace.Reading disk = storage.space().latest();
+    DiskReserve.Reading disk = storage.space().latest();
     return DiskStatus.newBuilder()
         .setTotalBytes(disk.totalBytes())
         .setFreeBytes(disk.freeBytes())
@@ -69,7 +69,7 @@ public final class SpaceWatch implements AutoCloseable {
 
   private void measure(Executor core) {
     try {
-      DiskSpace.Reading disk = storage.space().measure(storage.store().bytes());
+      DiskReserve.Reading disk = storage.space().measure(storage.store().bytes());
       core.execute(() -> act(disk));
       storage.store().setShortOfSpace(disk.isShort());
     } catch (IOException | StoreException e) {
@@ -78,7 +78,7 @@ public final class SpaceWatch implements AutoCloseable {
     }
   }
 
-  private void act(DiskSpace.Reading disk) {
+  private void act(DiskReserve.Reading disk) {
     replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), retentionBytes));
     Peer leader = replica.leader();
     if (!(replica instanceof VoterReplica voter) || leader == null || !leader.equals(self)) {

@@ -1,0 +1,139 @@
+package quarry.meta.requests;
+
+import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Clock;
+import quarry.meta.namespace.Namespace;
+import quarry.meta.namespace.WritePipeline;
+import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
+
+/**
+ * Takes writes from the {@link WriteInbox}, paces them, and feeds them to the current epoch's
+ * {@link WritePipeline}. Used on the deciding thread.
+ */
+final class DecideLoop {
+  /**
+   * Every entry costs every node a sync, packets and wake-ups, however few writes it holds. So
+   * after deciding some writes, the leader gathers the next for this long per write. Above about
+   * 12,000 writes/s the pause grows to its limit; a lone writer is never held up.
+   */
+  private static final long PAUSE_PER_WRITE_NANOS = TimeUnit.MICROSECONDS.toNanos(80);
+
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
+  private static final int WRITES_PER_POLL = 1024;
+
+  /** The pipeline has work to do after a raise of the format level, even if nobody writes. */
+  private static final long UPGRADE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long IDLE_POLL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final Supplier<Namespace> namespace;
+  private final WritePath.Threads threads;
+  private final Clock clock;
+  private final WriteLimits limits;
+  private final WriteInbox inbox;
+  private final OldRecordReads reads;
+  private final BulkPace bulk;
+  private @Nullable WritePipeline pipeline;
+  private @Nullable Leadership leadership;
+  private long pauseEndNanos;
+
+  DecideLoop(
+      Supplier<Namespace> namespace,
+      WritePath.Threads threads,
+      Clock clock,
+      WriteLimits limits,
+      WriteInbox inbox,
+      OldRecordReads reads) {
+    this.namespace = namespace;
+    this.threads = threads;
+    this.clock = clock;
+    this.limits = limits;
+    this.inbox = inbox;
+    this.reads = reads;
+    this.bulk = new BulkPace(clock.nanos());
+    this.pauseEndNanos = clock.nanos();
+  }
+
+  void startEpoch(long epoch, Leadership leadership) {
+    endEpoch();
+    this.leadership = leadership;
+    PipelineHost host = new LeaderPipelineHost(leadership, threads, clock, reads);
+    pipeline = new WritePipeline(namespace.get(), host, limits);
+    pipeline.lead(epoch);
+  }
+
+  void endEpoch() {
+    if (pipeline != null) {
+      pipeline.stepDown();
+      pipeline = null;
+      leadership = null;
+    }
+    bulk.drain(
+        batch -> {
+          inbox.release(batch);
+          batch.done().accept(NOT_LEADER);
+        });
+  }
+
+  /** Returns the {@link Clock#nanos} at which to poll again at the latest. */
+  long poll() {
+    long now = clock.nanos();
+    if (now - pauseEndNanos < 0) {
+      return pauseEndNanos;
+    }
+    int gathered = 0;
+    for (PendingWrite attempt : inbox.takeAll()) {
+      admit(attempt, now);
+      if (!attempt.isBulk() && ++gathered % WRITES_PER_POLL == 0) {
+        pollPipeline();
+      }
+    }
+    pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
+    for (PendingWrite batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
+      int keys = batch.weight();
+      inbox.release(batch);
+      batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
+      submit(batch);
+    }
+    // Read before the poll, so that no raise falls between the two unseen.
+    boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
+    pollPipeline();
+    return bulk.deadlineOr(now, now + (awaitsUpgrade ? UPGRADE_POLL_NANOS : IDLE_POLL_NANOS));
+  }
+
+  private void admit(PendingWrite attempt, long nowNanos) {
+    if (attempt.isBulk()) {
+      bulk.add(attempt);
+      return;
+    }
+    if (attempt.isSingle()) {
+      bulk.onSingleWrite(nowNanos);
+    }
+    submit(attempt);
+  }
+
+  private void submit(PendingWrite attempt) {
+    if (pipeline == null) {
+      attempt.done().accept(NOT_LEADER);
+    } else {
+      pipeline.submit(attempt);
+    }
+  }
+
+  private void pollPipeline() {
+    reads.deliverResults();
+    if (pipeline != null) {
+      pipeline.poll();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package quarry.meta.requests;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import quarry.meta.consensus.Clock;
+import quarry.meta.namespace.WritePipeline;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.write.PipelineHost;
+
+/** Connects one epoch's {@link WritePipeline} to the node's threads and to the voter that leads. */
+final class LeaderPipelineHost implements PipelineHost {
+  private final Leadership leadership;
+  private final WritePath.Threads threads;
+  private final Clock clock;
+  private final OldRecordReads reads;
+
+  LeaderPipelineHost(
+      Leadership leadership, WritePath.Threads threads, Clock clock, OldRecordReads reads) {
+    this.leadership = leadership;
+    this.threads = threads;
+    this.clock = clock;
+    this.reads = reads;
+  }
+
+  @Override
+  public void runRead(Runnable task) {
+    reads.start(task);
+  }
+
+  @Override
+  public void runBulkRead(Runnable task) {
+    reads.startBulk(task);
+  }
+
+  @Override
+  public void runOnPipeline(Runnable task) {
+    reads.addResult(task);
+  }
+
+  @Override
+  public void propose(long epoch, Payload payload, LongConsumer onCommitted) {
+    LongConsumer handBack = index -> threads.decide(() -> onCommitted.accept(index));
+    threads.encode(
+        () -> {
+          ByteString encoded = payload.encode();
+          threads.core(() -> leadership.propose(epoch, encoded, handBack));
+        });
+  }
+
+  @Override
+  public int formatLevel() {
+    return leadership.formatLevel();
+  }
+
+  @Override
+  public String spaceProblem() {
+    return leadership.spaceProblem();
+  }
+
+  @Override
+  public void runScan(Runnable task) {
+    threads.read(task);
+  }
+
+  @Override
+  public long logMillis(long lastMillis) {
+    return leadership.clocks().logMillis(lastMillis);
+  }
+
+  @Override
+  public OptionalLong majorityMillis() {
+    return leadership.clocks().majorityMillis();
+  }
+
+  @Override
+  public long wallMillis() {
+    return clock.wallMillis();
+  }
+
+  @Override
+  public long nanoTime() {
+    return clock.nanos();
+  }
+}
