@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import quarry.meta.bench.BenchCommand;
 import quarry.meta.bench.DemoCommand;
+import quarry.meta.bench.TrainCommand;
 import quarry.meta.faults.FaultsCommand;
 import quarry.meta.launcher.UpCommand;
 
@@ -36,6 +37,7 @@ public final class Main {
     // Running a cluster
     commands.put("demo", DemoCommand.class);
     commands.put("up", UpCommand.class);
+    commands.put("train", TrainCommand.class);
     commands.put("init", InitCommand.class);
     commands.put("node", NodeCommand.class);
     commands.put("listener", ListenerCommand.class);

@@ -83,6 +83,11 @@ public record NodeConfig(
           bytes, maxLagMs, memoryBytes, snapshotBytesPerSecond, maxChildren, auditIntervalMs);
     }
 
+    public Tuning withMemory(long bytes) {
+      return new Tuning(
+          logRetentionBytes, maxLagMs, bytes, snapshotBytesPerSecond, maxChildren, auditIntervalMs);
+    }
+
     /** Returns these settings with this machine's defaults filled in. */
     public Tuning resolved() {
       Runtime machine = Runtime.getRuntime();

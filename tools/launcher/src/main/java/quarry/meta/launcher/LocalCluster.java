@@ -1,5 +1,8 @@
 package quarry.meta.launcher;
 
+import static quarry.meta.server.NodeConfig.Role.LISTENER;
+import static quarry.meta.server.NodeConfig.Role.VOTER;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -163,7 +166,7 @@ public final class LocalCluster implements AutoCloseable {
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
-      spawn(id, Commands.build(cores, profile, nodeFlags(spec, id), "node", "--config", config));
+      spawn(id, Commands.build(cores, profile, nodeFlags(spec, node), "node", "--config", config));
     }
     if (spec.ledgerview) {
       spawn(
@@ -183,7 +186,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Nodes claim their heaps at once, so together they get at most a quarter of the machine. */
-  private List<String> nodeFlags(ClusterSpec spec, String id) {
+  private List<String> nodeFlags(ClusterSpec spec, int node) {
     List<String> flags = new ArrayList<>();
     long share =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
@@ -192,7 +195,11 @@ public final class LocalCluster implements AutoCloseable {
     if (!spec.small && share < FULL_HEAP_BYTES) {
       flags.add("-Xmx" + Math.max(LEAST_HEAP_BYTES, share));
     }
-    flags.addAll(spec.jvmFlags.apply(id));
+    if (!spec.small) {
+      NodeConfig.Role role = node < shape.voters() ? VOTER : LISTENER;
+      AotCaches.installed().ifPresent(caches -> flags.addAll(caches.useFlags(role)));
+    }
+    flags.addAll(spec.jvmFlags.apply(shape.id(node)));
     return flags;
   }
 
