@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.function.ToDoubleBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackgroundSendRateTest {
@@ -40,6 +44,78 @@ class BackgroundSendRateTest {
 
     assertThat(sentBytes / 20).isGreaterThan(linkBytesPerSecond / 2);
     assertThat(queues).allMatch(nanos -> nanos < MILLISECONDS.toNanos(20));
+  }
+
+  /** Delays that have nothing to do with the link, by the number of the look. */
+  enum Noise {
+    NONE((_, _) -> 0),
+    STEADY((_, _) -> 10),
+    HALF_OF_ALL_LOOKS((random, _) -> random.nextBoolean() ? 12 : 0),
+    ANY_LENGTH((random, _) -> 8 * random.nextExponential()),
+    BURSTS((random, look) -> look % 20 < 10 ? random.nextDouble(5, 30) : 0);
+
+    @SuppressWarnings("ImmutableEnumChecker") // None holds state.
+    final ToDoubleBiFunction<Random, Long> millis;
+
+    Noise(ToDoubleBiFunction<Random, Long> millis) {
+      this.millis = millis;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void busyProcessorsDoNotStarveACopy(Noise noise) {
+    Outcome outcome = copy(125_000_000, 0.1, noise);
+
+    assertThat(outcome.bytesPerSecond).isGreaterThan(125_000_000 / 8);
+    assertThat(outcome.meanQueueNanos).isLessThan(MILLISECONDS.toNanos(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.8, 0.95})
+  void aQueueThatDrainsSlowlyIsNotTakenForNoise(double replicationShare) {
+    Outcome outcome = copy(50_000_000, replicationShare, Noise.NONE);
+
+    assertThat(outcome.bytesPerSecond).isGreaterThan((1 - replicationShare) * 50_000_000 / 2);
+    assertThat(outcome.meanQueueNanos).isLessThan(MILLISECONDS.toNanos(2));
+  }
+
+  @Test
+  void aLinkThatReplicationFillsCarriesOnlyATrickle() {
+    Outcome outcome = copy(50_000_000, 1.1, Noise.NONE);
+
+    assertThat(outcome.bytesPerSecond).isBetween(100_000.0, 1_100_000.0);
+  }
+
+  private record Outcome(double bytesPerSecond, long meanQueueNanos) {}
+
+  /** Over a minute, beside replication. A look sees the ping that the one before it sent. */
+  private static Outcome copy(long linkBytesPerSecond, double replicationShare, Noise noise) {
+    BackgroundSendRate spare = new BackgroundSendRate(0);
+    Random random = new Random(1);
+    long look = MILLISECONDS.toNanos(50);
+    long buffer = MILLISECONDS.toNanos(200);
+    long queue = 0;
+    long ping = 0;
+    long sentBytes = 0;
+    LongSummaryStatistics queues = new LongSummaryStatistics();
+    for (long now = 0; now < SECONDS.toNanos(70); now += TICK_NANOS) {
+      boolean measured = now >= SECONDS.toNanos(10);
+      queue = Math.clamp(queue + (long) ((replicationShare - 1) * TICK_NANOS), 0, buffer);
+      if (now % look == 0) {
+        spare.look(ping);
+        ping = queue + (long) (1e6 * noise.millis.applyAsDouble(random, now / look));
+      }
+      while (spare.allows(now)) {
+        spare.spend(CHUNK_BYTES, now);
+        queue += SECONDS.toNanos(CHUNK_BYTES) / linkBytesPerSecond;
+        sentBytes += measured ? CHUNK_BYTES : 0;
+      }
+      if (measured) {
+        queues.accept(queue);
+      }
+    }
+    return new Outcome(sentBytes / 60.0, (long) queues.getAverage());
   }
 
   @Test
