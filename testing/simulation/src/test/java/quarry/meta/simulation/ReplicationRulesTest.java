@@ -1,5 +1,7 @@
 package quarry.meta.simulation;
 
+import quarry.meta.consensus.wire.Member;
+import quarry.meta.consensus.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.MILLIS;
 
@@ -98,6 +100,29 @@ class ReplicationRulesTest {
   }
 
   @Test
+  void aLateReplyFromBeforeARemovalDoesNotMoveTheVoterBackToItsOldAddress() {
+    LoneVoter voter = LoneVoter.leading();
+    acknowledgeAll(voter, "v2", "v3");
+    voter.runFor(500);
+    RaftMessage.Builder late = voter.ack("v3", "v3", voter.log.last().getIndex());
+    late.getSenderBuilder().setRunId(7).setAddress("v3");
+    late.getAckBuilder()
+        .setSerial(voter.last("v3", RaftMessage::hasHeartbeat).getHeartbeat().getSerial());
+    acknowledgeAll(voter, "v2", "v3");
+    voter.run(() -> voter.raft.removeVoter("v3"));
+    IntStream.range(0, 2).forEach(_ -> acknowledgeAll(voter, "v2"));
+    voter.run(() -> voter.raft.addVoter(new Peer("v3", "elsewhere")));
+    IntStream.range(0, 5).forEach(_ -> acknowledgeAll(voter, "v2", "v3"));
+    Member returned = voter.raft.membership().getMembers(2);
+    assertThat(returned.getJoining()).isFalse();
+    assertThat(returned.getAddress()).isEqualTo("elsewhere");
+
+    voter.receive("v3", late);
+
+    assertThat(voter.raft.membership().getMembers(2)).isEqualTo(returned);
+  }
+
+  @Test
   void aVerifiedStartThatTheLogHasSupersededIsNotNamedAgain() {
     LoneVoter voter = LoneVoter.leading();
     voter.receive("v2", voter.ack("v2", "v2 left behind", 2));
@@ -141,6 +166,12 @@ class ReplicationRulesTest {
 
     assertThat(voter.log.last()).isEqualTo(committed);
     assertThat(voter.last("v2", RaftMessage::hasAck).getTerm()).isEqualTo(1);
+  }
+
+  private static void acknowledgeAll(LoneVoter voter, String... ids) {
+    for (String id : ids) {
+      voter.receive(id, voter.ack(id, id, voter.log.last().getIndex()));
+    }
   }
 
   private static List<Append> appendsWithEntries(LoneVoter voter) {

@@ -19,6 +19,12 @@ final class Followers {
   private final Map<String, Replicator> links = new LinkedHashMap<>();
   private Membership linked = Membership.getDefaultInstance();
 
+  /**
+   * A member that is removed and added again gets a new link. Its serials go on from here, or a
+   * late answer on the old link would pass for the newest word of the member's start and address.
+   */
+  private long usedSerial;
+
   Followers(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
     this.rollCall = rollCall;
@@ -29,12 +35,13 @@ final class Followers {
     Membership membership = voter.log().membership();
     if (!membership.equals(linked)) {
       linked = membership;
+      links.values().forEach(link -> usedSerial = Math.max(usedSerial, link.serial()));
       // A member that has moved keeps its link. The transport finds it.
       links.keySet().removeIf(id -> Memberships.find(membership, id) == null);
       for (Member member : membership.getMembersList()) {
         Peer peer = Memberships.peer(member);
         if (!peer.id().equals(voter.id())) {
-          links.computeIfAbsent(peer.id(), id -> new Replicator(voter, peer));
+          links.computeIfAbsent(peer.id(), id -> new Replicator(voter, peer, usedSerial));
         }
       }
     }

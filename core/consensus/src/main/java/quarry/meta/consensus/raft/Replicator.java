@@ -26,6 +26,7 @@ final class Replicator {
 
   private final VoterContext voter;
   private final Peer peer;
+  private final long firstSerial;
   private final Deque<InFlight> window = new ArrayDeque<>();
   private long windowBytes;
   private final LagTimer transit = new LagTimer();
@@ -53,7 +54,10 @@ final class Replicator {
   private boolean fetching;
   private List<Entry> fetched = List.of();
 
-  Replicator(VoterContext voter, Peer peer) {
+  /** Answers up to {@code usedSerial} are meant for a link that this term has since dropped. */
+  Replicator(VoterContext voter, Peer peer, long usedSerial) {
+    this.firstSerial = usedSerial + 1;
+    this.serial = usedSerial;
     this.voter = voter;
     this.peer = peer;
     this.sentIndex = voter.log().lastIndex();
@@ -67,6 +71,11 @@ final class Replicator {
   /** Null until the member has answered in this term. */
   @Nullable Incarnation incarnation() {
     return incarnation;
+  }
+
+  /** Of the last message sent. */
+  long serial() {
+    return serial;
   }
 
   long durableIndex() {
@@ -93,7 +102,7 @@ final class Replicator {
   }
 
   void onAck(Incarnation sender, Ack ack) {
-    if (!recognise(sender, ack.getSerial())) {
+    if (ack.getSerial() < firstSerial || !recognise(sender, ack.getSerial())) {
       return;
     }
     heardAt = voter.now();
