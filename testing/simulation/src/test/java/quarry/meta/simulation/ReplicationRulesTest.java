@@ -1,7 +1,5 @@
 package quarry.meta.simulation;
 
-import quarry.meta.consensus.wire.Member;
-import quarry.meta.consensus.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.MILLIS;
 
@@ -10,9 +8,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
 

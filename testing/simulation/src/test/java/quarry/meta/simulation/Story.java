@@ -38,14 +38,19 @@ final class Story {
   }
 
   Story(long seed, Setup setup, int level) {
-    world = new World(seed, null);
-    cluster = new Cluster(world, setup, level);
-    workload = new Workload(cluster, new Requests(world.dice()), null);
+    this(new Cluster(new World(seed, null), setup, level));
     write();
     await(() -> cluster.voters().stream().allMatch(voter -> node(voter).isVerified()));
     cluster.inService().forEach(this::read);
     // Lets the spare attempts at the first write finish.
     world.runFor(500 * MILLIS);
+  }
+
+  /** Takes a cluster as it is. */
+  Story(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+    workload = new Workload(cluster, new Requests(world.dice()), null);
   }
 
   Story(long seed, int voters, int listeners) {

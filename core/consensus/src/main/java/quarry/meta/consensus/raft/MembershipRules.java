@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
@@ -11,6 +12,9 @@ import quarry.meta.consensus.wire.Membership;
  * Reconfiguration} decides when to take them.
  */
 final class MembershipRules {
+  /** Names no real start, but keeps a joining member on the roll. */
+  private static final ByteString NO_START = ByteString.copyFromUtf8("none");
+
   private MembershipRules() {}
 
   /**
@@ -52,8 +56,11 @@ final class MembershipRules {
   static Membership remove(Membership membership, Member member, String leaderId) {
     boolean firstLevel = Memberships.isAtFirstLevel(membership);
     if (Memberships.isVoter(member)) {
-      return Memberships.with(
-          membership, member.toBuilder().setJoining(firstLevel).setLeaving(!firstLevel).build());
+      Member.Builder next = member.toBuilder().setJoining(firstLevel).setLeaving(!firstLevel);
+      if (firstLevel && member.getStartId().isEmpty()) {
+        next.setStartId(NO_START);
+      }
+      return Memberships.with(membership, next.build());
     }
     if (member.getId().equals(leaderId)) {
       // After a power cut it might hold the only log that could win, and have no right to campaign.

@@ -79,6 +79,21 @@ class QuorumTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void theFirstStepOfARemovalLeavesTheRollAsItWas(int level, boolean named) {
+    Membership.Builder before = membership(Sixth.UNNAMED, level).toBuilder();
+    if (!named) {
+      before.getMembersBuilder(1).clearStartId();
+    }
+    Membership after = MembershipRules.remove(before.build(), before.getMembers(1), "v0");
+
+    assertThat(Memberships.isVoter(after, "v1")).isFalse();
+    assertThat(RollCall.roll(after))
+        .extracting(Member::getId)
+        .containsExactly("v0", "v1", "v2", "v3", "v4");
+  }
+
   @Test
   void nobodyIsNoQuorumOfAnEmptyMembership() {
     Membership empty = Membership.getDefaultInstance();
