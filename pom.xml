@@ -24,6 +24,7 @@
     <module>storage/listener-store</module>
     <module>core/requests</module>
     <module>storage/replica</module>
+    <module>storage/archive</module>
     <module>server/security</module>
     <module>server/gateway</module>
     <module>server/node</module>

@@ -13,8 +13,9 @@
 
   <dependencies>
     <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
+      <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-archive</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>

@@ -13,12 +13,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.backup.BackupWriter;
+import quarry.meta.backup.PartialBackup;
+import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.server.backup.BackupInfo;
-import quarry.meta.server.backup.BackupSource;
-import quarry.meta.server.backup.BackupWriter;
-import quarry.meta.server.backup.PartialBackup;
-import quarry.meta.server.backup.PinnedSource;
 import quarry.meta.server.backup.StoppedNodeSource;
 
 @Command(

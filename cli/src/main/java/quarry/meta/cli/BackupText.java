@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import quarry.meta.server.backup.BackupInfo;
+import quarry.meta.backup.BackupInfo;
 import quarry.meta.server.backup.StoppedNodeSource;
 
 /** What {@code backup} and {@code restore} print. */

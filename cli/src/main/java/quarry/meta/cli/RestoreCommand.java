@@ -8,13 +8,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.UpCommand;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
-import quarry.meta.server.backup.BackupInfo;
-import quarry.meta.server.backup.BackupReader;
 
 @Command(
     sortOptions = false,
@@ -52,7 +52,7 @@ final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give one of --config, --dir and --check");
     }
     output.err().println("Checking " + file);
-    BackupInfo info = BackupReader.verify(file);
+    BackupInfo info = BackupFile.verify(file);
     if (config != null) {
       restore(NodeConfig.read(config));
     } else if (dir != null) {

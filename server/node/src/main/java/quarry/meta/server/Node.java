@@ -10,10 +10,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Dialing;
 import quarry.meta.server.access.Access;
-import quarry.meta.server.backup.BackupInfo;
 import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.state.Auditor;
@@ -55,7 +56,7 @@ public final class Node {
    * As {@link #format}, but the cluster begins with a backup's contents. Give every voter the same.
    */
   public static BackupInfo restore(NodeConfig config, Path backup) throws IOException {
-    BackupInfo info = BackupReader.verify(backup);
+    BackupInfo info = BackupFile.verify(backup);
     if (info.clusterId().equals(config.clusterId())) {
       throw new IllegalArgumentException(
           "a restored cluster needs a new identity; make one with 'quarry-meta init'");

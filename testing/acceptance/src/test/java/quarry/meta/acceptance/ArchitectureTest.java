@@ -42,7 +42,9 @@ class ArchitectureTest {
     "listenerstore, listenerstore namespace files",
     "storage, storage consensus namespace listenerstore protocol files",
     "gateway, gateway protocol",
-    "ledgerview, ledgerview client protocol files",
+    "backup, backup client namespace protocol files",
+    "archive, archive backup client namespace protocol files",
+    "ledgerview, ledgerview archive backup client protocol files",
     "faults.check, faults protocol"
   })
   void aModuleKnowsOnlyThoseBelowIt(String module, String known) {

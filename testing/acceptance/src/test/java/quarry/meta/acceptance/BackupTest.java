@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -25,9 +28,6 @@ import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.server.backup.BackupInfo;
-import quarry.meta.server.backup.BackupReader;
-import quarry.meta.server.backup.PinnedSource;
 import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.StoreOptions;
@@ -50,7 +50,7 @@ class BackupTest {
       traffic.awaitMore(1000);
       Cli.PLAIN.ok("backup", file, "--dir", old.dir());
     }
-    BackupInfo info = BackupReader.verify(file);
+    BackupInfo info = BackupFile.verify(file);
     Path dir = temp.resolve("restored");
     Cli.PLAIN.ok(
         "restore", file, "--dir", dir, "--voters", 3, "--base-port", LoopbackPorts.findFree(18));

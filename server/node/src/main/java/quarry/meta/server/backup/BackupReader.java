@@ -3,6 +3,8 @@ package quarry.meta.server.backup;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.namespace.Loader;
@@ -10,14 +12,9 @@ import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 
-/** Reads what {@link BackupWriter} wrote. */
+/** Loads a backup into a store. */
 public final class BackupReader {
   private BackupReader() {}
-
-  /** Reads a whole backup against its checksums, its count and its digest. */
-  public static BackupInfo verify(Path file) throws IOException {
-    return BackupFile.read(file, new BackupFile.Visitor() {});
-  }
 
   /** Fills an empty store, which then stands at the backup's index as if a log had led there. */
   public static void load(Path file, OrderedStore store) throws IOException {

@@ -1,4 +1,4 @@
-/** Copies a namespace at one index into a file, and makes a new cluster's voters from one. */
+/** Reads a stopped node's folder for a backup, and makes a new cluster's voters from one. */
 @NullMarked
 package quarry.meta.server.backup;
 

@@ -23,6 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupWriter;
+import quarry.meta.backup.PartialBackup;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -171,7 +175,7 @@ class StoppedNodeSourceTest {
     try (OutputStream out = new LZ4FrameOutputStream(Files.newOutputStream(file))) {
       out.write(plain.replace("kept-17", "kept-1x").getBytes(StandardCharsets.ISO_8859_1));
     }
-    assertThatThrownBy(() -> BackupReader.verify(file)).hasMessageContaining("its digest");
+    assertThatThrownBy(() -> BackupFile.verify(file)).hasMessageContaining("its digest");
   }
 
   private static BackupInfo backUp(StoppedNodeSource survivor, Path file) throws IOException {
@@ -183,7 +187,7 @@ class StoppedNodeSourceTest {
   private void assertBackedUp(StoppedNodeSource survivor, int index) throws IOException {
     Path file = temp.resolve("backup.qmb");
     BackupInfo written = backUp(survivor, file);
-    assertThat(BackupReader.verify(file)).isEqualTo(written);
+    assertThat(BackupFile.verify(file)).isEqualTo(written);
 
     MemoryStore store = new MemoryStore();
     BackupReader.load(file, store);

@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -21,9 +21,9 @@ import java.util.function.LongConsumer;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
 import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
+import quarry.meta.backup.BackupInfo.Comparison;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketRecord;
-import quarry.meta.server.backup.BackupInfo.Comparison;
 
 /**
  * Writes a backup: LZ4 frames, each checksummed by block and as a whole. The first holds a header,
@@ -58,10 +58,17 @@ public final class BackupWriter {
    */
   public static BackupInfo write(BackupSource source, PartialBackup target, LongConsumer progress)
       throws IOException {
-    return new BackupWriter(source, target, progress).write();
+    // A lone range may be the whole namespace, which must not need room twice.
+    return new BackupWriter(source, target, progress).write(source.ranges() > 1);
   }
 
-  private BackupInfo write() throws IOException {
+  /** As {@link #write}, one range at a time, which spares the node and this machine. */
+  public static BackupInfo writeSerially(
+      BackupSource source, PartialBackup target, LongConsumer progress) throws IOException {
+    return new BackupWriter(source, target, progress).write(false);
+  }
+
+  private BackupInfo write(boolean parallel) throws IOException {
     List<BucketRecord> buckets = source.buckets();
     PartialBackup.Checkpoint earlier = target.resume(source);
     if (earlier == null) {
@@ -70,7 +77,14 @@ public final class BackupWriter {
       appended.add(earlier.objects(), earlier.digest());
       copied.set(earlier.objects());
     }
-    copyRanges(earlier == null ? 0 : earlier.ranges());
+    int first = earlier == null ? 0 : earlier.ranges();
+    if (parallel) {
+      copyInParallel(first);
+    } else {
+      for (int range = first; range < source.ranges(); range++) {
+        onAppended(range, copy(range, target.append()));
+      }
+    }
     try {
       appended.requireAsLogged(source.loggedObjects(), source.loggedDigest());
     } catch (IOException damaged) {
@@ -115,13 +129,8 @@ public final class BackupWriter {
     }
   }
 
-  private void copyRanges(int first) throws IOException {
+  private void copyInParallel(int first) throws IOException {
     int ranges = source.ranges();
-    if (first == ranges - 1) {
-      // A lone range may be the whole namespace, which must not need room twice.
-      onAppended(first, copy(first, target.append()));
-      return;
-    }
     try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
       try {
         Deque<Future<Tally>> started = new ArrayDeque<>();

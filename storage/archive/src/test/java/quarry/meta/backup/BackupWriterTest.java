@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,7 +87,7 @@ class BackupWriterTest {
   void aFileThatEndsBetweenTwoFramesIsDamaged() throws IOException {
     cutShortAt(17);
 
-    assertThatThrownBy(() -> BackupReader.verify(temp.resolve("b.qmb.partial/backup")))
+    assertThatThrownBy(() -> BackupFile.verify(temp.resolve("b.qmb.partial/backup")))
         .hasMessageContaining("is damaged");
   }
 

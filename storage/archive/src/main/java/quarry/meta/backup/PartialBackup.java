@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -34,7 +34,7 @@ public final class PartialBackup implements AutoCloseable {
    */
   record Checkpoint(String token, int ranges, long bytes, long objects, long digest) {}
 
-  private final DurableFiles disk = new DurableFiles();
+  private final DurableFiles disk;
   private final Path file;
   private final Path folder;
   private final FileChannel channel;
@@ -42,6 +42,11 @@ public final class PartialBackup implements AutoCloseable {
 
   /** Makes the folder, or takes up the one that is there. */
   public PartialBackup(Path file) throws IOException {
+    this(file, new DurableFiles());
+  }
+
+  public PartialBackup(Path file, DurableFiles disk) throws IOException {
+    this.disk = disk;
     if (Files.exists(file)) {
       throw new IOException(file + " already exists");
     }
@@ -99,7 +104,7 @@ public final class PartialBackup implements AutoCloseable {
 
   /** Makes everything so far durable, and records what it holds. */
   void save(String token, int ranges, long objects, long digest) throws IOException {
-    channel.force(false);
+    disk.sync(folder.resolve("backup"), channel);
     Checkpoint next = new Checkpoint(token, ranges, channel.position(), objects, digest);
     checkpoint =
         disk.replace(
@@ -109,7 +114,7 @@ public final class PartialBackup implements AutoCloseable {
   }
 
   /** Leaves nothing to resume from. */
-  void forget() throws IOException {
+  public void forget() throws IOException {
     checkpoint = null;
     Files.deleteIfExists(folder.resolve("checkpoint"));
     disk.syncFolder(folder);
@@ -117,7 +122,7 @@ public final class PartialBackup implements AutoCloseable {
 
   /** Gives the backup its name. */
   void finish() throws IOException {
-    channel.force(false);
+    disk.sync(folder.resolve("backup"), channel);
     disk.rename(folder.resolve("backup"), file);
     forget();
   }

@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -11,15 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import net.jpountz.lz4.LZ4FrameInputStream;
+import quarry.meta.backup.BackupInfo.Comparison;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
-import quarry.meta.server.backup.BackupInfo.Comparison;
 
 /** Parses what {@link BackupWriter} wrote, at any version, and checks it on the way. */
-final class BackupFile {
+public final class BackupFile {
   /** Takes a backup's parts, before the whole is known to be sound. */
-  interface Visitor {
+  public interface Visitor {
     default void setting(String name, ByteString value) {}
 
     default void bucket(BucketRecord bucket) {}
@@ -27,12 +27,33 @@ final class BackupFile {
     default void objects(BucketObjects run) {}
   }
 
+  private interface Parse<T> {
+    T from(DataInputStream in) throws IOException;
+  }
+
+  private record Header(boolean isOldest, String clusterId, long index, int buckets) {}
+
   private BackupFile() {}
 
-  static BackupInfo read(Path file, Visitor visitor) throws IOException {
+  /** Reads a whole backup against its checksums, its count and its digest. */
+  public static BackupInfo verify(Path file) throws IOException {
+    return read(file, new Visitor() {});
+  }
+
+  /** As {@link #verify}, and hands on each part. */
+  public static BackupInfo read(Path file, Visitor visitor) throws IOException {
+    return open(file, in -> parse(in, visitor));
+  }
+
+  /** Hands on only the settings and the buckets. */
+  public static void readHeader(Path file, Visitor visitor) throws IOException {
+    open(file, in -> parseHeader(in, visitor, new Tally()));
+  }
+
+  private static <T> T open(Path file, Parse<T> parse) throws IOException {
     try (InputStream raw = Files.newInputStream(file)) {
       try {
-        return parse(new DataInputStream(new LZ4FrameInputStream(raw)), visitor);
+        return parse.from(new DataInputStream(new LZ4FrameInputStream(raw)));
       } catch (IOException e) {
         String reason = Objects.requireNonNullElse(e.getMessage(), "it ends too soon");
         throw new IOException(file + " is damaged, or is not a backup: " + reason, e);
@@ -40,7 +61,8 @@ final class BackupFile {
     }
   }
 
-  private static BackupInfo parse(DataInputStream in, Visitor visitor) throws IOException {
+  private static Header parseHeader(DataInputStream in, Visitor visitor, Tally tally)
+      throws IOException {
     int version = in.readUTF().equals(BackupInfo.MAGIC) ? in.readInt() : 0;
     if (version < BackupInfo.OLDEST_VERSION || version > BackupInfo.VERSION) {
       throw new IOException("this release reads versions up to " + BackupInfo.VERSION);
@@ -52,13 +74,18 @@ final class BackupFile {
       visitor.setting(in.readUTF(), next(in, BytesValue.parser()).getValue());
     }
 
-    Tally tally = new Tally();
     int buckets = in.readInt();
     for (int i = 0; i < buckets; i++) {
       BucketRecord bucket = next(in, BucketRecord.parser());
       tally.add(bucket);
       visitor.bucket(bucket);
     }
+    return new Header(isOldest, clusterId, index, buckets);
+  }
+
+  private static BackupInfo parse(DataInputStream in, Visitor visitor) throws IOException {
+    Tally tally = new Tally();
+    Header header = parseHeader(in, visitor, tally);
     while (in.readBoolean()) {
       BucketObjects run = next(in, BucketObjects.parser());
       tally.add(run);
@@ -69,7 +96,7 @@ final class BackupFile {
       throw new IOException("its count of objects is wrong");
     }
     Comparison comparison = Comparison.NONE;
-    if (!isOldest) {
+    if (!header.isOldest) {
       if (in.readLong() != tally.digest()) {
         throw new IOException("its records do not have its digest");
       }
@@ -79,7 +106,13 @@ final class BackupFile {
     if (in.read() >= 0) {
       throw new IOException("it goes on after its end");
     }
-    return new BackupInfo(clusterId, index, buckets, tally.objects(), tally.digest(), comparison);
+    return new BackupInfo(
+        header.clusterId,
+        header.index,
+        header.buckets,
+        tally.objects(),
+        tally.digest(),
+        comparison);
   }
 
   private static <M> M next(InputStream in, Parser<M> parser) throws IOException {

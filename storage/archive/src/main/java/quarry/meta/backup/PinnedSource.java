@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -21,22 +21,21 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
   /** The most that a node gives. At two billion keys, each takes a few seconds. */
   private static final int MAX_RANGES = 1024;
 
-  public PinnedSource {
-    if (snapshot.isLimited()) {
-      snapshot.close();
-      throw new IllegalArgumentException(
-          "a backup holds every bucket, and this credential is limited to some; use 'export'");
-    }
-  }
-
   /** Takes up an unfinished backup's snapshot, if its node still has it, or else opens one. */
   public static PinnedSource open(Session session, Optional<String> token) {
-    return new PinnedSource(
+    Snapshot snapshot =
         token
             .map(session::resumeSnapshot)
             .filter(earlier -> earlier.cursor().clusterId().equals(session.cursor().clusterId()))
             .filter(PinnedSource::isHeld)
-            .orElseGet(() -> session.snapshot(MAX_RANGES, Pins.MAX_LEASE)));
+            .orElseGet(() -> session.snapshot(MAX_RANGES, Pins.MAX_LEASE));
+    if (snapshot.isLimited()) {
+      snapshot.close();
+      throw new IllegalArgumentException(
+          "a backup or an archive holds every bucket, and this credential is limited to some; use"
+              + " 'export'");
+    }
+    return new PinnedSource(snapshot);
   }
 
   private static boolean isHeld(Snapshot snapshot) {
@@ -56,6 +55,11 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
   @Override
   public long index() {
     return snapshot.index();
+  }
+
+  @Override
+  public boolean isWhole() {
+    return !snapshot.isLimited();
   }
 
   @Override

@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 /**
  * What a backup holds: every bucket and object of one cluster, exactly at one log index.

@@ -1,4 +1,4 @@
-package quarry.meta.server.backup;
+package quarry.meta.backup;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -9,7 +9,7 @@ import java.util.SortedMap;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 
-/** A namespace at one index, from a running node or a stopped one. */
+/** A namespace at one index, from a running node, a stopped one or an archive. */
 public interface BackupSource {
   /** Takes objects of one bucket. */
   interface Runs {
@@ -22,6 +22,11 @@ public interface BackupSource {
   String clusterId();
 
   long index();
+
+  /** Whether it is all of the namespace. The log has a count and a digest only for that. */
+  default boolean isWhole() {
+    return true;
+  }
 
   /** The log's own count. */
   long loggedObjects();
