@@ -189,9 +189,7 @@ public final class NativePort {
             FormatLevel.of(hello.getNewestLevel()),
             LANES.get(peer.getLane()));
       } else {
-        channel
-            .pipeline()
-            .addLast(new ClientConnection(channel, budget, handlerFor(channel, hello)));
+        channel.pipeline().addLast(new ClientChannel(channel, budget, handlerFor(channel, hello)));
       }
       // This passes on whatever followed the Hello.
       channel.pipeline().remove(decoder);

@@ -1,4 +1,4 @@
-package quarry.meta.server.net;
+package quarry.meta.requests.connection;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -31,7 +31,7 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
 /** What a client of a small node's native port can make it hold. */
-class ClientConnectionTest {
+class ClientChannelTest {
   private static final int READ_BYTES = 65_536;
 
   private final Budget budget = new Budget(BudgetLimits.of(256 << 20, 64));
@@ -122,7 +122,7 @@ class ClientConnectionTest {
     fresh
         .pipeline()
         .addLast(
-            new ClientConnection(
+            new ClientChannel(
                 fresh,
                 ChannelBudgets.open(budget, fresh),
                 (request, done) -> {

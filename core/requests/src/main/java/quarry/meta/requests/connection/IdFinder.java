@@ -1,4 +1,4 @@
-package quarry.meta.server.net;
+package quarry.meta.requests.connection;
 
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;

@@ -1,34 +1,35 @@
-package quarry.meta.server.net;
+package quarry.meta.requests.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.requests.Loop;
 
 /**
  * Gathers a connection's replies, and writes them with one system call once the loop has finished
- * the tasks that it already has. Called on the channel's loop.
+ * the tasks that it already has. Called on the connection's loop.
  */
 final class ReplyWriter {
-  /** Past this, a buffer is handed to the channel instead of being grown. */
+  /** Past this, a buffer is handed to the socket instead of being grown. */
   private static final int BUFFER_BYTES = BudgetLimits.ALLOWANCE_BYTES;
 
-  private final Channel channel;
+  private final Loop loop;
+  private final ClientSocket socket;
   private final ConnectionBudget budget;
   private final Runnable flushTask = this::flush;
   private @Nullable ByteBuf buffer;
   private boolean flushPending;
 
-  // What has been handed to the channel since the last flush, and what was paid for that.
+  // What has been handed to the socket since the last flush, and what was paid for that.
   private long handedBytes;
   private long paidBytes;
 
-  ReplyWriter(Channel channel, ConnectionBudget budget) {
-    this.channel = channel;
+  ReplyWriter(Loop loop, ClientSocket socket, ConnectionBudget budget) {
+    this.loop = loop;
+    this.socket = socket;
     this.budget = budget;
   }
 
@@ -52,12 +53,10 @@ final class ReplyWriter {
     long paid = paidBytes;
     handedBytes = 0;
     paidBytes = 0;
-    channel.flush();
+    socket.flush();
     if (budget.hasUnsent()) {
       budget.beginSending(handed);
-      channel
-          .writeAndFlush(Unpooled.EMPTY_BUFFER)
-          .addListener(sent -> budget.finishSending(budget.replies, paid));
+      socket.whenSent(() -> budget.finishSending(budget.replies, paid));
     } else {
       budget.onSentAtOnce(budget.replies, paid);
     }
@@ -67,7 +66,7 @@ final class ReplyWriter {
     int bytes = Frames.MAX_OVERHEAD_BYTES + reply.getSerializedSize();
     ByteBuf out = buffer;
     if (out == null || out.writableBytes() < bytes) {
-      if (!channel.isActive()) {
+      if (!socket.isOpen()) {
         return true;
       }
       out = newBuffer(Math.max(bytes, BUFFER_BYTES), essential);
@@ -94,9 +93,9 @@ final class ReplyWriter {
     handOver();
     if (!flushPending) {
       flushPending = true;
-      channel.eventLoop().execute(flushTask);
+      loop.execute(flushTask);
     }
-    buffer = channel.alloc().ioBuffer(bytes, bytes);
+    buffer = socket.allocate(bytes);
     return buffer;
   }
 
@@ -109,7 +108,7 @@ final class ReplyWriter {
       buffer = null;
       handedBytes += full.readableBytes();
       paidBytes += full.maxCapacity();
-      channel.write(full, channel.voidPromise());
+      socket.write(full);
     }
   }
 }

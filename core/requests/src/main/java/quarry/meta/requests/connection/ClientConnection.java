@@ -1,0 +1,162 @@
+package quarry.meta.requests.connection;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.FairShare;
+import quarry.meta.requests.Loop;
+
+/**
+ * A client's connection to the native port. It stops reading while the client has too much in
+ * flight or is not reading its replies, so that a client that sends too fast is slowed before it
+ * has to be refused. Used on the connection's loop.
+ */
+public final class ClientConnection implements RequestReader.Sink {
+  private static final int MAX_IN_FLIGHT = 8192;
+  private static final Reply STOPPING = Replies.unavailable("this node is stopping");
+
+  private final Loop loop;
+  private final ClientSocket socket;
+  private final ConnectionBudget budget;
+  private final RequestHandler requests;
+  private final RequestReader reader;
+  private final ReplyWriter replies;
+  private final FairShare share;
+  private int inFlight;
+  private boolean paused;
+  private boolean broken;
+  private boolean draining;
+
+  public ClientConnection(
+      Loop loop, ClientSocket socket, ConnectionBudget budget, RequestHandler requests) {
+    this.loop = loop;
+    this.socket = socket;
+    this.budget = budget;
+    this.requests = requests;
+    this.reader = new RequestReader(budget, this);
+    this.replies = new ReplyWriter(loop, socket, budget);
+    // The reads that a closed connection left behind must finish, to give back their memory.
+    this.share = new FairShare(loop, () -> socket.isWritable() || !socket.isOpen());
+  }
+
+  /** Consumes all of the input. After an exception the connection must be closed. */
+  public void onInput(ByteBuf input) throws IOException {
+    if (!broken) {
+      budget.onReceived(input.readableBytes());
+      reader.read(input);
+      throttle();
+    }
+  }
+
+  @Override
+  public void onRequest(Request request, long cost) {
+    inFlight++;
+    Call call = new Call(request, cost);
+    if (draining) {
+      call.accept(STOPPING);
+    } else {
+      requests.handle(request, call);
+    }
+  }
+
+  @Override
+  public void onRefused(long id, Reply refusal) {
+    replies.writeEssential(id, refusal);
+  }
+
+  public void onWritabilityChanged() {
+    throttle();
+    if (socket.isWritable()) {
+      loop.execute(share::resume);
+    }
+  }
+
+  public void onClosed() {
+    ignoreInput();
+    reader.close();
+    share.resume();
+  }
+
+  /** The node is stopping. Requests that have been let in are still answered. */
+  public void refuseNewRequests() {
+    draining = true;
+  }
+
+  public boolean hasUnanswered() {
+    return inFlight > 0;
+  }
+
+  /** The stream cannot be trusted from here on. */
+  public void ignoreInput() {
+    broken = true;
+  }
+
+  /** A bad frame has no id to answer, so this reply has none. */
+  public void reportMalformed(@Nullable String problem) {
+    replies.writeEssential(
+        0, Replies.error(ErrorCode.INVALID_ARGUMENT, "malformed frame: " + problem));
+    flush();
+  }
+
+  public void flush() {
+    replies.flush();
+  }
+
+  /** With nothing in flight, all that the connection holds is a frame that has yet to be read. */
+  private void throttle() {
+    boolean full = inFlight >= MAX_IN_FLIGHT || (inFlight > 0 && budget.requests.isFull());
+    if (paused != (full || !socket.isWritable())) {
+      paused = !paused;
+      socket.setReading(!paused);
+    }
+    budget.setReceiving(!paused && reader.isInFrame());
+  }
+
+  private final class Call extends BudgetedCall implements FairShare.Caller {
+    private final long id;
+    private final boolean isChange;
+    private final long cost;
+
+    Call(Request request, long cost) {
+      super(budget);
+      this.id = request.getId();
+      this.isChange = request.hasWrite() || request.hasAdmin();
+      this.cost = cost;
+    }
+
+    @Override
+    public FairShare share() {
+      return share;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      if (!loop.isCurrent()) {
+        loop.execute(() -> accept(reply));
+        return;
+      }
+      finish(reply);
+      budget.requests.give(cost);
+      inFlight--;
+      if (paused) {
+        throttle();
+      }
+    }
+
+    @Override
+    protected void send(Reply reply) {
+      if (isChange) {
+        replies.writeEssential(id, reply);
+      } else if (!replies.write(id, reply)) {
+        replies.writeEssential(id, budget.refusal());
+      }
+    }
+  }
+}
