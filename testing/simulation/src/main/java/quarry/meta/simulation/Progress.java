@@ -82,6 +82,15 @@ final class Progress {
     }
   }
 
+  /** Nobody is pressing on a budget any more, so each must be whole again. */
+  void awaitBudgets() {
+    await(
+        "every budget given back",
+        () ->
+            cluster.machines().stream()
+                .noneMatch(m -> holds(m, node -> !node.clients().isAllGivenBack())));
+  }
+
   private static void read(Machine machine, Runnable onAnswer) {
     Node node = machine.node();
     if (node != null) {

@@ -8,6 +8,7 @@ import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.fault.Assumptions;
 import quarry.meta.simulation.fault.Nemesis;
+import quarry.meta.simulation.load.Crowd;
 import quarry.meta.simulation.load.HttpWrites;
 import quarry.meta.simulation.load.Mirrors;
 import quarry.meta.simulation.load.Requests;
@@ -60,7 +61,8 @@ public final class Simulation {
     Dice dice = world.dice();
     Nemesis nemesis = new Nemesis(cluster);
     SimClient client = dice.chance(0.4) ? new SimClient(cluster) : null;
-    Workload workload = new Workload(cluster, new Requests(dice), client);
+    Requests requests = new Requests(dice);
+    Workload workload = new Workload(cluster, requests, client);
     Mirrors mirrors = client != null && dice.chance(0.6) ? new Mirrors(cluster, client) : null;
     if (mirrors != null) {
       nemesis.offer(mirrors::disturb);
@@ -73,12 +75,17 @@ public final class Simulation {
       long timeoutNanos = dice.scale(1_300 * World.MILLIS, Forwarder.TIMEOUT.toNanos());
       workload.include(new HttpWrites(cluster, timeoutNanos, dice.chance(0.7) ? 0.1 : 0));
     }
+    Crowd crowd = new Crowd(cluster, requests, workload);
+    if (dice.chance(0.2)) {
+      crowd.start();
+    }
     workload.start();
     world.runFor(dice.around(400 * World.MILLIS));
     nemesis.start();
     world.runFor(nemesis.runNanos());
     nemesis.heal();
     workload.stop();
+    crowd.stop();
 
     Progress progress = new Progress(cluster, nemesis.operator());
     progress.awaitSuccess(
@@ -93,6 +100,8 @@ public final class Simulation {
           "the client write",
           done -> workload.writeThrough(client, workload.putOrCreateBucket(), done));
     }
+    progress.await("an answer to every caller", crowd::isAnswered);
+    progress.awaitBudgets();
     progress.awaitEveryNode();
     if (mirrors != null) {
       mirrors.heal();

@@ -48,6 +48,7 @@ public final class Node {
   private final Replica replica;
   private final WritePort writes;
   private final ReadPort reads;
+  private final ClientPort clients;
   private final List<Runnable> onDeath = new ArrayList<>();
 
   Node(Cluster cluster, Machine machine, boolean trustDisk) {
@@ -89,6 +90,7 @@ public final class Node {
             trustDisk);
     writes = new WritePort(cluster, this);
     reads = new ReadPort(cluster, this);
+    clients = new ClientPort(cluster, this);
     process.start(this::poll);
     varyLoad(random.nextDouble());
     if (machine.isVoter()) {
@@ -116,6 +118,10 @@ public final class Node {
 
   public ReadPort reads() {
     return reads;
+  }
+
+  public ClientPort clients() {
+    return clients;
   }
 
   public SimCheckpoints checkpoints() {
@@ -160,14 +166,16 @@ public final class Node {
 
   /** Takes a client's request. The answer never comes if the process dies first. */
   public void handle(Request request, Consumer<Reply> done) {
-    process.run(
-        () -> {
-          switch (request.getOperationCase()) {
-            case WRITE -> writes.submit(request, done);
-            case DISCOVER -> done.accept(Replies.ok(0, directory()));
-            default -> reads.submit(request, done);
-          }
-        });
+    process.run(() -> serve(request, done, done));
+  }
+
+  /** The caller's share and budget apply, and its reply goes by way of {@code done}. */
+  void serve(Request request, Consumer<Reply> caller, Consumer<Reply> done) {
+    switch (request.getOperationCase()) {
+      case WRITE -> writes.submit(request, done);
+      case DISCOVER -> done.accept(Replies.ok(0, directory()));
+      default -> reads.submit(request, caller, done);
+    }
   }
 
   /** Shows the checkers the entries up to a committed index that they have not seen. */

@@ -12,10 +12,10 @@ import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.FairShare;
 import quarry.meta.requests.Loop;
 import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.ReadTimer;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.simulation.check.ServedRead;
 import quarry.meta.simulation.world.Probe;
-import quarry.meta.simulation.world.SimProcess;
 
 /** Hands a node's reads to the product's {@link ReadPath}, and each answer to the checkers. */
 public final class ReadPort {
@@ -24,24 +24,18 @@ public final class ReadPort {
 
   private static final int CHANGE_PAGE_BYTES = 600;
 
-  private record ProcessLoop(SimProcess process) implements Loop {
+  private record SlowCaller(FairShare share, Consumer<Reply> done) implements FairShare.Caller {
     @Override
-    public void execute(Runnable task) {
-      process.after(0, task);
-    }
-
-    @Override
-    public boolean isCurrent() {
-      return true;
-    }
-
-    @Override
-    public void schedule(Runnable task, long delayNanos) {
-      process.after(delayNanos, task);
+    public void accept(Reply reply) {
+      done.accept(reply);
     }
   }
 
-  private record SlowCaller(FairShare share, Consumer<Reply> done) implements FairShare.Caller {
+  /** Sees a reply before its caller does, from the place where a node has its timer. */
+  private record OnTheWay(Consumer<Reply> done) implements ReadTimer {
+    @Override
+    public void onFresh() {}
+
     @Override
     public void accept(Reply reply) {
       done.accept(reply);
@@ -88,8 +82,8 @@ public final class ReadPort {
             });
   }
 
-  void submit(Request request, Consumer<Reply> done) {
-    path.read(withSmallPages(request), checked(request, done));
+  void submit(Request request, Consumer<Reply> caller, Consumer<Reply> done) {
+    path.read(withSmallPages(request), caller, new OnTheWay(checked(request, done)));
   }
 
   void onHeardFromPeer() {

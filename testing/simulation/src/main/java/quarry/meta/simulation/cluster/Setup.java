@@ -6,6 +6,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.World;
 
@@ -105,6 +106,12 @@ public record Setup(
         batchBytes,
         voter ? Duration.ZERO : paceOf(self),
         PROBES_PER_FOLLOWER * Math.max(1, voters - 1));
+  }
+
+  /** From 256 KiB to 2 MiB of each kind, and 32 connections. */
+  BudgetLimits budget() {
+    long bytes = (256L << 10) << (latencyNanos % 4);
+    return new BudgetLimits(bytes, bytes, bytes, 32);
   }
 
   /** A third of the listeners of a random set-up have a pace, of up to 20 ms. */

@@ -1,6 +1,7 @@
 package quarry.meta.simulation.load;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,18 @@ public final class Requests {
   /** A default read of everything in the main bucket. */
   public static Request list() {
     return Request.newBuilder().setListObjects(ListObjects.newBuilder().setBucket(BUCKET)).build();
+  }
+
+  public Request stat() {
+    return Request.newBuilder().setStat(Stat.newBuilder().setBucket(BUCKET).setKey(key())).build();
+  }
+
+  /** Its reply can outgrow a connection's allowance. */
+  Request largeStatMany() {
+    List<ByteString> many = Collections.nCopies((int) dice.scale(30, 1000), key());
+    return Request.newBuilder()
+        .setStatMany(StatMany.newBuilder().setBucket(BUCKET).addAllKeys(many))
+        .build();
   }
 
   public Request plainPut() {
@@ -133,7 +146,7 @@ public final class Requests {
                   .setAfterIndex(Math.max(0, sessionIndex - dice.between(0, 3)))
                   .setWaitMs(dice.chance(0.5) ? 0 : 1000));
       case 8, 9, 10 -> read.mergeFrom(list());
-      default -> read.setStat(Stat.newBuilder().setBucket(BUCKET).setKey(key()));
+      default -> read.mergeFrom(stat());
     }
     if (dice.chance(0.4)) {
       read.setMaxStalenessMs((int) dice.scale(1, 8_000));

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.load;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.cluster.SimSocket;
 import quarry.meta.simulation.world.MachineClock;
 import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.World;
@@ -77,10 +79,11 @@ public final class SimClient {
   }
 
   /** A connection belongs to the process that accepted it. */
-  private final class Connection implements Network.Connection {
+  private final class Connection implements Network.Connection, SimSocket.Caller {
     private final Machine machine;
     private final Network.Events events;
     private @Nullable Node node;
+    private @Nullable SimSocket socket;
     private boolean closed;
 
     Connection(String address, Network.Events events) {
@@ -103,6 +106,53 @@ public final class SimClient {
     @Override
     public void close() {
       closed = true;
+      hangUp();
+    }
+
+    @Override
+    public void onReply(Reply reply) {
+      toClient(() -> events.onReply(reply));
+    }
+
+    @Override
+    public void onEvicted() {
+      reset();
+    }
+
+    private void hangUp() {
+      if (socket != null) {
+        cluster.world().after(0, socket::hangUp);
+      }
+    }
+
+    /** Returns false if the node has no room for the connection. */
+    private boolean open(Node at) {
+      socket = at.clients().accept("host" + host, this);
+      boolean admitted = socket.budget().admitClient("client");
+      if (closed || !admitted) {
+        hangUp();
+      }
+      return admitted;
+    }
+
+    private void greet(Node at) {
+      if (open(at)) {
+        toClient(() -> events.onOpen(Cluster.ID, machine.id()));
+      } else {
+        reset();
+      }
+    }
+
+    /** A request that was under way may still arrive after its sender has closed. */
+    private void deliver(Node at, ByteBuf frame) {
+      if (closed && (socket == null || !socket.isOpen())) {
+        open(at);
+      }
+      if (socket == null || !socket.isOpen()) {
+        reset();
+      } else {
+        socket.deliver(frame);
+      }
     }
 
     private void accept() {
@@ -111,7 +161,8 @@ public final class SimClient {
         reset();
       } else {
         node.whenDead(() -> cluster.world().after(0, this::reset));
-        node.process().run(() -> toClient(() -> events.onOpen(Cluster.ID, machine.id())));
+        Node at = node;
+        at.process().run(() -> greet(at));
       }
     }
 
@@ -123,15 +174,15 @@ public final class SimClient {
       if (cluster.world().dice().chance(breakChance)) {
         reset();
       }
-      node.handle(
-          request, reply -> toClient(() -> events.onReply(reply.toBuilder().setId(id).build())));
+      Node at = node;
+      at.process().run(() -> deliver(at, SimSocket.frame(id, request)));
     }
 
     private void reset() {
       if (machine.isPowered()) {
         toClient(
             () -> {
-              closed = true;
+              close();
               events.onClosed("reset");
             });
       }

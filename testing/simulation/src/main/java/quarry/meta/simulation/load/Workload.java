@@ -121,7 +121,7 @@ public final class Workload {
     }
   }
 
-  private Consumer<Reply> checked(Request request, Consumer<Reply> done) {
+  Consumer<Reply> checked(Request request, Consumer<Reply> done) {
     cluster.checkers().writes().onSubmitted(request);
     return reply -> {
       cluster.checkers().writes().onOutcome(request.getWrite(), reply);
