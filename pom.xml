@@ -22,6 +22,7 @@
     <module>core/consensus</module>
     <module>core/namespace</module>
     <module>storage/listener-store</module>
+    <module>testing/fakes</module>
     <module>core/requests</module>
     <module>storage/replica</module>
     <module>storage/archive</module>
@@ -289,6 +290,33 @@
                   <!-- No schema imports another module's. -->
                   <ignoreProjectDependencies>true</ignoreProjectDependencies>
                   <outputDirectory>${project.build.directory}/generated-sources/proto</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- A module's fakes are compiled with its tests. Other modules get them from testing/fakes. -->
+    <profile>
+      <id>fakes</id>
+      <activation>
+        <file>
+          <exists>src/fakes/java</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compileSourceRoots>
+                    <root>${project.basedir}/src/test/java</root>
+                    <root>${project.basedir}/src/fakes/java</root>
+                  </compileSourceRoots>
                 </configuration>
               </execution>
             </executions>

@@ -27,5 +27,11 @@
       <artifactId>quarry-meta-namespace</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

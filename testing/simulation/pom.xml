@@ -47,5 +47,10 @@
       <version>2.0.20</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-fakes</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

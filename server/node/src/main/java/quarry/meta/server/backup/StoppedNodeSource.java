@@ -21,7 +21,7 @@ import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
@@ -79,16 +79,14 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
       if (scratchParent.toRealPath().startsWith(dataDir.toRealPath())) {
         throw new IllegalArgumentException("nothing may be written inside " + dataDir);
       }
-      StoreView stored = openRows(folder);
       Path scratch = Files.createTempDirectory(scratchParent, "quarry-meta-replay.");
       opened.push(() -> Disk.deleteTree(scratch));
       RocksStore changes = RocksStore.create(scratch, StoreOptions.SMALL);
       opened.push(changes::close);
+      StoreView stored = openRows(folder, changes);
       rows = new OverlaidRows(stored, changes);
 
-      var storedAt =
-          quarry.meta.namespace.state.StorePosition.decode(
-              stored.get(quarry.meta.namespace.state.StorePosition.key()));
+      StorePosition storedAt = StorePosition.decode(stored.get(StorePosition.key()));
       totals = storedAt.totals();
       settings = Settings.read(stored);
       reach = replay(folder, StateMetadata.parseFrom(storedAt.stateMetadata()).getPosition());
@@ -102,15 +100,15 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   }
 
   /** Without its store a folder is still whole, if its log reaches back to the first entry. */
-  private StoreView openRows(StoppedFolder folder) throws IOException {
+  private StoreView openRows(StoppedFolder folder, OrderedStore empty) throws IOException {
     OrderedStore store;
     try {
       store = folder.openRows();
+      opened.push(store::close);
     } catch (DamagedDataException e) {
       problems.add("the store cannot be read: " + e.getMessage());
-      store = new MemoryStore();
+      store = empty;
     }
-    opened.push(store::close);
     StoreView view = store.view();
     opened.push(view::close);
     return view;
