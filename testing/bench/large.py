@@ -78,7 +78,7 @@ class Node:
                 "voters": [{"id": "voter-1", "address": f"127.0.0.1:{options.base_port}"}],
             }))
 
-    def start(self, *arguments: str, capped: bool = True) -> None:
+    def start(self, *arguments: str, capped: bool = True, env: dict[str, str] | None = None) -> None:
         if self.process:
             return
         self.group.mkdir(exist_ok=True)
@@ -91,7 +91,7 @@ class Node:
             self.process = subprocess.Popen(
                 ["taskset", "-c", self.cores, QUARRY, "node", "--config", self.folder / "node.json",
                  *arguments],
-                stdout=log, stderr=log,
+                stdout=log, stderr=log, env=os.environ | (env or {}),
                 preexec_fn=lambda: (self.group / "cgroup.procs").write_text(str(os.getpid())))
 
     def stop(self, kill: bool = False) -> None:

@@ -69,6 +69,7 @@ public final class Run {
                 plan.seconds(),
                 plan.seed()));
     drive(traffic, writes, eachSecond);
+    writes.restoreLoadedKeys();
     Totals written = writes.totals();
     awaitOtherShards(begin);
     Totals mirrored = mirroredTotals().minus(Objects.requireNonNullElse(loaded, seenBefore));

@@ -3,6 +3,7 @@ package quarry.meta.bench.load;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -21,7 +22,8 @@ import quarry.meta.protocol.wire.Request;
  * Sends the mix's writes from one thread: 50% new keys, 10% overwrites of which half are
  * conditional, 30% deletes and 10% renames. New keys are task files, scattered evenly over the
  * directories. Plain overwrites go to popular loaded keys, and the rest to this run's task files.
- * Cold writes are all plain overwrites.
+ * Cold writes all go to loaded keys. Half of them are deletes if nothing is read, since a reader
+ * could not tell another shard's delete from a lost key.
  */
 final class Writes {
   /** A fault can leave a hundred thousand writes in doubt, which one by one take ten minutes. */
@@ -31,6 +33,9 @@ final class Writes {
   private final KeyPicker picker;
   private final IdleTasks idle = new IdleTasks();
 
+  /** The ids of the loaded keys that cold writes have deleted. */
+  private final BitSet deleted = new BitSet();
+
   Writes(Traffic traffic, KeyPicker picker) {
     this.traffic = traffic;
     this.picker = picker;
@@ -38,7 +43,9 @@ final class Writes {
 
   void send(long due) {
     int percentile = picker.random.nextInt(100);
-    if (percentile < 5 || traffic.plan.workload() == Workload.COLD_WRITES) {
+    if (traffic.plan.workload() == Workload.COLD_WRITES) {
+      sendCold(due, freeLoadedKey(), percentile < 50 && traffic.plan.reads() == 0);
+    } else if (percentile < 5) {
       put(due, freeLoadedKey());
     } else if (percentile < 55 || idle.isEmpty()) {
       put(due, newTask());
@@ -49,6 +56,17 @@ final class Writes {
     } else {
       rename(due, takeIdle());
     }
+  }
+
+  /** Puts back the loaded keys that were deleted. Call once every write has ended. */
+  void restoreLoadedKeys() throws IOException, InterruptedException {
+    BulkWriter writer = new BulkWriter(traffic.sessions);
+    for (int id : deleted.stream().toArray()) {
+      TrackedKey key = traffic.history.key(id);
+      writer.send(
+          Requests.put(bucket(key), Records.create(key.name(), key.owner(), Records.LOADED)));
+    }
+    writer.finish();
   }
 
   /** How this run changed the totals. Call once every write has ended. */
@@ -97,6 +115,15 @@ final class Writes {
     return record == null ? TrackedKey.ABSENT : Records.stampOf(record, task.owner(), false);
   }
 
+  private void sendCold(long due, TrackedKey key, boolean mayDelete) {
+    if (mayDelete && !key.isTask() && !deleted.get(key.id())) {
+      deleted.set(key.id());
+      delete(due, key);
+    } else {
+      put(due, key);
+    }
+  }
+
   private void put(long due, TrackedKey key) {
     long stamp = traffic.history.newStamp();
     ObjectRecord record = Records.create(key.name(), key.owner(), stamp);
@@ -112,9 +139,9 @@ final class Writes {
     write(due, Requests.putIfMatch(bucket(task), record, etag), task);
   }
 
-  private void delete(long due, TrackedKey task) {
-    task.begin(TrackedKey.ABSENT);
-    write(due, Requests.delete(bucket(task), task.name()), task);
+  private void delete(long due, TrackedKey key) {
+    key.begin(TrackedKey.ABSENT);
+    write(due, Requests.delete(bucket(key), key.name()), key);
   }
 
   private void rename(long due, TrackedKey task) {

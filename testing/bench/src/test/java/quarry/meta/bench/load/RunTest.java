@@ -47,6 +47,25 @@ class RunTest {
   }
 
   @Test
+  void coldWritesDeleteLoadedKeysAndPutThemBack() throws Exception {
+    Totals loaded = load();
+    AtomicInteger deletes = new AtomicInteger();
+    Sessions counting =
+        sessions(
+            request -> {
+              deletes.addAndGet(request.getWrite().hasDelete() ? 1 : 0);
+              return model.answer(request);
+            });
+    Plan plan = new Plan(Workload.COLD_WRITES, dataset, 0, 2000, 0, 1, 7, Plan.Shard.ONLY, 1, null);
+
+    Result result = new Run(plan, counting, null, _ -> {}).run(null, _ -> {});
+
+    assertThat(result.examples()).isEmpty();
+    assertThat(deletes).hasValueBetween(800, 1100);
+    assertThat(totals().rows()).isEqualTo(loaded.rows());
+  }
+
+  @Test
   void aShuffledLoadPutsTheSameKeysOnceEachInAnotherOrder() throws Exception {
     List<String> ordered = keysLoaded(false);
 
