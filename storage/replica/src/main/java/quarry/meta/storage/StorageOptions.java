@@ -24,18 +24,6 @@ public record StorageOptions(
     StoreOptions store,
     @Nullable RunOptions runs,
     Path markFolder) {
-  /** For a node that keeps its rows in RocksDB. */
-  public StorageOptions(
-      Path folder,
-      String clusterId,
-      String nodeId,
-      boolean voter,
-      LogOptions log,
-      StoreOptions store,
-      Path markFolder) {
-    this(folder, clusterId, nodeId, voter, log, store, null, markFolder);
-  }
-
   Engine engine() {
     return runs == null ? Engine.ROCKSDB : Engine.RUNS;
   }

@@ -35,7 +35,7 @@ class ReplicaStorageTest {
 
   private StorageOptions options(String cluster, String node) {
     return new StorageOptions(
-        data(), cluster, node, true, Logs.TINY, StoreOptions.SMALL, temp.resolve("marks"));
+        data(), cluster, node, true, Logs.TINY, StoreOptions.SMALL, null, temp.resolve("marks"));
   }
 
   private ReplicaStorage open(Disk disk) throws IOException {
@@ -289,7 +289,7 @@ class ReplicaStorageTest {
   private ReplicaStorage openAt(Path folder) throws IOException {
     var options =
         new StorageOptions(
-            folder, "c", "v1", true, Logs.TINY, StoreOptions.SMALL, temp.resolve("marks"));
+            folder, "c", "v1", true, Logs.TINY, StoreOptions.SMALL, null, temp.resolve("marks"));
     return new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs());
   }
 
