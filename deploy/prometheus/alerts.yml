@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The cluster is short of disk space. Delete keys, or enlarge the disks."
+          summary: "The cluster is short of disk space, or its leader of memory. The status command says which."
 
       - alert: QuarryMetaDiskFilling
         expr: quarry_meta_disk_free_bytes < quarry_meta_disk_reserve_bytes + 0.1 * quarry_meta_disk_bytes

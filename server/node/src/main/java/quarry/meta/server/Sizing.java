@@ -74,7 +74,9 @@ final class Sizing {
 
   private StoreOptions store() {
     long buffers = Math.min(tuning.memoryBytes(), RocksStore.MAX_MEMORY_BYTES);
-    long indexes = Math.max(tuning.memoryBytes() - buffers, RocksStore.SMALL_MEMORY_BYTES);
+    long spare = limitBytes - heapBytes - RUNTIME_BYTES - buffers;
+    // A node too small to spare anything by this sum also runs in less than RUNTIME_BYTES.
+    long indexes = Math.max(spare, limitBytes / 16);
     return new StoreOptions(buffers, storeBatchBytes(), indexes);
   }
 

@@ -20,6 +20,11 @@ public interface DiskStore extends OrderedStore {
     return 0;
   }
 
+  /** Whether more keys would outgrow the node's memory. Any thread, even once it is closed. */
+  default boolean isShortOfMemory() {
+    return false;
+  }
+
   /** The size of its live files. Any thread, even once it is closed. */
   long bytes();
 

@@ -85,7 +85,7 @@ final class StatusGauges {
       gauge("spare_voters", "How many more voters may fail before writes stop", spare);
       flag(
           "refusing_new_keys",
-          "1 if the cluster is short of disk space",
+          "1 if the cluster is short of disk space, or its leader of memory",
           !status.getSpaceProblem().isEmpty());
       boolean badClock = !status.getClockProblem().isEmpty();
       flag("clock_problem", "1 if a voter's clock or the log's time is wrong", badClock);

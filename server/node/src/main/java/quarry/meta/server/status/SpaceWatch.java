@@ -22,7 +22,8 @@ import quarry.meta.storage.ReplicaStorage;
 
 /**
  * Tells a replica what its disk allows and, on the leader, decides whether the cluster has room for
- * new keys. One full disk must not stop a cluster, and equal disks must not all fill.
+ * new keys. One full disk must not stop a cluster, and equal disks must not all fill. Nor
+ * must equal memories.
  */
 public final class SpaceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);
@@ -30,6 +31,10 @@ public final class SpaceWatch implements AutoCloseable {
 
   /** Long enough to hear whether the other voters are short too. */
   private static final int PERIODS_BEFORE_HANDOVER = 20;
+
+  private static final String SHORT_OF_MEMORY =
+      "New keys are refused, since the leader, %s, is short of memory for their filters. Reads and"
+          + " deletes go on. Give the voters more memory.";
 
   private final ReplicaStorage storage;
   private final long retentionBytes;
@@ -70,7 +75,8 @@ public final class SpaceWatch implements AutoCloseable {
   private void measure(Executor core) {
     try {
       DiskReserve.Reading disk = storage.space().measure(storage.store().bytes());
-      core.execute(() -> act(disk));
+      boolean isShortOfMemory = storage.store().isShortOfMemory();
+      core.execute(() -> act(disk, isShortOfMemory));
       storage.store().setShortOfSpace(disk.isShort());
     } catch (IOException | StoreException e) {
       // A disk that has failed stops the node at the log's next write.
@@ -78,7 +84,7 @@ public final class SpaceWatch implements AutoCloseable {
     }
   }
 
-  private void act(DiskReserve.Reading disk) {
+  private void act(DiskReserve.Reading disk, boolean isShortOfMemory) {
     replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), retentionBytes));
     Peer leader = replica.leader();
     if (!(replica instanceof VoterReplica voter) || leader == null || !leader.equals(self)) {
@@ -87,7 +93,11 @@ public final class SpaceWatch implements AutoCloseable {
     }
     List<NodeInfo> nodes = replica.directory();
     boolean clusterIsShort = isShort(nodes, replica.status().voters().size());
-    problem = clusterIsShort || disk.isShort() ? describe(nodes) : "";
+    if (clusterIsShort || disk.isShort()) {
+      problem = describe(nodes);
+    } else {
+      problem = isShortOfMemory ? SHORT_OF_MEMORY.formatted(self.id()) : "";
+    }
     periodsShortAlone = disk.isShort() && !clusterIsShort ? periodsShortAlone + 1 : 0;
     if (periodsShortAlone >= PERIODS_BEFORE_HANDOVER) {
       periodsShortAlone = 0;

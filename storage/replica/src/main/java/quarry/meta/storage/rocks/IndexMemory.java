@@ -1,22 +1,55 @@
 package quarry.meta.storage.rocks;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TableProperties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.storage.UnusableFolderException;
 
 /**
- * Shares out the memory for indexes and filters. Every write looks at a dozen filters, so an open
- * table holds its own, where no lock guards it: 1.25 bytes a key, of any length. Indexes grow with
- * the keys' length, so they are in parts, and a cache of half the memory bounds them. Ordinary keys
- * need as much for the one as for the other.
+ * Bounds the memory for indexes and filters. Every write looks at a dozen filters, so an open table
+ * holds its own, where no lock guards it: 1.25 bytes a key, of any length. Indexes grow with the
+ * keys' length, so they are in parts, and a table holds only the list of those. The parts live in
+ * the system's page cache, which gives way when memory is short.
+ *
+ * <p>What is held cannot give way, and past a container's limit the kernel would end the process
+ * without a word. So as it grows this warns, then asks for no new keys, and last refuses to open.
  */
 final class IndexMemory {
-  private IndexMemory() {}
+  private static final Logger LOG = LoggerFactory.getLogger(IndexMemory.class);
+
+  /** The list of parts is at worst a thirtieth of an index, with keys of 1 KiB. */
+  static final int PART_BYTES = 32 << 10;
+
+  /**
+   * Enough for the indexes of the newest tables. RocksDB cannot cache a part without the rows that
+   * it led to, so a larger cache would fill with copies of the page cache.
+   */
+  private static final long MAX_CACHE_BYTES = 32 << 20;
+
+  // Of the room. The last tenth is for tables that compaction has replaced and a cursor still uses.
+  private static final int FIRST_WARNING_PERCENT = 75;
+  private static final int PERCENT_PER_WARNING = 5;
+  private static final int FULL_PERCENT = 90;
+
+  private static final String ADVICE =
+      "Give this node more memory; see \"Memory and settings\" in docs/deploying.md";
+
+  private final RocksDB db;
+  private final long roomBytes;
+  private long nextWarningPercent = FIRST_WARNING_PERCENT;
+
+  IndexMemory(RocksDB db, long roomBytes) {
+    this.db = db;
+    this.roomBytes = roomBytes;
+  }
 
   /** Returns the size of the cache, given what the open tables hold beside it. */
   static long cacheBytes(long roomBytes, long heldBytes) {
-    return Math.clamp(roomBytes - heldBytes, roomBytes / 16, roomBytes / 2);
+    return Math.min(MAX_CACHE_BYTES, (roomBytes - heldBytes) / 16);
   }
 
   /** Returns what the tables hold once they are open, without loading it. */
@@ -24,13 +57,32 @@ final class IndexMemory {
     return tables(db).stream().mapToLong(IndexMemory::heldBytes).sum();
   }
 
-  /** Returns how full the fuller of the two shares would be, which may pass 1. Any thread. */
-  static double usedShare(RocksDB db, long roomBytes) throws RocksDBException {
-    Collection<TableProperties> tables = tables(db);
-    long held = tables.stream().mapToLong(IndexMemory::heldBytes).sum();
-    long all = tables.stream().mapToLong(t -> t.getIndexSize() + t.getFilterSize()).sum();
-    double cache = (double) db.getLongProperty("rocksdb.block-cache-capacity");
-    return Math.max(held / (roomBytes - cache), (all - held) / cache);
+  static void requireRoom(Path folder, long heldBytes, long roomBytes)
+      throws UnusableFolderException {
+    if (heldBytes > roomBytes) {
+      throw new UnusableFolderException(
+          "the indexes and filters of %s need %d MiB, and the memory limit leaves them %d MiB. %s"
+              .formatted(folder, Math.ceilDiv(heldBytes, 1 << 20), roomBytes >> 20, ADVICE));
+    }
+  }
+
+  /** Returns the share of the room that all of them would take. Past 1, parts are read again. */
+  double usedShare() throws RocksDBException {
+    long all = tables(db).stream().mapToLong(t -> t.getIndexSize() + t.getFilterSize()).sum();
+    return (double) all / roomBytes;
+  }
+
+  /** Returns whether new keys must stop. Warns at each step of growth. One thread at a time. */
+  boolean isFull() throws RocksDBException {
+    long percent = 100 * db.getLongProperty("rocksdb.estimate-table-readers-mem") / roomBytes;
+    if (percent >= nextWarningPercent) {
+      nextWarningPercent = percent + PERCENT_PER_WARNING;
+      LOG.warn(
+          "Indexes and filters hold {}% of the {} MiB that the memory limit leaves them. From {}% a"
+              + " leader refuses new keys. Past 100% the node may be killed, and will not start. {}",
+          percent, roomBytes >> 20, FULL_PERCENT, ADVICE);
+    }
+    return percent >= FULL_PERCENT;
   }
 
   private static Collection<TableProperties> tables(RocksDB db) throws RocksDBException {

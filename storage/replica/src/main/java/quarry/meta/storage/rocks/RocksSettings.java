@@ -30,7 +30,7 @@ final class RocksSettings {
   /** Each shard of the cache has a lock of its own, and up to 144 threads read at once. */
   private static final int MAX_SHARDS = 64;
 
-  private static final long MIN_SHARD_BYTES = MIB;
+  private static final long MIN_SHARD_BYTES = 2 * MIB;
 
   /** The fewest that RocksDB allows. It keeps ten of them for files other than tables. */
   private static final int FEW_OPEN_FILES = 20;
@@ -93,6 +93,9 @@ final class RocksSettings {
     return new BlockBasedTableConfig()
         // See IndexMemory.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setMetadataBlockSize(IndexMemory.PART_BYTES)
+        // A part is read whole for one key.
+        .setEnableIndexCompression(false)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
         .setIndexBlockRestartInterval(16)

@@ -47,7 +47,7 @@ public final class RocksStore implements DiskStore {
   private final RocksDB db;
   private final CursorPool cursors;
   private final CompactionPace compaction;
-  private final long indexBytes;
+  private final IndexMemory indexes;
   private final Object measuring = new Object();
   private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final FlushOptions inBackground =
@@ -72,7 +72,7 @@ public final class RocksStore implements DiskStore {
     this.opened = opened;
     this.db = opened.db();
     this.cursors = new CursorPool(db, opened.readOnly());
-    this.indexBytes = store.indexBytes();
+    this.indexes = new IndexMemory(db, store.indexBytes());
     this.compaction = new CompactionPace(db, opened.limiter());
     this.writer = new BatchWriter(db, opened.options());
     this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
@@ -87,6 +87,7 @@ public final class RocksStore implements DiskStore {
    * Opens a store or a checkpoint. Never creates one.
    *
    * @throws DamagedDataException if its files are missing or corrupt
+   * @throws quarry.meta.storage.UnusableFolderException if its filters do not fit in their room
    */
   public static RocksStore open(Path folder, StoreOptions store) throws IOException {
     return new RocksStore(StoreFolder.open(folder, store), store);
@@ -114,7 +115,18 @@ public final class RocksStore implements DiskStore {
   public double indexShare() {
     synchronized (measuring) {
       try {
-        return closed ? 0 : IndexMemory.usedShare(db, indexBytes);
+        return closed ? 0 : indexes.usedShare();
+      } catch (RocksDBException e) {
+        throw failure("measure its indexes", e);
+      }
+    }
+  }
+
+  @Override
+  public boolean isShortOfMemory() {
+    synchronized (measuring) {
+      try {
+        return !closed && indexes.isFull();
       } catch (RocksDBException e) {
         throw failure("measure its indexes", e);
       }

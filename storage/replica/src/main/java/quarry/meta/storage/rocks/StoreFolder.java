@@ -39,7 +39,9 @@ final class StoreFolder {
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
-    return start(folder, false, RocksSettings.options(store, heldBytes(folder)));
+    long heldBytes = heldBytes(folder);
+    IndexMemory.requireRoom(folder, heldBytes, store.indexBytes());
+    return start(folder, false, RocksSettings.options(store, heldBytes));
   }
 
   /** Changes no file, and takes little memory. */

@@ -1,6 +1,7 @@
 package quarry.meta.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
@@ -15,8 +16,9 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.storage.UnusableFolderException;
 
-/** Long keys that differ only near their end make large indexes. */
+/** Long keys that differ at both ends make the largest indexes. */
 class IndexMemoryTest {
   private static final int ROWS = 20_000;
   private static final int ROOM_BYTES = 256 << 10;
@@ -49,35 +51,26 @@ class IndexMemoryTest {
     }
   }
 
-  /** The top level of an index is outside the cache, and only the gauge warns of it. */
+  /** A filter has 1.25 bytes a key. */
   @Test
-  void theWorstKeysOutgrowTheRoomByWhatTheGaugeShows() throws IOException, RocksDBException {
-    try (RocksStore store = RocksStore.create(folder, TIGHT)) {
-      store.write(IntStream.range(0, ROWS).mapToObj(row -> new Row(key(row, 4), VALUE)).toList());
-      store.flush();
+  void filtersThatOutgrowTheirRoomStopNewKeysAndThenTheStart() throws IOException {
+    StoreOptions store = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, 100_000);
+    try (RocksStore open = RocksStore.create(folder, store)) {
+      addShortKeys(open, 0, 60_000);
+      assertThat(open.isShortOfMemory()).isFalse();
+      addShortKeys(open, 60_000, 75_000);
+      assertThat(open.isShortOfMemory()).isTrue();
+    }
+    try (RocksStore open = RocksStore.open(folder, store)) {
+      assertThat(open.isShortOfMemory()).isTrue();
+      addShortKeys(open, 75_000, 90_000);
     }
 
-    try (StoreFolder.Opened opened = StoreFolder.open(folder, TIGHT)) {
-      RocksDB db = opened.db();
-      long held = db.getLongProperty("rocksdb.estimate-table-readers-mem");
-      long indexes =
-          db.getPropertiesOfAllTables().values().stream().mapToLong(t -> t.getIndexSize()).sum();
-      assertThat(held).isGreaterThan(ROOM_BYTES).isLessThan(indexes / 4);
-      assertThat(IndexMemory.heldBytes(db)).isCloseTo(held, withinPercentage(5));
-      assertThat(IndexMemory.usedShare(db, ROOM_BYTES)).isGreaterThan((double) held / ROOM_BYTES);
-    }
-  }
-
-  @Test
-  void theGaugePassesOneWhenTheFiltersOutgrowTheirHalf() throws IOException {
-    StoreOptions byteAKey = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, 2 * ROWS);
-    try (RocksStore store = RocksStore.create(folder, byteAKey)) {
-      store.write(
-          IntStream.range(0, ROWS)
-              .mapToObj(row -> new Row(ByteBuffer.allocate(4).putInt(row).array(), new byte[] {1}))
-              .toList());
-      store.flush();
-      assertThat(store.indexShare()).as("a filter has 1.25 bytes a key").isBetween(1.2, 1.4);
+    assertThatThrownBy(() -> RocksStore.open(folder, store))
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("Give this node more memory");
+    try (RocksStore larger = RocksStore.open(folder, TIGHT)) {
+      assertThat(larger.isShortOfMemory()).isFalse();
     }
   }
 
@@ -102,17 +95,21 @@ class IndexMemoryTest {
     }
     StoreOptions store = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, held + held / 4);
     try (StoreFolder.Opened opened = StoreFolder.open(folder, store)) {
-      assertThat(opened.db().getLongProperty("rocksdb.block-cache-capacity")).isEqualTo(held / 4);
+      assertThat(opened.db().getLongProperty("rocksdb.block-cache-capacity")).isEqualTo(held / 64);
       assertThat(opened.db().getLongProperty("rocksdb.estimate-table-readers-mem"))
           .isCloseTo(held, withinPercentage(5));
     }
   }
 
-  private static byte[] key(int row) {
-    return key(row, 400);
+  private static void addShortKeys(RocksStore store, int from, int to) {
+    store.write(
+        IntStream.range(from, to)
+            .mapToObj(row -> new Row(ByteBuffer.allocate(4).putInt(row).array(), new byte[] {1}))
+            .toList());
+    store.flush();
   }
 
-  private static byte[] key(int row, int rowsPerPrefix) {
-    return ByteBuffer.allocate(1023).putInt(row / rowsPerPrefix).putInt(1019, row).array();
+  private static byte[] key(int row) {
+    return ByteBuffer.allocate(1023).putInt(row / 4).putInt(1019, row).array();
   }
 }
