@@ -152,8 +152,9 @@ public final class Node {
         return Optional.of(e);
       }
       notice.withdraw();
+      Sizing sizing = new Sizing(config);
       Auditor auditor =
-          lifetime.keep(new Auditor(host.state, new Sizing(config).auditInterval(), host::fail));
+          lifetime.keep(new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
       FrontEnds frontEnds = new FrontEnds(config, host, auditor, lifetime);
       frontEnds.start(access);
       if (host.voter != null && configFile != null) {

@@ -12,6 +12,7 @@ import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.server.state.AuditPace;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.RocksStore;
@@ -140,6 +141,10 @@ final class Sizing {
   int requestLoops() {
     int most = Math.clamp(heapBytes / HEAP_BYTES_PER_LOOP, 1, isVoter() ? 2 : 8);
     return Math.min(Runtime.getRuntime().availableProcessors(), most);
+  }
+
+  AuditPace auditPace() {
+    return isVoter() ? AuditPace.VOTER : AuditPace.LISTENER;
   }
 
   Duration auditInterval() {

@@ -16,27 +16,18 @@ import quarry.meta.namespace.store.StoreException;
 public final class Auditor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
-  /** A fraction of a millisecond, so that no read waits long for the core. */
-  private static final int ROWS_PER_STEP = 500;
-
-  /** The audit rests this many times as long as it works. */
-  private static final int REST_FACTOR = 19;
-
-  /** An audit that would not end within this rests less. Its pin would last three times as long. */
-  private static final Duration DEADLINE = Pins.MAX_AGE.dividedBy(3);
-
-  private static final int REST_FACTOR_WHEN_LATE = 3;
-
   private final CurrentNamespace state;
   private final Duration interval;
+  private final AuditPace pace;
   private final Consumer<Throwable> onFailure;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicLong auditedIndex = new AtomicLong();
   private final AtomicLong unfinished = new AtomicLong();
 
-  public Auditor(CurrentNamespace state, Duration interval, Consumer<Throwable> onFailure) {
+  public Auditor(CurrentNamespace state, Duration interval, AuditPace pace, Consumer<Throwable> onFailure) {
     this.state = state;
     this.interval = interval;
+    this.pace = pace;
     this.onFailure = onFailure;
     Thread.ofPlatform().name("audit").daemon().start(this::run);
   }
@@ -70,10 +61,9 @@ public final class Auditor implements AutoCloseable {
       long restNanos;
       do {
         long start = System.nanoTime();
-        verdict = audit.step(ROWS_PER_STEP);
-        long worked = Math.min(System.nanoTime() - start, TimeUnit.MILLISECONDS.toNanos(10));
-        boolean isLate = start - begun > audit.progress() * DEADLINE.toNanos();
-        restNanos = worked * (isLate ? REST_FACTOR_WHEN_LATE : REST_FACTOR);
+        verdict = audit.step(pace.rowsPerStep);
+        long now = System.nanoTime();
+        restNanos = pace.restNanos(now - start, now - begun, audit.rowsRead(), audit.progress());
       } while (verdict == Audit.Verdict.RUNNING && rest(restNanos));
       if (verdict == Audit.Verdict.DIFFERS) {
         throw new StoreException(
