@@ -154,7 +154,8 @@ public final class Node {
       notice.withdraw();
       Sizing sizing = new Sizing(config);
       Auditor auditor =
-          lifetime.keep(new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
+          lifetime.keep(
+              new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
       FrontEnds frontEnds = new FrontEnds(config, host, auditor, lifetime);
       frontEnds.start(access);
       if (host.voter != null && configFile != null) {

@@ -62,8 +62,8 @@ public record NodeConfig(
    *
    * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind
    * @param maxLagMs the staleness past which the node refuses every read
-   * @param memoryBytes memory outside the heap, for a voter's write buffers, or a
-   *     listener's pages; by default, most of what the heap leaves
+   * @param memoryBytes memory outside the heap, for a voter's write buffers, or a listener's pages;
+   *     by default, most of what the heap leaves
    * @param snapshotBytesPerSecond the most that this node sends to replicas that are catching up
    * @param maxChildren how many listeners this node feeds; by default, it depends on the cores
    * @param auditIntervalMs the pause between audits of the stored records against the log's digest

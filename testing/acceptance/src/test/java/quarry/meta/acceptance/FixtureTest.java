@@ -68,7 +68,8 @@ class FixtureTest {
             id,
             voter,
             LogOptions.forRetention(0, 0, voter),
-            StoreOptions.SMALL, null,
+            StoreOptions.SMALL,
+            null,
             temp.resolve("marks"));
     var host = new ReplicaStorage.Host(Runnable::run, store -> {}, Throwable::printStackTrace);
     try (ReplicaStorage storage = new ReplicaStorage(options, host)) {

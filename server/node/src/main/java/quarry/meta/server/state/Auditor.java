@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.Audit;
-import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.store.StoreException;
 
 /** Compares the stored records with the log's digest, again and again, using little of one core. */
@@ -24,7 +23,8 @@ public final class Auditor implements AutoCloseable {
   private final AtomicLong auditedIndex = new AtomicLong();
   private final AtomicLong unfinished = new AtomicLong();
 
-  public Auditor(CurrentNamespace state, Duration interval, AuditPace pace, Consumer<Throwable> onFailure) {
+  public Auditor(
+      CurrentNamespace state, Duration interval, AuditPace pace, Consumer<Throwable> onFailure) {
     this.state = state;
     this.interval = interval;
     this.pace = pace;

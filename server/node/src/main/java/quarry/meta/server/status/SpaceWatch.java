@@ -22,8 +22,8 @@ import quarry.meta.storage.ReplicaStorage;
 
 /**
  * Tells a replica what its disk allows and, on the leader, decides whether the cluster has room for
- * new keys. One full disk must not stop a cluster, and equal disks must not all fill. Nor
- * must equal memories.
+ * new keys. One full disk must not stop a cluster, and equal disks must not all fill. Nor must
+ * equal memories.
  */
 public final class SpaceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);

@@ -213,7 +213,8 @@ class StoppedNodeSourceTest {
             "node",
             voter,
             new LogOptions(1024, 0, false),
-            StoreOptions.SMALL, null,
+            StoreOptions.SMALL,
+            null,
             temp.resolve("marks"));
     try (ReplicaStorage storage = new ReplicaStorage(options, HOST)) {
       Namespace namespace = open(storage.store());

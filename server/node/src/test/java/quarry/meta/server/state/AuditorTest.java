@@ -24,7 +24,8 @@ class AuditorTest {
       List<Audit> holdingEveryPin =
           Stream.generate(state.namespace()::startAudit).limit(Pins.MAX_PINS).toList();
 
-      try (Auditor auditor = new Auditor(state, Duration.ofMillis(20), AuditPace.VOTER, failures::add)) {
+      try (Auditor auditor =
+          new Auditor(state, Duration.ofMillis(20), AuditPace.VOTER, failures::add)) {
         await().until(() -> auditor.unfinished() > 0);
         assertThat(auditor.auditedIndex()).isZero();
 

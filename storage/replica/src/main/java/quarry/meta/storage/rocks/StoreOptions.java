@@ -6,7 +6,8 @@ package quarry.meta.storage.rocks;
  * @param bufferBytes native memory for write buffers
  * @param batchBytes heap in which rows gather before RocksDB gets them, of which twice as much may
  *     be in use. More makes writes cheaper, and 0 makes cursors cheapest
- * @param indexBytes the memory that is left for the tables' indexes and filters; see {@link IndexMemory}
+ * @param indexBytes the memory that is left for the tables' indexes and filters; see {@link
+ *     IndexMemory}
  */
 public record StoreOptions(long bufferBytes, long batchBytes, long indexBytes) {
   /** For a store that is only filled or inspected. */
