@@ -45,6 +45,7 @@ final class DecideLoop {
   private @Nullable WritePipeline pipeline;
   private @Nullable Leadership leadership;
   private long pauseEndNanos;
+  private long tickNanos;
 
   DecideLoop(
       Supplier<Namespace> namespace,
@@ -61,6 +62,7 @@ final class DecideLoop {
     this.reads = reads;
     this.bulk = new BulkPace(clock.nanos());
     this.pauseEndNanos = clock.nanos();
+    this.tickNanos = clock.nanos();
   }
 
   void startEpoch(long epoch, Leadership leadership) {
@@ -107,8 +109,20 @@ final class DecideLoop {
     }
     // Read before the poll, so that no raise falls between the two unseen.
     boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
+    long dueNanos = awaitsUpgrade ? now + UPGRADE_POLL_NANOS : tickIfDue(now);
     pollPipeline();
-    return bulk.deadlineOr(now, now + (awaitsUpgrade ? UPGRADE_POLL_NANOS : IDLE_POLL_NANOS));
+    return bulk.deadlineOr(now, dueNanos);
+  }
+
+  /** Returns when the log's time next needs an entry. */
+  private long tickIfDue(long nowNanos) {
+    if (pipeline == null) {
+      return nowNanos + IDLE_POLL_NANOS;
+    }
+    if (nowNanos - tickNanos >= 0) {
+      tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());
+    }
+    return tickNanos;
   }
 
   private void admit(PendingWrite attempt, long nowNanos) {

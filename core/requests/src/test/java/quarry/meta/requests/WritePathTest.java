@@ -155,10 +155,30 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   void anIdleLeaderWatchesForTheRaiseOfTheFormatLevel() {
     formatLevel = FormatLevel.FIRST;
     run();
-    assertThat(pollAt - nanos).isLessThan(1_000_000_000L);
+    assertThat(pollAt - nanos).isLessThan(100_000_000L);
     formatLevel = FormatLevel.NEWEST;
     run();
-    assertThat(pollAt - nanos).isGreaterThan(60_000_000_000L);
+    assertThat(pollAt).as("the next second").isEqualTo(1_000_000_000L);
+  }
+
+  @Test
+  void anIdleLeaderLogsTheTimeOnceASecondFromTheSecondLevelOn() {
+    long index = log.last().getIndex();
+    formatLevel = FormatLevel.FIRST;
+    idleFor(3);
+    assertThat(log.last().getIndex()).isEqualTo(index);
+
+    formatLevel = FormatLevel.NEWEST;
+    run();
+    idleFor(3);
+    assertThat(log.last().getIndex()).isEqualTo(index + 4);
+    assertThat(namespace.totals().timeMs() / 1000).isEqualTo(wallMillis() / 1000);
+  }
+
+  private void idleFor(int seconds) {
+    for (long end = nanos + seconds * 1_000_000_000L; nanos < end; ) {
+      run();
+    }
   }
 
   private Request put(long sequence, String etag) {
@@ -238,6 +258,6 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
 
   @Override
   public long wallMillis() {
-    return 1;
+    return nanos / 1_000_000;
   }
 }

@@ -163,12 +163,12 @@ class LeadershipTest {
   }
 
   @OnManySeeds
-  void anIdleLeaderLogsNothing(long seed) {
+  void anIdleLeaderLogsOnlyTheTime(long seed) {
     Story story = new Story(seed, 3, 1);
     long last = Story.status(story.leader()).lastIndex();
     story.world.runFor(5 * SECONDS);
 
-    assertThat(Story.status(story.leader()).lastIndex()).isEqualTo(last);
+    assertThat(Story.status(story.leader()).lastIndex() - last).isBetween(4L, 6L);
     assertThat(story.cluster.inService()).allMatch(story::servesRead);
   }
 

@@ -11,10 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Node;
+import quarry.meta.simulation.cluster.Setup;
 
 /** No one voter's clock carries the log's time away. */
 class LogTimeTest {
@@ -47,6 +49,42 @@ class LogTimeTest {
     assertLogFollows(story, left.getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "3, -1", "5, 1", "5, -1"})
+  void anIdleLogKeepsTheRightTimeWhateverItsLeadersClockSays(int voters, int years) {
+    Story story = new Story(4, voters, 0);
+    Machine right = story.followers().getFirst();
+    story.leader().clock().stepWall(years * YEAR);
+    long committed = story.committed();
+
+    assertIdleLogFollows(story, right);
+    assertThat(story.committed() - committed).as("about an entry a second").isBetween(25L, 40L);
+  }
+
+  /** Without entries for the time, the clock that is behind would be nearer to the last entry. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void afterAnIdleSpellANewLeaderIgnoresTheOneOfTwoClocksThatIsBehind(boolean first) {
+    Story story = new Story(5, 3, 0);
+    List<Machine> left = first ? story.followers() : story.followers().reversed();
+    story.world.runFor(120 * SECONDS);
+    left.getFirst().clock().stepWall(-60 * SECONDS);
+    story.isolate(List.of(story.leader()));
+    story.await(() -> left.stream().anyMatch(voter -> node(voter).isLeading()));
+
+    assertIdleLogFollows(story, left.getLast());
+  }
+
+  @Test
+  void atTheFirstFormatLevelAnIdleLogStandsStill() {
+    Story story = new Story(6, Setup.plain(3, 0), FormatLevel.FIRST);
+    long committed = story.committed();
+
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(story.committed()).isEqualTo(committed);
+  }
+
   @Test
   void aLogThatIsStuckAheadSaysSoAndIsReset() {
     Story story = new Story(3, 3, 1);
@@ -74,6 +112,14 @@ class LogTimeTest {
     story.world.runFor(100 * MILLIS);
     assertThat(node(story.leader()).namespace().totals().timeMs())
         .isCloseTo(right.clock().wallMillis(), within(4000L));
+  }
+
+  private static void assertIdleLogFollows(Story story, Machine right) {
+    for (int second = 0; second < 30; second++) {
+      story.world.runFor(SECONDS);
+      assertThat(node(right).namespace().totals().timeMs())
+          .isCloseTo(right.clock().wallMillis(), within(5000L));
+    }
   }
 
   private static String problem(Story story) {

@@ -176,6 +176,8 @@ class TwoHistoriesTest {
     old.world.runFor(SECONDS); // Lets the spare attempts at the last write finish.
     old.read(listener);
     // So that it applies nothing at its next start, which the checkers would take for a fork.
+    old.isolate(List.of(listener));
+    old.world.runFor(SECONDS);
     node(listener).flush();
     old.world.runFor(SECONDS);
     long index = node(listener).namespace().appliedIndex();
