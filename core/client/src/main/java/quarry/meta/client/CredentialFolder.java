@@ -2,6 +2,7 @@ package quarry.meta.client;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -118,7 +119,8 @@ public record CredentialFolder(Path path) {
 
   /** Reads a PEM file that holds at least one. */
   public static List<X509Certificate> readCertificates(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
+    // The parser reads one byte at a time, and a node reads its certificates every second.
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       List<X509Certificate> all = new ArrayList<>();
       CertificateFactory.getInstance("X.509")
           .generateCertificates(in)
