@@ -200,6 +200,7 @@ public final class VoterReplica extends AbstractReplica {
   private long pollRaft(Raft active) {
     active.holdBack(unapplied.isFull());
     long deadline = active.poll();
+    latencyMonitor.setShortOfSpace(applier.space().isShort());
     long lookAt =
         latencyMonitor.poll(
             active,

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
@@ -34,6 +35,20 @@ class SickVotersTest {
     }
   }
 
+  @Test
+  void aSickLeaderPassesOverVotersThatAreShortOfSpace() {
+    Story story = busy(new Story(1, 5, 0));
+    Machine roomy = story.followers().getLast();
+    story.cluster.network().setExtraDelay(roomy.host(), 3 * MILLIS);
+    for (Machine full : story.followers().subList(0, 3)) {
+      node(full).voter().onSpace(new DiskAllowance(true, 1 << 20, 1 << 20));
+    }
+    Sickness.FAR.strike(story, story.leader());
+    story.world.runFor(2500 * MILLIS);
+
+    assertThat(story.leader()).isEqualTo(roomy);
+  }
+
   @ParameterizedTest
   @EnumSource
   void sickFollowersMoveNothing(Sickness sickness) {
@@ -45,12 +60,12 @@ class SickVotersTest {
     assertThat(story.term()).isEqualTo(term);
   }
 
-  /** Losses reach some voters first, and only a leader reads rows, so those may move it once. */
+  /** Only a leader reads rows, so no follower can show that its reads would be as slow. */
   @ParameterizedTest
   @CsvSource({
     "NEARLY_FAR,0",
     "FAR,0",
-    "LOSSY,1",
+    "LOSSY,0",
     "SLOW_SYNC,0",
     "SLOW_APPLY,0",
     "STARVED,0",
@@ -162,9 +177,8 @@ class SickVotersTest {
     story.world.runFor(20 * MILLIS);
     Tree tree = new Tree(story);
 
-    // A listener may first move from one of the two to the other.
-    for (long end = story.world.now() + SECONDS; story.world.now() < end; ) {
-      assertThat(tree.timeUntilAllAnswer(tree.listeners())).isLessThan(600 * MILLIS);
+    for (long end = story.world.now() + 200 * MILLIS; story.world.now() < end; ) {
+      assertThat(tree.timeUntilAllAnswer(tree.listeners())).isLessThan(250 * MILLIS);
     }
     for (long end = story.world.now() + 3 * SECONDS; story.world.now() < end; ) {
       assertThat(tree.timeUntilAllAnswer(tree.listeners())).isLessThan(100 * MILLIS);

@@ -59,7 +59,7 @@ public final class LatencyMonitor {
     long heardNanos;
   }
 
-  private record Rival(String id, long cost) {}
+  private record Rival(String id, long cost, boolean shortOfSpace) {}
 
   private final String selfId;
   private final long heartbeatNanos;
@@ -108,6 +108,10 @@ public final class LatencyMonitor {
 
   public void setLoss(double share) {
     lossNanos = (long) (share * NANOS_IF_ALL_ARE_LOST);
+  }
+
+  public void setShortOfSpace(boolean isShort) {
+    report.setShortOfSpace(isShort);
   }
 
   public void onPing(Peer from, Ping ping) {
@@ -207,13 +211,6 @@ public final class LatencyMonitor {
         .filter(other -> other.report.getGaveWayInTerm() == status.term() - 1)
         .forEach(other -> slowLeaderRule.owe(other.report.getProofHeartbeats()));
     long unsynced = Math.min(status.lastIndex(), raft.durableIndex() + 1);
-    Rival best =
-        status.followers().stream()
-            .filter(follower -> Memberships.isVoter(status.membership(), follower.id()))
-            .filter(follower -> follower.verified() && follower.reachable())
-            .flatMap(follower -> asRival(follower, unsynced).stream())
-            .min(Comparator.comparingLong(Rival::cost))
-            .orElse(null);
     boolean hung =
         LongStream.of(
                 syncing.waitingNanos(now),
@@ -221,6 +218,15 @@ public final class LatencyMonitor {
                 reading.waitingNanos(now),
                 stuckNanos(now))
             .anyMatch(nanos -> nanos >= HUNG * heartbeatNanos);
+    // A leader that is short of space refuses new keys, which is worse than taking them slowly.
+    Rival best =
+        status.followers().stream()
+            .filter(follower -> Memberships.isVoter(status.membership(), follower.id()))
+            .filter(follower -> follower.verified() && follower.reachable())
+            .flatMap(follower -> asRival(follower, unsynced).stream())
+            .filter(rival -> !rival.shortOfSpace() || report.getShortOfSpace() || hung)
+            .min(Comparator.comparing(Rival::shortOfSpace).thenComparingLong(Rival::cost))
+            .orElse(null);
     if (best != null && slowLeaderRule.shouldGiveWay(own.cost(), best.cost(), hung)) {
       report.setGaveWayInTerm(status.term()).setProofHeartbeats(slowLeaderRule.nextProof());
       LOG.warn(
@@ -234,11 +240,12 @@ public final class LatencyMonitor {
   private Optional<Rival> asRival(FollowerStatus follower, long unsyncedIndex) {
     Other other = others.get(follower.id());
     if (other != null && other.report.hasOfferNanos()) {
-      return Optional.of(new Rival(follower.id(), other.report.getOfferNanos()));
+      return Optional.of(
+          new Rival(follower.id(), other.report.getOfferNanos(), other.report.getShortOfSpace()));
     }
     return transport.requiredLevel() < FormatLevel.SECOND
             && follower.durableIndex() >= unsyncedIndex
-        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos))
+        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos, false))
         : Optional.empty();
   }
 

@@ -245,7 +245,7 @@ final class Uplink {
     if (link == null) {
       follow.setMayCopy(!node.progress().needsCheckpoint());
     } else {
-      follow.setMinCommitIndex(judge.overdueIndex());
+      follow.setMinCommitIndex(judge.expectedIndex());
       if (motive == Motive.SLOW) {
         follow.setLeavingId(link.peer().id());
       } else if (motive == Motive.UNANSWERED) {
