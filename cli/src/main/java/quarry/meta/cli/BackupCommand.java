@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import quarry.meta.archive.ArchivedNamespace;
+import quarry.meta.archive.Archive;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +27,7 @@ import quarry.meta.server.backup.StoppedNodeSource;
 @Command(
     sortOptions = false,
     description =
-        "Copy the namespace, at one log index, from a listener or a stopped node's folder into a"
+        "Copy the namespace, at one log index, from a listener, an archive or a stopped node's folder into a"
             + " checksummed file.")
 final class BackupCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -47,6 +50,7 @@ final class BackupCommand implements Callable<Integer> {
       description = "With --data-dir and no FILE: only say how far the folder goes.")
   private boolean dryRun;
 
+  @Mixin private PastOptions past;
   @Mixin private ClientOptions cluster;
   @Mixin private Output output;
   @Spec private CommandSpec spec;
@@ -57,6 +61,7 @@ final class BackupCommand implements Callable<Integer> {
     if (dataDir != null && (given.hasMatchedOption("--dir") || given.hasMatchedOption("--seeds"))) {
       throw new IllegalArgumentException("give either --data-dir or a cluster, not both");
     }
+    Optional<Archive> archive = past.open("--dir", "--seeds", "--data-dir");
     if (dryRun && dataDir != null && file == null) {
       try (StoppedNodeSource survivor =
           new StoppedNodeSource(dataDir, Path.of(System.getProperty("java.io.tmpdir")))) {
@@ -67,6 +72,9 @@ final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give FILE, or else --data-dir and --dry-run");
     } else if (dataDir != null) {
       fromFolder(dataDir, file);
+    } else if (archive.isPresent()) {
+      BackupInfo info = fromArchive(archive.get(), past.indexIn(archive.get()), file, output);
+      output.print(() -> BackupText.describe("Backed up", info), () -> BackupText.toJson(info));
     } else {
       fromCluster(file);
     }
@@ -87,7 +95,7 @@ final class BackupCommand implements Callable<Integer> {
       }
       BackupInfo info;
       try {
-        info = write(source, partial);
+        info = write(source, partial, output);
       } finally {
         // The next run needs the snapshot for as long as there is something to go on from.
         if (partial.token().isEmpty()) {
@@ -102,7 +110,7 @@ final class BackupCommand implements Callable<Integer> {
     Path beside = Objects.requireNonNull(target.toAbsolutePath().getParent());
     try (PartialBackup partial = new PartialBackup(target);
         StoppedNodeSource survivor = new StoppedNodeSource(folder, beside)) {
-      BackupInfo info = write(survivor, partial);
+      BackupInfo info = write(survivor, partial, output);
       output.print(
           () ->
               BackupText.describe("Backed up", info) + "\n" + BackupText.describe(survivor.reach()),
@@ -110,7 +118,16 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private BackupInfo write(BackupSource source, PartialBackup target) throws IOException {
+  static BackupInfo fromArchive(Archive archive, long index, Path target, Output output)
+      throws IOException {
+    Path beside = Objects.requireNonNull(target.toAbsolutePath().getParent());
+    try (PartialBackup partial = new PartialBackup(target);
+        ArchivedNamespace namespace = archive.namespaceAt(index, beside)) {
+      return write(namespace, partial, output);
+    }
+  }
+
+  private static BackupInfo write(BackupSource source, PartialBackup target, Output output) throws IOException {
     double total = Math.max(1, source.loggedObjects());
     try (ProgressBar progress = new ProgressBar(output.err())) {
       return BackupWriter.write(source, target, done -> progress.onProgress(done / total, done));

@@ -1,5 +1,12 @@
 package quarry.meta.cli;
 
+import quarry.meta.archive.ArchivedNamespace;
+import quarry.meta.archive.Archive;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Callable;
+import java.util.Optional;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,30 +18,59 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.transfer.Exporter;
 
-@Command(
+@Command(sortOptions = false,
     description = "Write every bucket and object, at one log index, in a form that 'import' reads.")
-final class ExportCommand extends ClientCommand {
+final class ExportCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @Parameters(paramLabel = "FILE", description = "*.jsonl, or *.jsonl.gz to compress it.")
   private Path file;
 
   @Option(names = "--force", description = "Replace the file if it exists.")
   private boolean force;
 
-  @Override
-  Duration usualTimeout() {
-    return Duration.ofMinutes(1);
-  }
+  @Mixin private PastOptions past;
+
+  @Option(names = "--bucket", paramLabel = "B", description = "With --archive: only this bucket.")
+  private @Nullable String bucket;
+
+  @Option(
+      names = "--deleted",
+      description =
+          "With --bucket: only the objects that were deleted after --time or --index, and not written since.")
+  private boolean deleted;
+
+  @Option(
+      names = "--until",
+      paramLabel = "T",
+      converter = PastOptions.TimeConverter.class,
+      description = "With --deleted: only deletes up to this time.")
+  private @Nullable Instant until;
+
+  @Option(names = "--by", paramLabel = "NAME", description = "With --deleted: only this credential's deletes.")
+  private @Nullable String by;
+
+  @Mixin private ClientOptions cluster;
+  @Mixin private Output output;
 
   @Override
-  int run(QuarryClient client) throws IOException {
+  public Integer call() throws IOException {
     if (!file.toString().matches("(?is).*\\.(jsonl|ndjson)(\\.gz)?")) {
       throw new IllegalArgumentException("An export is JSON Lines; name it *.jsonl or *.jsonl.gz");
     } else if (Files.exists(file) && !force) {
       throw new IllegalArgumentException(file + " exists; --force replaces it");
     }
+    Optional<Archive> archive = past.open("--dir", "--seeds");
+    if (bucket != null && archive.isEmpty()) {
+      throw new IllegalArgumentException("--bucket needs --archive");
+    } else if (deleted && (bucket == null || !past.namesPoint())) {
+      throw new IllegalArgumentException("--deleted needs --bucket, and --time or --index");
+    } else if (!deleted && (until != null || by != null)) {
+      throw new IllegalArgumentException("--until and --by need --deleted");
+    }
     Exporter.Result result;
     try (ProgressBar progress = new ProgressBar(output.err())) {
-      result = Exporter.export(reached(client), file, progress);
+      result = archive.isPresent() ? fromArchive(archive.get(), progress) : fromCluster(progress);
     }
     output.print(
         () ->
@@ -50,5 +86,29 @@ final class ExportCommand extends ClientCommand {
                 .put("buckets", result.buckets())
                 .put("objects", result.objects()));
     return ExitCode.OK;
+  }
+
+  private Exporter.Result fromCluster(ProgressBar progress) throws IOException {
+    try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
+      return Exporter.export(ClientCommand.reached(client), file, progress);
+    }
+  }
+
+  private Exporter.Result fromArchive(Archive archive, ProgressBar progress) throws IOException {
+    try (ArchivedNamespace namespace = replay(archive)) {
+      return Exporter.export(namespace, file, progress);
+    }
+  }
+
+  private ArchivedNamespace replay(Archive archive) throws IOException {
+    long index = past.indexIn(archive);
+    Path beside = file.toAbsolutePath().resolveSibling(".").toRealPath();
+    if (bucket == null) {
+      return archive.namespaceAt(index, beside);
+    } else if (!deleted) {
+      return archive.bucketAt(index, bucket, beside);
+    }
+    long last = until == null ? archive.end().index() : archive.indexAt(until.toEpochMilli());
+    return archive.deletedBetween(index, last, bucket, by, beside);
   }
 }

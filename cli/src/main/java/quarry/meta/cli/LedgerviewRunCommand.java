@@ -34,56 +34,28 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
   private static final long RETRY_MS = 200;
 
-  /** Enough for a commit and a checkpoint. A view that hangs must not keep the process alive. */
-  private static final long STOP_TIMEOUT_S = 8;
-
   @Mixin private ViewOptions.Defining viewOptions;
 
   @Option(names = "--inventory", description = "Also keep `objects`, with one row per object.")
   private boolean inventory;
 
-  @Option(names = "--metrics-port", paramLabel = "PORT", description = "Serve /metrics here.")
-  private @Nullable Integer metricsPort;
-
-  @Option(
-      names = "--metrics-host",
-      paramLabel = "HOST",
-      defaultValue = "127.0.0.1",
-      description = "The address for --metrics-port. Default: ${DEFAULT-VALUE}.")
-  private String metricsHost;
+  @Mixin private MetricsOptions metricsOptions;
 
   @Override
   int run() throws IOException, ExecutionException {
     List<View> views = viewOptions.toRun(inventory);
     Dialect dialect = database();
     MirrorMetrics metrics = new MirrorMetrics(views);
-    CountDownLatch closed = new CountDownLatch(1);
-    Thread main = Thread.currentThread();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main, closed)));
-    try (Closeable _ = metricsPort == null ? null : metrics.serve(metricsHost, metricsPort);
+    try (StopSignal _ = new StopSignal(Thread.currentThread()::interrupt);
+        Closeable _ = metricsOptions.serve(metrics::serve);
         ClientSource source = awaitCluster();
         Database database = new Database(dialect)) {
       LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
       MirrorThreads.run(views, source, database, metrics);
     } catch (InterruptedException e) {
       LOG.info("Stopped");
-    } finally {
-      closed.countDown();
     }
     return ExitCode.OK;
-  }
-
-  private static void stop(Thread main, CountDownLatch closed) {
-    if (closed.getCount() > 0) {
-      main.interrupt();
-    }
-    try {
-      if (!closed.await(STOP_TIMEOUT_S, TimeUnit.SECONDS)) {
-        LOG.warn("Stopping without closing the database");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   private ClientSource awaitCluster() throws IOException, InterruptedException {

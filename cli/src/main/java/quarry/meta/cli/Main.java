@@ -64,6 +64,7 @@ public final class Main {
     commands.put("upgrade", UpgradeCommand.class);
     commands.put("credentials", CredentialsCommand.class);
     commands.put("backup", BackupCommand.class);
+    commands.put("archive", ArchiveCommand.class);
     commands.put("restore", RestoreCommand.class);
     commands.put("ledgerview", LedgerviewCommand.class);
     return commands;

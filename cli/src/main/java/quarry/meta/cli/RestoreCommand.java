@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import java.nio.file.Files;
+import quarry.meta.archive.Archive;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -19,10 +22,13 @@ import quarry.meta.server.NodeConfig;
 @Command(
     sortOptions = false,
     description =
-        "Create a new cluster from a backup. The old one's nodes and cursors are refused.")
+        "Create a new cluster from a backup or an archive. The old one's nodes and cursors are refused.")
 final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "Made by 'backup'.")
-  private Path file;
+  @Parameters(paramLabel = "FILE", arity = "0..1", description = "Made by 'backup'.")
+  private @Nullable Path file;
+
+  @Mixin private PastOptions past;
+  @Mixin private ScratchOption scratch;
 
   @Option(
       names = "--config",
@@ -51,20 +57,50 @@ final class RestoreCommand implements Callable<Integer> {
     if ((config != null ? 1 : 0) + (dir != null ? 1 : 0) + (check ? 1 : 0) != 1) {
       throw new IllegalArgumentException("give one of --config, --dir and --check");
     }
-    output.err().println("Checking " + file);
-    BackupInfo info = BackupFile.verify(file);
-    if (config != null) {
-      restore(NodeConfig.read(config));
-    } else if (dir != null) {
-      LocalCluster.create(new ClusterSpec(dir).voters(voters).basePort(basePort), this::restore);
+    Optional<Archive> archive = past.open();
+    if (archive.isPresent() == (file != null)) {
+      throw new IllegalArgumentException("give either FILE or --archive");
+    } else if (file != null && Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a folder; name an archive with --archive");
     }
+    BackupInfo info = file != null ? restore(file) : restore(archive.orElseThrow());
     String done = check ? "The backup is whole, with" : "Restored";
     output.print(() -> BackupText.describe(done, info), () -> BackupText.toJson(info));
     return ExitCode.OK;
   }
 
-  private void restore(NodeConfig voter) throws IOException {
+  private BackupInfo restore(Archive archive) throws IOException {
+    if (config != null && !past.namesPoint()) {
+      throw new IllegalArgumentException("every voter needs the same point; give --index or --time");
+    }
+    long index = past.indexIn(archive);
+    Path folder = Files.createTempDirectory(scratch.folder(), "quarry-meta-restore");
+    Path backup = folder.resolve("replayed.qmb");
+    folder.toFile().deleteOnExit();
+    backup.toFile().deleteOnExit();
+    try {
+      output.err().println("Replaying the archive to index " + index);
+      BackupCommand.fromArchive(archive, index, backup, output);
+      return restore(backup);
+    } finally {
+      Files.deleteIfExists(backup);
+      Files.delete(folder);
+    }
+  }
+
+  private BackupInfo restore(Path backup) throws IOException {
+    output.err().println("Checking " + backup);
+    BackupInfo info = BackupFile.verify(backup);
+    if (config != null) {
+      load(NodeConfig.read(config), backup);
+    } else if (dir != null) {
+      LocalCluster.create(new ClusterSpec(dir).voters(voters).basePort(basePort), voter -> load(voter, backup));
+    }
+    return info;
+  }
+
+  private void load(NodeConfig voter, Path backup) throws IOException {
     output.err().println("Loading " + voter.id());
-    Node.restore(voter, file);
+    Node.restore(voter, backup);
   }
 }

@@ -92,15 +92,15 @@ public final class AsyncSession {
    * gap.
    */
   public CompletableFuture<Indexed<ChangePage>> readChanges(long afterIndex, Duration wait) {
-    return readChanges(afterIndex, 0, wait);
+    return readChanges(afterIndex, 0, false, wait);
   }
 
   CompletableFuture<Indexed<ChangePage>> readChanges(
-      long afterIndex, long afterHash, Duration wait) {
+      long afterIndex, long afterHash, boolean fullEntries, Duration wait) {
     ReadChanges.Builder changes =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
-            .setAfterHash(afterHash)
+            .setAfterHash(afterHash).setFullEntries(fullEntries)
             .setWaitMs(Math.toIntExact(wait.toMillis()));
     return scope
         .withTimeout(wait.plusNanos(scope.timeoutNanos()))

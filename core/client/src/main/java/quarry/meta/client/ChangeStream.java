@@ -17,11 +17,13 @@ public final class ChangeStream {
 
   private final Scope scope;
   private final AsyncSession calls;
+  private final boolean fullEntries;
   private long index;
   private long hash;
   private long newestIndex;
 
-  ChangeStream(Scope session, Cursor start) {
+  ChangeStream(Scope session, Cursor start, boolean fullEntries) {
+    this.fullEntries = fullEntries;
     this.scope = session.within(start);
     this.calls = new AsyncSession(scope);
     this.index = start.index();
@@ -36,6 +38,11 @@ public final class ChangeStream {
    *     from a {@link Snapshot}. So too with WRONG_CLUSTER, if the cursor is of another history
    */
   public List<ChangeEntry> next(Duration wait) {
+    return nextPage(wait).getEntriesList();
+  }
+
+  /** As {@link #next}, with the rest of the page. */
+  public ChangePage nextPage(Duration wait) {
     Indexed<ChangePage> page = fetch(wait);
     // An older node names no hash, which must not wipe the one for the same index.
     if (page.value().getLastIndex() > index || hash == 0) {
@@ -43,13 +50,13 @@ public final class ChangeStream {
       hash = page.value().getCursor().getHash();
     }
     newestIndex = Math.max(newestIndex, page.index());
-    return page.value().getEntriesList();
+    return page.value();
   }
 
   private Indexed<ChangePage> fetch(Duration wait) {
     for (int tries = 1; ; tries++) {
       try {
-        return scope.await(() -> calls.readChanges(index, hash, wait));
+        return scope.await(() -> calls.readChanges(index, hash, fullEntries, wait));
       } catch (QuarryException e) {
         if (e.code() != ErrorCode.CURSOR_COMPACTED || tries == TRIES_IF_COMPACTED) {
           throw e;

@@ -91,6 +91,11 @@ public final class Snapshot implements AutoCloseable {
     return scope.origin();
   }
 
+  /** The log's time at the snapshot; 0 if {@link #isLimited} or the node runs 0.1.0. */
+  public long timeMs() {
+    return pin.getTimeMs();
+  }
+
   /** The log's own count of objects; 0 if {@link #isLimited}. */
   public long estimatedObjects() {
     return pin.getEstimatedObjects();

@@ -3,6 +3,8 @@ package quarry.meta.namespace;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import quarry.meta.protocol.wire.SettingChange;
+import quarry.meta.namespace.state.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
@@ -33,14 +35,18 @@ public final class Changes {
   /** The {@link BucketPatterns} that limit the reader, if any. */
   private final List<String> buckets;
 
-  public Changes(int expectedBytes, List<String> buckets) {
+  private final boolean fullEntries;
+
+  public Changes(int expectedBytes, List<String> buckets, boolean fullEntries) {
+    // The count, the digest and the settings are about every bucket.
+    this.fullEntries = fullEntries && buckets.isEmpty();
     this.buckets = buckets;
     out = new ByteWriter(expectedBytes);
   }
 
   /** Returns one entry's changes, of which there may be none. */
   public static ChangeEntry decode(long index, ByteString encoded) {
-    Changes entry = new Changes(2 * encoded.size(), List.of());
+    Changes entry = new Changes(2 * encoded.size(), List.of(), false);
     entry.writeEntry(index, Payload.decode(encoded));
     try {
       return ChangeEntry.parseFrom(entry.out.finish());
@@ -52,12 +58,15 @@ public final class Changes {
   /** Adds an entry to the page. A limited reader learns nothing of those that are not about it. */
   public void add(long index, long hash, ByteString encoded) {
     Payload payload = Payload.decode(encoded);
-    boolean changes = payload.effects().stream().anyMatch(this::isVisible);
+    boolean changes = fullEntries || payload.effects().stream().anyMatch(this::isVisible);
     if (changes || buckets.isEmpty()) {
       int start =
           out.beginMessage(
               changes ? ChangePage.ENTRIES_FIELD_NUMBER : ChangePage.TIME_ENTRIES_FIELD_NUMBER);
       writeEntry(index, payload);
+      if (fullEntries) {
+        out.raw(restOfFullEntry(payload).toByteString());
+      }
       out.u8(HASH_TAG).fixed64(Long.reverseBytes(hash)); // Protobuf is little-endian.
       out.endMessage(start);
     }
@@ -107,6 +116,22 @@ public final class Changes {
     }
   }
 
+  private static ChangeEntry restOfFullEntry(Payload payload) {
+    ChangeEntry.Builder rest =
+        ChangeEntry.newBuilder()
+            .setObjects(payload.totals().objects())
+            .setDigest(payload.totals().digest());
+    for (PayloadExtension.Setting setting : payload.extension().settings()) {
+      if (Settings.isOfData(setting.name())) {
+        SettingChange.Builder change = rest.addSettingsBuilder().setName(setting.name());
+        if (setting.value() != null) {
+          change.setValue(setting.value());
+        }
+      }
+    }
+    return rest.build();
+  }
+
   private boolean isVisible(Effect effect) {
     if (buckets.isEmpty()) {
       return true;
@@ -122,6 +147,12 @@ public final class Changes {
         effect.after() == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED;
     out.varintField(Change.KIND_FIELD_NUMBER, kind.getNumber());
     out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, key.length - 1);
+    byte[] created = effect.after();
+    if (fullEntries && created != null) {
+      out.varintField(
+          Change.CREATED_MS_FIELD_NUMBER,
+          Records.decodeBucket(ByteString.EMPTY, created, created.length).getCreatedMs());
+    }
   }
 
   private void writeObjectChange(Effect effect) {

@@ -208,7 +208,7 @@ public final class ChangeFeed {
       poll.done().accept(Replies.unavailable("the log was being trimmed"));
     } else if (!refuseIfLagging(poll)) {
       try {
-        decoders.execute(() -> poll.done().accept(pageOrError(entries, poll.buckets(), applied)));
+        decoders.execute(() -> poll.done().accept(pageOrError(entries, poll, applied)));
       } catch (RejectedExecutionException full) {
         poll.done().accept(OVERLOADED);
       }
@@ -236,9 +236,9 @@ public final class ChangeFeed {
     return held ? log.positionAt(index).getHash() : 0;
   }
 
-  private Reply pageOrError(List<Entry> entries, List<String> buckets, long applied) {
+  private Reply pageOrError(List<Entry> entries, Poll poll, long applied) {
     try {
-      return page(entries, buckets, applied);
+      return page(entries, poll, applied);
     } catch (RuntimeException e) {
       LOG.error("Cannot decode the changes from index {}", entries.getFirst().getIndex(), e);
       return Replies.error(ErrorCode.INTERNAL, "this node cannot decode the changes; see its log");
@@ -246,9 +246,9 @@ public final class ChangeFeed {
   }
 
   /** Stops early if compressed entries grow into more than a page should hold. */
-  private Reply page(List<Entry> entries, List<String> buckets, long applied) {
+  private Reply page(List<Entry> entries, Poll poll, long applied) {
     int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
-    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES), buckets);
+    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES), poll.buckets(), poll.request().getFullEntries());
     Entry last = entries.getFirst();
     for (Entry entry : entries) {
       if (entry.getKind() == Entry.Kind.DATA) {

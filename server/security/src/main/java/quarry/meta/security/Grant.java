@@ -28,6 +28,7 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
       case STAT_BUCKET -> allows(request.getStatBucket().getBucket());
       case LIST_OBJECTS -> allows(request.getListObjects().getBucket());
       case WRITE -> isOfSession(request.getWrite()) || allows(request.getWrite().getBucket());
+      case READ_CHANGES -> !request.getReadChanges().getFullEntries();
       case CLOSE_PIN, READ_INDEX, GET_STATUS, DISCOVER, OPERATION_NOT_SET -> true;
       default -> spansBuckets(request);
     };

@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.BucketRecord;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -20,12 +21,12 @@ final class ExportFormat {
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, Cursor at) throws IOException {
+  static void writeStart(JsonGenerator out, String clusterId, long index) throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
     out.writeNumberField("version", VERSION);
-    out.writeStringField("clusterId", at.clusterId());
-    out.writeNumberField("index", at.index());
+    out.writeStringField("clusterId", clusterId);
+    out.writeNumberField("index", index);
     endLine(out);
   }
 
@@ -62,10 +63,10 @@ final class ExportFormat {
     return true;
   }
 
-  static void writeBucket(JsonGenerator out, BucketInfo bucket) throws IOException {
+  static void writeBucket(JsonGenerator out, BucketRecord bucket) throws IOException {
     out.writeStartObject();
-    out.writeStringField("bucket", bucket.name());
-    out.writeNumberField("createdMs", bucket.created().toEpochMilli());
+    out.writeStringField("bucket", bucket.getName());
+    out.writeNumberField("createdMs", bucket.getCreatedMs());
     endLine(out);
   }
 

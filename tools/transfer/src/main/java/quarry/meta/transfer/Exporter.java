@@ -1,5 +1,9 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.backup.PinnedSource;
+import quarry.meta.backup.BackupSource;
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,9 +39,14 @@ public final class Exporter {
   /** Bounds memory, and is enough to keep up with one listener's scan. */
   private static final int PAGES_IN_FLIGHT = 8;
 
+  /** A bucket may have a single object, which would compress badly alone. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   private final ArrayDeque<CompletableFuture<byte[]>> encoding = new ArrayDeque<>();
   private final OutputStream file;
   private final boolean gzip;
+  private List<BucketObjects> page = new ArrayList<>();
+  private int pageBytes;
 
   private Exporter(OutputStream file, boolean gzip) {
     this.file = file;
@@ -47,42 +56,65 @@ public final class Exporter {
   /** Exports to the file, replacing it, and compressed if its name ends in {@code .gz}. */
   public static Result export(Session session, Path target, Observer observer) throws IOException {
     try (Snapshot snapshot = session.snapshot()) {
-      return WholeFile.ORDINARY.write(
-          target, out -> new Exporter(out, TextFile.isGzipped(target)).write(snapshot, observer));
+      return export(new PinnedSource(snapshot), target, observer);
     }
   }
 
-  private Result write(Snapshot snapshot, Observer observer) throws IOException {
-    List<BucketInfo> buckets = snapshot.listBuckets("");
+  /** Likewise, from any source. */
+  public static Result export(BackupSource source, Path target, Observer observer)
+      throws IOException {
+    return WholeFile.ORDINARY.write(
+        target, out -> new Exporter(out, TextFile.isGzipped(target)).write(source, observer));
+  }
+
+  private Result write(BackupSource source, Observer observer) throws IOException {
+    List<BucketRecord> buckets = source.buckets();
     append(
         out -> {
-          ExportFormat.writeStart(out, snapshot.cursor());
-          for (BucketInfo bucket : buckets) {
+          ExportFormat.writeStart(out, source.clusterId(), source.index());
+          for (BucketRecord bucket : buckets) {
             ExportFormat.writeBucket(out, bucket);
           }
         });
     Tally tally = new Tally();
-    buckets.forEach(bucket -> tally.add(bucket.toRecord()));
-    for (Snapshot.Range range : snapshot.ranges()) {
-      for (ScanPage page : snapshot.scan(range, true)) {
-        append(out -> writePage(out, page));
-        page.getBucketsList().forEach(tally::add);
-        long done = tally.objects();
-        observer.onProgress((double) done / Math.max(done + 1, snapshot.estimatedObjects()), done);
-      }
+    buckets.forEach(tally::add);
+    for (int range = 0; range < source.ranges(); range++) {
+      source.scan(
+          range,
+          run -> {
+            add(run);
+            tally.add(run);
+            long done = tally.objects();
+            observer.onProgress((double) done / Math.max(done + 1, source.loggedObjects()), done);
+          });
     }
-    // The log has figures only for the whole namespace.
-    if (!snapshot.isLimited()) {
-      tally.requireAsLogged(snapshot.estimatedObjects(), snapshot.digest());
+    endPage();
+    if (source.isWhole()) {
+      tally.requireAsLogged(source.loggedObjects(), source.loggedDigest());
     }
     long objects = tally.objects();
-    append(out -> ExportFormat.writeEnd(out, buckets.size() + objects, objects, snapshot.digest()));
+    append(out -> ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
-    return new Result(snapshot.index(), buckets.size(), objects);
+    return new Result(source.index(), buckets.size(), objects);
   }
 
-  private static void writePage(JsonGenerator out, ScanPage page) throws IOException {
-    for (BucketObjects bucket : page.getBucketsList()) {
+  private void add(BucketObjects run) throws IOException {
+    page.add(run);
+    pageBytes += run.getSerializedSize();
+    if (pageBytes >= PAGE_BYTES) {
+      endPage();
+    }
+  }
+
+  private void endPage() throws IOException {
+    List<BucketObjects> full = page;
+    append(out -> writePage(out, full));
+    page = new ArrayList<>();
+    pageBytes = 0;
+  }
+
+  private static void writePage(JsonGenerator out, List<BucketObjects> page) throws IOException {
+    for (BucketObjects bucket : page) {
       for (ObjectRecord record : bucket.getObjectsList()) {
         ExportFormat.writeObject(out, bucket.getBucket(), record);
       }

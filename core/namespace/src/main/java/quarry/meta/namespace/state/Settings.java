@@ -63,6 +63,11 @@ public final class Settings {
     return found;
   }
 
+  /** Whether a setting of this name is one of {@link #ofData}. */
+  public static boolean isOfData(String name) {
+    return name.startsWith(OF_DATA);
+  }
+
   public Settings with(String name, ByteString value) {
     return apply(List.of(new PayloadExtension.Setting(name, value)));
   }

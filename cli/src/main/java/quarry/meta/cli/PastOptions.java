@@ -1,0 +1,76 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+import quarry.meta.archive.Archive;
+
+/** Names an archive, and the point of it that a command reads. */
+final class PastOptions {
+  /** A time without a zone is refused: a wrong guess would give the wrong hour's namespace. */
+  static final class TimeConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      try {
+        return OffsetDateTime.parse(text).toInstant();
+      } catch (DateTimeParseException e) {
+        throw new TypeConversionException(
+            "'" + text + "' is not an ISO 8601 time with a zone, such as 2027-01-06T09:30:00Z");
+      }
+    }
+  }
+
+  @Option(names = "--archive", paramLabel = "FOLDER", description = "Read this archive, with no cluster.")
+  private @Nullable Path folder;
+
+  @Option(names = "--index", paramLabel = "N", description = "With --archive: as of this log index. Default: its end.")
+  private @Nullable Long index;
+
+  @Option(
+      names = "--time",
+      paramLabel = "T",
+      converter = TimeConverter.class,
+      description = "With --archive: as of this time, such as 2027-01-06T09:30:00Z.")
+  private @Nullable Instant time;
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  /** Returns the archive, if one is named. Refuses the options of other sources beside it. */
+  Optional<Archive> open(String... otherSources) throws IOException {
+    if (index != null && time != null) {
+      throw new IllegalArgumentException("give either --index or --time, not both");
+    } else if (folder == null && namesPoint()) {
+      throw new IllegalArgumentException("--index and --time need --archive");
+    } else if (folder == null) {
+      return Optional.empty();
+    }
+    Optional<String> other =
+        Stream.of(otherSources).filter(spec.commandLine().getParseResult()::hasMatchedOption).findAny();
+    if (other.isPresent()) {
+      throw new IllegalArgumentException("give either --archive or " + other.get() + ", not both");
+    }
+    return Optional.of(Archive.open(folder));
+  }
+
+  boolean namesPoint() {
+    return index != null || time != null;
+  }
+
+  long indexIn(Archive archive) throws IOException {
+    return time != null
+        ? archive.indexAt(time.toEpochMilli())
+        : Objects.requireNonNullElse(index, archive.end().index());
+  }
+}

@@ -1,0 +1,236 @@
+package quarry.meta.archive;
+
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import quarry.meta.archive.wire.BaseFile;
+import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.archive.wire.Manifest;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.protocol.wire.ChangeEntry;
+
+/**
+ * An archive as it was when it was opened. It needs no cluster and takes no lock, so an archiver
+ * may be running; open it again to see more. Immutable.
+ */
+public final class Archive {
+  final ArchiveFolder folder;
+  final Manifest manifest;
+
+  Archive(ArchiveFolder folder, Manifest manifest) {
+    this.folder = folder;
+    this.manifest = manifest;
+  }
+
+  public static Archive open(Path path) throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(path);
+    return new Archive(folder, folder.readManifest());
+  }
+
+  public String clusterId() {
+    return manifest.getClusterId();
+  }
+
+  public long historyId() {
+    return manifest.getHistoryId();
+  }
+
+  public Duration retention() {
+    return Duration.ofMillis(manifest.getRetentionMs());
+  }
+
+  public Duration baseInterval() {
+    return Duration.ofMillis(manifest.getBaseIntervalMs());
+  }
+
+  /** The archive holds the entries after this. The namespace is known from its first base. */
+  public Point start() {
+    return Point.of(files().getFirst().getStart());
+  }
+
+  public Point end() {
+    return Point.of(files().getLast().getEnd());
+  }
+
+  /** Where it has a copy of the whole namespace, in log order. */
+  public List<Point> bases() {
+    return manifest.getBasesList().stream().map(base -> Point.of(base.getAt())).toList();
+  }
+
+  /** In log order. */
+  public List<Gap> gaps() {
+    List<Gap> gaps = new ArrayList<>();
+    Point reached = start();
+    for (ChangeFile file : files()) {
+      if (file.getStart().getIndex() != reached.index()) {
+        gaps.add(new Gap(reached, Point.of(file.getStart())));
+      }
+      reached = Point.of(file.getEnd());
+    }
+    return gaps;
+  }
+
+  /** The first gap that lacks any entry after this index. */
+  public Optional<Gap> gapAfter(long index) {
+    return gaps().stream().filter(gap -> gap.to().index() > index).findFirst();
+  }
+
+  public long changeCount() {
+    return files().stream().mapToLong(ChangeFile::getChanges).sum();
+  }
+
+  public long changeBytes() {
+    return files().stream().mapToLong(ChangeFile::getBytes).sum();
+  }
+
+  public long baseBytes() {
+    return manifest.getBasesList().stream().mapToLong(BaseFile::getBytes).sum();
+  }
+
+  /** Whether it holds the entry that follows this index. */
+  public boolean holdsChangesAfter(long index) {
+    return reachFrom(index) > index;
+  }
+
+  /** Gives nothing unless it {@link #holdsChangesAfter} the index. */
+  public ChangeReader changesAfter(long index) {
+    return changesBetween(index, reachFrom(index));
+  }
+
+  /** There must be no gap between the two. The last page may go beyond the second. */
+  ChangeReader changesBetween(long afterIndex, long throughIndex) {
+    List<ChangeFile> later =
+        files().stream().filter(file -> file.getEnd().getIndex() > afterIndex).toList();
+    return new ChangeReader(folder, later, afterIndex, throughIndex);
+  }
+
+  /** How far the entries go on from an index without a gap. */
+  long reachFrom(long index) {
+    long end = gapAfter(index).map(Gap::from).orElse(end()).index();
+    return index < start().index() ? index : Math.max(index, end);
+  }
+
+  /** The newest base from which the entries lead to this index. */
+  public Optional<Point> baseFor(long index) {
+    return bases().reversed().stream()
+        .filter(base -> base.index() <= index)
+        .findFirst()
+        .filter(base -> reachFrom(base.index()) >= index);
+  }
+
+  /** Hands on a base's settings, buckets and objects, and throws at the end if it is damaged. */
+  public void readBase(Point base, BackupFile.Visitor visitor) throws IOException {
+    BaseFile stored = stored(base);
+    Path path = folder.pathOf(stored);
+    BackupInfo found = BackupFile.read(path, visitor);
+    if (!found.clusterId().equals(clusterId())
+        || found.index() != base.index()
+        || found.digest() != stored.getDigest()) {
+      throw new IOException(path + " is not the base that the manifest names");
+    }
+  }
+
+  BaseFile stored(Point base) {
+    return manifest.getBases(bases().indexOf(base));
+  }
+
+  /**
+   * Replays the changes since the nearest base, to give the namespace at an index.
+   *
+   * @param scratch a folder with room for about twice the archived size of those changes
+   * @throws IllegalArgumentException if the archive cannot tell, with the reason
+   */
+  public ArchivedNamespace namespaceAt(long index, Path scratch) throws IOException {
+    return new ArchivedNamespace(this, requireBase(index), index, null, Overlay.LATEST, scratch);
+  }
+
+  /** As {@link #namespaceAt}, for one bucket, which must have existed then. */
+  public ArchivedNamespace bucketAt(long index, String bucket, Path scratch) throws IOException {
+    return new ArchivedNamespace(this, requireBase(index), index, bucket, Overlay.LATEST, scratch);
+  }
+
+  /**
+   * As {@link #bucketAt}, for the objects that were deleted after one index and up to another, as
+   * they were just before. Renames, and keys that have been written since, are left out.
+   *
+   * @param by only the deletes of the credential with this name, or null for all
+   */
+  public ArchivedNamespace deletedBetween(
+      long afterIndex, long throughIndex, String bucket, @Nullable String by, Path scratch)
+      throws IOException {
+    Point base = requireBase(afterIndex);
+    long reach = reachFrom(afterIndex);
+    if (throughIndex < afterIndex) {
+      throw new IllegalArgumentException("the deletes would end before they begin");
+    } else if (throughIndex > reach) {
+      throw notHeld("all of those deletes", whyEndsAt(reach));
+    }
+    Deletions deletions = new Deletions(afterIndex, throughIndex, by);
+    return new ArchivedNamespace(this, base, reach, bucket, deletions, scratch);
+  }
+
+  private Point requireBase(long index) {
+    return baseFor(index).orElseThrow(() -> notHeld("index " + index, whyNotHeld(index)));
+  }
+
+  private String whyNotHeld(long index) {
+    if (index > end().index()) {
+      return "it ends at " + end();
+    }
+    Optional<Gap> gap = gapAfter(index).filter(lost -> lost.from().index() < index);
+    return gap.map(lost -> "it has a gap " + lost + ", and ").orElse("")
+        + bases().stream()
+            .filter(base -> base.index() > index)
+            .findFirst()
+            .map(base -> "the nearest later base is at " + base)
+            .orElse("its next base is not complete yet");
+  }
+
+  /**
+   * Returns an index that reflects every entry of this time or earlier, and no later one. If the
+   * log's time was reset and passed it twice, that is the second time.
+   *
+   * @throws IllegalArgumentException if the archive cannot tell, with the reason
+   */
+  public long indexAt(long timeMs) throws IOException {
+    String asked = Instant.ofEpochMilli(timeMs).toString();
+    ChangeFile file =
+        files().reversed().stream()
+            .filter(candidate -> candidate.getStart().getTimeMs() <= timeMs)
+            .findFirst()
+            .orElseThrow(() -> notHeld(asked, "it starts at " + start()));
+    try (BlockReader blocks = new BlockReader(folder, file)) {
+      for (Block block; (block = blocks.next()) != null; ) {
+        if (block.timeMs() > timeMs) {
+          // Every entry with a time is archived, so those before the first later one are not later.
+          return blocks.read(block).get().getEntriesList().stream()
+                  .filter(entry -> entry.getTimeMs() > timeMs)
+                  .mapToLong(ChangeEntry::getIndex)
+                  .findFirst()
+                  .orElseThrow()
+              - 1;
+        }
+      }
+    }
+    // Only a later entry shows that no more of this time are to come.
+    throw notHeld(asked, whyEndsAt(file.getEnd().getIndex()));
+  }
+
+  private String whyEndsAt(long index) {
+    return gapAfter(index).map(gap -> "it has a gap " + gap).orElse("it ends at " + end());
+  }
+
+  private IllegalArgumentException notHeld(String asked, String why) {
+    return new IllegalArgumentException("the archive does not hold " + asked + ": " + why);
+  }
+
+  List<ChangeFile> files() {
+    return manifest.getFilesList();
+  }
+}

@@ -1,0 +1,207 @@
+package quarry.meta.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.archive.wire.BaseFile;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.namespace.Tally;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.SettingChange;
+
+/**
+ * The namespace, or one bucket, at an index of an archive: a base with the later changes laid over
+ * it. Only buckets and settings are held in memory. It has one range, for one thread at a time.
+ */
+public final class ArchivedNamespace implements BackupSource, Closeable {
+  private final Archive archive;
+  private final Point base;
+  private final long index;
+  private final @Nullable String onlyBucket;
+  private final SortedMap<String, ByteString> settings = new TreeMap<>();
+  private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
+
+  private final Overlay overlay;
+  private final RowSorter changed;
+
+  private long loggedObjects;
+  private long loggedDigest;
+
+  ArchivedNamespace(
+      Archive archive, Point base, long index, @Nullable String onlyBucket, Overlay overlay, Path scratch)
+      throws IOException {
+    this.archive = archive;
+    this.base = base;
+    this.index = index;
+    this.onlyBucket = onlyBucket;
+    this.overlay = overlay;
+    this.changed = new RowSorter(scratch, RowSorter.BUFFER_BYTES, overlay::combine);
+    try {
+      readBaseHeader();
+      replay();
+      if (onlyBucket != null && buckets.isEmpty()) {
+        throw new IllegalArgumentException(
+            "there was no bucket '" + onlyBucket + "' at index " + index);
+      }
+    } catch (IOException | RuntimeException e) {
+      changed.close();
+      throw e;
+    }
+  }
+
+  private void readBaseHeader() throws IOException {
+    BaseFile stored = archive.stored(base);
+    loggedObjects = stored.getObjects();
+    loggedDigest = stored.getDigest();
+    BackupFile.readHeader(
+        archive.folder.pathOf(stored),
+        new BackupFile.Visitor() {
+          @Override
+          public void setting(String name, ByteString value) {
+            settings.put(name, value);
+          }
+
+          @Override
+          public void bucket(BucketRecord bucket) {
+            if (includes(bucket.getName())) {
+              buckets.put(bucket.getName(), bucket);
+            }
+          }
+        });
+  }
+
+  private void replay() throws IOException {
+    try (ChangeReader reader = archive.changesBetween(base.index(), index)) {
+      for (ChangePage page; (page = reader.next()) != null; ) {
+        for (ChangeEntry entry : page.getEntriesList()) {
+          if (entry.getIndex() <= index) {
+            apply(entry);
+          }
+        }
+      }
+    }
+  }
+
+  private void apply(ChangeEntry entry) throws IOException {
+    loggedObjects = entry.getObjects();
+    loggedDigest = entry.getDigest();
+    for (SettingChange setting : entry.getSettingsList()) {
+      settings.compute(setting.getName(), (_, _) -> setting.hasValue() ? setting.getValue() : null);
+    }
+    for (Change change : entry.getChangesList()) {
+      if (onlyBucket == null || includes(change.getBucket())) {
+        apply(entry.getIndex(), change);
+      }
+    }
+  }
+
+  private void apply(long entryIndex, Change change) throws IOException {
+    switch (change.getKind()) {
+      case OBJECT ->
+          changed.add(
+              Keys.object(change.getBucketBytes(), change.getKey()),
+              overlay.valueOf(entryIndex, change));
+      case BUCKET_CREATED ->
+          buckets.put(
+              change.getBucket(),
+              BucketRecord.newBuilder()
+                  .setName(change.getBucket())
+                  .setCreatedMs(change.getCreatedMs())
+                  .build());
+      case BUCKET_DELETED -> {
+        // Deleted objects need their bucket back too.
+        if (overlay.keepsUnchanged()) {
+          buckets.remove(change.getBucket());
+        }
+      }
+      case UNRECOGNIZED -> throw new IOException("a later release archived a change of a new kind");
+    }
+  }
+
+  private boolean includes(String bucket) {
+    return onlyBucket == null || onlyBucket.equals(bucket);
+  }
+
+  /** Throws at the end if the result differs from the count and digest that the log had then. */
+  @Override
+  public void scan(int range, Runs runs) throws IOException {
+    Tally tally = new Tally();
+    buckets.values().forEach(tally::add);
+    BaseMerge merge =
+        new BaseMerge(
+            changed.sorted(), overlay,
+            this::includes,
+            run -> {
+              tally.add(run);
+              runs.accept(run);
+            });
+    merge.over(archive, base);
+    if (isWhole() && (tally.objects() != loggedObjects || tally.digest() != loggedDigest)) {
+      throw new IOException(
+          "the archive is damaged: the base at %s and the later changes do not lead to the log's count and digest at index %d"
+              .formatted(base, index));
+    }
+  }
+
+  @Override
+  public Optional<String> token() {
+    return Optional.empty();
+  }
+
+  @Override
+  public String clusterId() {
+    return archive.clusterId();
+  }
+
+  @Override
+  public long index() {
+    return index;
+  }
+
+  @Override
+  public boolean isWhole() {
+    return onlyBucket == null && overlay.keepsUnchanged();
+  }
+
+  @Override
+  public long loggedObjects() {
+    return isWhole() ? loggedObjects : 0;
+  }
+
+  @Override
+  public OptionalLong loggedDigest() {
+    return isWhole() ? OptionalLong.of(loggedDigest) : OptionalLong.empty();
+  }
+
+  @Override
+  public SortedMap<String, ByteString> settings() {
+    return new TreeMap<>(settings);
+  }
+
+  @Override
+  public List<BucketRecord> buckets() {
+    return List.copyOf(buckets.values());
+  }
+
+  @Override
+  public int ranges() {
+    return 1;
+  }
+
+  @Override
+  public void close() throws IOException {
+    changed.close();
+  }
+}

@@ -1,0 +1,322 @@
+package quarry.meta.archive;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.archive.LogSource.Pinned;
+import quarry.meta.archive.wire.BaseFile;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
+import quarry.meta.files.DurableFiles;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
+
+/**
+ * Follows a cluster's log into a folder. Its only position is the manifest's, so after a kill it
+ * asks again for exactly what is not durable. For one thread; {@link #archive} and {@link #lag} may
+ * be called from any.
+ */
+public final class Archiver implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
+  /** Entries are written once they have waited this long, or take this much. */
+  static final long BLOCK_MS = 1_000;
+
+  private static final int BLOCK_BYTES = 2 << 20;
+
+  /** Asking again at once would cost the node and this process a request for every entry. */
+  private static final long PAUSE_MS = 100;
+
+  static final long BASE_RETRY_MS = 5_000;
+
+  private final ArchiveWriter writer;
+  private final LogSource source;
+  private final ArchiveOptions options;
+  private final InstantSource clock;
+  private final Executor baseThread;
+  private final BaseCopier bases;
+
+  /** The entries after the archive's end, if it has a last index. */
+  private ChangePage.Builder unwritten = ChangePage.newBuilder();
+
+  private int unwrittenBytes;
+  private boolean begun;
+  private boolean unavailable;
+  private long writtenAtMs;
+  private long baseFailedAtMs;
+
+  /** What was acknowledged before these times has been read, and is durable. */
+  private long readAsOfMs;
+
+  private volatile long durableAsOfMs;
+
+  Archiver(
+      Path folder,
+      LogSource source,
+      ArchiveOptions options,
+      DurableFiles disk,
+      InstantSource clock,
+      Executor baseThread)
+      throws IOException {
+    this.writer = new ArchiveWriter(folder, disk);
+    this.source = source;
+    this.options = options;
+    this.clock = clock;
+    this.baseThread = baseThread;
+    this.bases = new BaseCopier(writer.folder, source, disk, baseThread);
+    this.readAsOfMs =
+        Math.min(clock.millis(), archive().map(a -> a.end().timeMs()).orElse(Long.MAX_VALUE));
+    this.durableAsOfMs = readAsOfMs;
+  }
+
+  /** Takes a folder that is missing, empty or an archive. It does not yet reach the cluster. */
+  public static Archiver open(Path folder, Session cluster, ArchiveOptions options)
+      throws IOException {
+    return new Archiver(
+        folder,
+        new ClusterSource(cluster),
+        options,
+        new DurableFiles(),
+        InstantSource.system(),
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()));
+  }
+
+  /** What is durable. A new archive has nothing until the cluster has been reached. */
+  public Optional<Archive> archive() {
+    return Optional.ofNullable(writer.archive());
+  }
+
+  /** The archive holds every write that was acknowledged this long ago. */
+  public Duration lag() {
+    return Duration.ofMillis(Math.max(0, clock.millis() - durableAsOfMs));
+  }
+
+  /** Follows the log until {@code stopping} holds, and waits for a cluster that is down. */
+  public void run(BooleanSupplier stopping) throws IOException, InterruptedException {
+    while (!stopping.getAsBoolean()) {
+      if (!step()) {
+        Thread.sleep(PAUSE_MS);
+      }
+    }
+    write();
+  }
+
+  /** Reads one page, does whatever is due, and returns whether the cluster has more to read. */
+  public boolean step() throws IOException {
+    boolean behind = false;
+    try {
+      behind = read();
+      if (unavailable) {
+        LOG.info("The cluster answers again");
+      }
+      unavailable = false;
+    } catch (QuarryException e) {
+      waitOut(e);
+    }
+    if (begun) {
+      if (unwrittenBytes >= BLOCK_BYTES || hasPassed(BLOCK_MS, writtenAtMs)) {
+        write();
+      }
+      tendBases();
+    }
+    return behind;
+  }
+
+  private void waitOut(QuarryException failure) throws IOException {
+    switch (failure.code()) {
+      case UNAVAILABLE, INTERNAL -> {
+        if (!unavailable) {
+          LOG.warn("Waiting for the cluster: {}", failure.getMessage());
+        }
+        unavailable = true;
+      }
+      case WRONG_CLUSTER, CURSOR_AHEAD -> {
+        write();
+        throw new IOException(
+            "%s is the archive of another cluster or history (%s). Keep it, and archive this cluster into a new folder"
+                .formatted(writer.folder.path(), failure.getMessage()),
+            failure);
+      }
+      default -> {
+        write();
+        throw failure;
+      }
+    }
+  }
+
+  private boolean read() throws IOException {
+    if (writer.archive() == null) {
+      create();
+    }
+    long askedAtMs = clock.millis();
+    Cursor cursor = cursor();
+    Indexed<ChangePage> reply;
+    try {
+      reply = source.changesAfter(cursor);
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+        throw e;
+      }
+      skipGap();
+      return true;
+    }
+    resume();
+    ChangePage page = reply.value();
+    if (page.getLastIndex() > cursor.index()) {
+      unwritten.addAllEntries(page.getEntriesList());
+      unwritten.setLastIndex(page.getLastIndex()).setCursor(page.getCursor());
+      unwrittenBytes += page.getSerializedSize();
+    }
+    boolean behind = page.getLastIndex() < reply.index();
+    if (!behind) {
+      readAsOfMs = askedAtMs;
+    } else if (page.getEntriesCount() > 0) {
+      readAsOfMs = Math.min(askedAtMs, page.getEntriesList().getLast().getTimeMs());
+    }
+    return behind;
+  }
+
+  private void create() throws IOException {
+    Pinned pinned = source.pin(Optional.empty());
+    if (pinned.cursor().historyId() == 0) {
+      pinned.release().run();
+      throw new IllegalStateException("an archive needs format level 2; run 'quarry-meta upgrade'");
+    }
+    announce(writer.create(pinned.cursor(), pinned.point(), options));
+    bases.start(pinned.cursor(), pinned);
+  }
+
+  /** Not before the cluster has taken the cursor, so that a mistaken start changes nothing. */
+  private void resume() throws IOException {
+    if (!begun) {
+      announce(writer.resume(options));
+    }
+  }
+
+  private void announce(Archive archive) {
+    begun = true;
+    LOG.info("Archiving cluster {} after {}", archive.clusterId(), archive.end());
+  }
+
+  private void skipGap() throws IOException {
+    write();
+    Pinned pinned = source.pin(Optional.empty());
+    requireSameHistory(cursor(), pinned);
+    if (pinned.cursor().index() <= cursor().index()) {
+      // The entries after the cursor are still to come.
+      pinned.release().run();
+      return;
+    }
+    resume();
+    LOG.error(
+        "The archive fell behind the log, and has a gap {}. It goes on from a new base",
+        writer.skipTo(pinned.point()));
+    bases.start(pinned.cursor(), pinned);
+  }
+
+  static void requireSameHistory(Cursor archived, Pinned pinned) {
+    if (!pinned.cursor().clusterId().equals(archived.clusterId())
+        || pinned.cursor().historyId() != archived.historyId()) {
+      pinned.release().run();
+      throw new IllegalStateException("the cluster has another history than the archive");
+    }
+  }
+
+  private void write() throws IOException {
+    if (unwritten.getLastIndex() > 0) {
+      writer.append(unwritten.build());
+      unwritten = ChangePage.newBuilder();
+      unwrittenBytes = 0;
+      writtenAtMs = clock.millis();
+      Archive archive = writer.current();
+      // Both clocks must agree, so that one that jumps ahead deletes nothing.
+      long nowMs = Math.min(writtenAtMs, archive.end().timeMs());
+      writer.deleteBefore(nowMs - archive.retention().toMillis());
+    }
+    durableAsOfMs = readAsOfMs;
+  }
+
+  private void tendBases() throws IOException {
+    Optional<BaseFile> copied = copiedBase();
+    if (copied.isPresent() && copied.get().getAt().getIndex() <= cursor().index()) {
+      write();
+      writer.addBase(copied.get());
+      bases.cancel();
+      LOG.info(
+          "Added a base of {} objects at {}",
+          copied.get().getObjects(),
+          Point.of(copied.get().getAt()));
+    } else if (bases.isIdle() && !unavailable && hasPassed(BASE_RETRY_MS, baseFailedAtMs)) {
+      dueBase().ifPresent(earliest -> bases.start(earliest, null));
+    }
+  }
+
+  private Optional<BaseFile> copiedBase() {
+    try {
+      return bases.result();
+    } catch (IOException | QuarryException e) {
+      LOG.warn("A base could not be copied, and will be tried again: {}", e.getMessage());
+      bases.cancel();
+      baseFailedAtMs = clock.millis();
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the earliest place for the next base, if one is due. */
+  private Optional<Cursor> dueBase() {
+    Archive archive = writer.current();
+    Point end = archive.end();
+    Optional<Point> newest = archive.baseFor(end.index());
+    if (newest.isEmpty()) {
+      List<Gap> gaps = archive.gaps();
+      return Optional.of(cursorAt(gaps.isEmpty() ? archive.start() : gaps.getLast().to(), 0));
+    }
+    return Math.abs(end.timeMs() - newest.get().timeMs()) >= archive.baseInterval().toMillis()
+        ? Optional.of(cursorAt(newest.get(), 1))
+        : Optional.empty();
+  }
+
+  private Cursor cursorAt(Point point, int later) {
+    Archive archive = writer.current();
+    return new Cursor(archive.clusterId(), archive.historyId(), point.index() + later, 0);
+  }
+
+  /** Behind everything that has been read. */
+  private Cursor cursor() {
+    Archive archive = writer.current();
+    LogCursor read = unwritten.getCursor();
+    Point end =
+        unwritten.getLastIndex() > 0 ? new Point(read.getIndex(), read.getHash(), 0) : archive.end();
+    return new Cursor(archive.clusterId(), archive.historyId(), end.index(), end.hash());
+  }
+
+  /** A clock that is set back must not stall anything. */
+  private boolean hasPassed(long millis, long sinceMs) {
+    return Math.abs(clock.millis() - sinceMs) >= millis;
+  }
+
+  /** Keeps the lock until the copy of a base has stopped writing. */
+  @Override
+  public void close() throws IOException {
+    try (writer) {
+      bases.cancel();
+      if (baseThread instanceof ExecutorService service) {
+        service.shutdownNow();
+        service.close();
+      }
+    }
+  }
+}

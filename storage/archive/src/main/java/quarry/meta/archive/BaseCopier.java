@@ -1,0 +1,134 @@
+package quarry.meta.archive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.archive.LogSource.Pinned;
+import quarry.meta.archive.wire.BaseFile;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupWriter;
+import quarry.meta.backup.PartialBackup;
+import quarry.meta.client.Cursor;
+import quarry.meta.files.DurableFiles;
+
+/**
+ * Copies a base into {@link ArchiveFolder#nextBase} on another thread, so that the changes are
+ * followed meanwhile. A copy that is cut short goes on from its last whole range, while its pin
+ * lasts. For one thread.
+ */
+final class BaseCopier {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
+  private record Copy(CompletableFuture<BaseFile> result, AtomicBoolean cancelled) {}
+
+  private final ArchiveFolder folder;
+  private final LogSource source;
+  private final DurableFiles disk;
+  private final Executor thread;
+  private @Nullable Copy copy;
+
+  /** The executor must run one task at a time, since all copies use one file. */
+  BaseCopier(ArchiveFolder folder, LogSource source, DurableFiles disk, Executor thread) {
+    this.folder = folder;
+    this.source = source;
+    this.disk = disk;
+    this.thread = thread;
+  }
+
+  /**
+   * Starts a copy, in place of any other.
+   *
+   * @param earliest the base must be of this history, and at this index or later
+   * @param pinned the namespace to copy, or null to find one
+   */
+  void start(Cursor earliest, @Nullable Pinned pinned) {
+    cancel();
+    AtomicBoolean cancelled = new AtomicBoolean();
+    copy =
+        new Copy(
+            CompletableFuture.supplyAsync(
+                () -> Uncheck.get(() -> copy(earliest, pinned, cancelled)), thread),
+            cancelled);
+  }
+
+  boolean isIdle() {
+    return copy == null;
+  }
+
+  /** Returns the base once it is whole, until {@link #cancel}. Throws what the copy threw. */
+  Optional<BaseFile> result() throws IOException {
+    return copy != null && copy.result.isDone()
+        ? Optional.of(Background.await(copy.result))
+        : Optional.empty();
+  }
+
+  void cancel() {
+    if (copy != null) {
+      copy.cancelled.set(true);
+      copy = null;
+    }
+  }
+
+  private BaseFile copy(Cursor earliest, @Nullable Pinned given, AtomicBoolean cancelled)
+      throws IOException {
+    Files.deleteIfExists(folder.nextBase());
+    try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
+      Pinned pinned = given != null ? given : pin(earliest, partial);
+      try {
+        LOG.info("Copying a base at {}", pinned.point());
+        BackupInfo written =
+            BackupWriter.writeSerially(
+                pinned.namespace(),
+                partial,
+                _ -> {
+                  if (cancelled.get()) {
+                    throw new CancellationException();
+                  }
+                });
+        return readBack(pinned.point(), written);
+      } catch (IOException e) {
+        // On a full disk, the changes need the room more.
+        if (!Thread.currentThread().isInterrupted()) {
+          partial.forget();
+        }
+        throw e;
+      } finally {
+        if (partial.token().isEmpty()) {
+          pinned.release().run();
+        }
+      }
+    }
+  }
+
+  private Pinned pin(Cursor earliest, PartialBackup partial) {
+    Pinned pinned = source.pin(partial.token());
+    if (pinned.cursor().index() < earliest.index()) {
+      pinned.release().run();
+      pinned = source.pin(Optional.empty());
+    }
+    Archiver.requireSameHistory(earliest, pinned);
+    return pinned;
+  }
+
+  /** Retention will delete older bases on the strength of this one. */
+  private BaseFile readBack(Point at, BackupInfo written) throws IOException {
+    if (!BackupFile.verify(folder.nextBase()).equals(written)) {
+      throw new IOException(folder.nextBase() + " does not hold what was written");
+    }
+    return BaseFile.newBuilder()
+        .setAt(at.toStored())
+        .setBytes(Files.size(folder.nextBase()))
+        .setObjects(written.objects())
+        .setDigest(written.digest())
+        .build();
+  }
+}

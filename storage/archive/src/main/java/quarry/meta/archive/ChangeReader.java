@@ -1,0 +1,85 @@
+package quarry.meta.archive;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.protocol.wire.ChangePage;
+
+/**
+ * An archive's entries after an index, in order, up to its end or its next gap. Pages are those of
+ * a change stream with full entries. They are decoded ahead on other threads. For one thread.
+ */
+public final class ChangeReader implements Closeable {
+  /** Enough to keep the caller busy. A decoded page takes up to about 25 MB. */
+  private static final int PAGES_AHEAD = 4;
+
+  private final ArchiveFolder folder;
+  private final Deque<ChangeFile> files;
+  private final long afterIndex;
+  private final long throughIndex;
+  private final Deque<CompletableFuture<ChangePage>> decoding = new ArrayDeque<>();
+  private @Nullable BlockReader blocks;
+  private long readIndex;
+
+  /** The last page is the one that holds {@code throughIndex}, and may go beyond it. */
+  ChangeReader(ArchiveFolder folder, List<ChangeFile> files, long afterIndex, long throughIndex) {
+    this.folder = folder;
+    this.files = new ArrayDeque<>(files);
+    this.afterIndex = afterIndex;
+    this.throughIndex = throughIndex;
+    this.readIndex = afterIndex;
+  }
+
+  /** Returns the next page, which may have no entries, or null if there are no more. */
+  public @Nullable ChangePage next() throws IOException {
+    while (decoding.size() < PAGES_AHEAD && readIndex < throughIndex) {
+      decoding.add(readNext());
+    }
+    return decoding.isEmpty() ? null : Background.await(decoding.remove());
+  }
+
+  /** A failure waits its turn, so that the pages before it are still returned. */
+  private CompletableFuture<ChangePage> readNext() {
+    try {
+      while (true) {
+        if (blocks == null) {
+          blocks = new BlockReader(folder, files.remove());
+        }
+        Block block = blocks.next();
+        if (block == null) {
+          close();
+        } else if (block.lastIndex() > afterIndex) {
+          readIndex = block.lastIndex();
+          IOSupplier<ChangePage> page = blocks.read(block);
+          return Background.start(
+              () -> block.afterIndex() < afterIndex ? withoutEarlier(page.get()) : page.get());
+        }
+      }
+    } catch (IOException e) {
+      readIndex = throughIndex;
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private ChangePage withoutEarlier(ChangePage page) {
+    return page.toBuilder()
+        .clearEntries()
+        .addAllEntries(
+            page.getEntriesList().stream().filter(entry -> entry.getIndex() > afterIndex).toList())
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (blocks != null) {
+      blocks.close();
+      blocks = null;
+    }
+  }
+}

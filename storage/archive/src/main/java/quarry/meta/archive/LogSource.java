@@ -1,0 +1,31 @@
+package quarry.meta.archive;
+
+import java.util.Optional;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ChangePage;
+
+/** The cluster, as an archiver sees it. Calls block, and throw {@link QuarryException}. */
+interface LogSource {
+  /**
+   * A namespace that a node holds still.
+   *
+   * @param release lets the node drop it
+   */
+  record Pinned(Cursor cursor, long timeMs, BackupSource namespace, Runnable release) {
+    Point point() {
+      return new Point(cursor.index(), cursor.hash(), timeMs);
+    }
+  }
+
+  /** Takes up the pin of this token if a node still has it, or else pins the newest namespace. */
+  Pinned pin(Optional<String> token);
+
+  /**
+   * Returns a page of full entries, with the index that the node had reached. Fails with
+   * CURSOR_COMPACTED only if no node can be found that has them.
+   */
+  Indexed<ChangePage> changesAfter(Cursor cursor);
+}
