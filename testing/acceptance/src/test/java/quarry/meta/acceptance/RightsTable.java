@@ -55,8 +55,9 @@ final class RightsTable {
             case WRITE -> caller.role() != Role.READ;
             default -> caller.role() == Role.ADMIN;
           };
-      return byRole
-          && (caller.buckets().isEmpty() || !wire.contains("BUCKET") || bucket.equals(OWN));
+      boolean withinLimits =
+          wire.contains("BUCKET") ? bucket.equals(OWN) : !wire.contains("full_entries");
+      return byRole && (caller.buckets().isEmpty() || withinLimits);
     }
 
     @Override
@@ -80,6 +81,7 @@ final class RightsTable {
           read("scan {usage_only: true}", ""),
           read("scan {} caller_buckets: 'shared-*'", ""),
           read("read_changes {}", "changes {'afterIndex': 0}"),
+          read("read_changes {full_entries: true}", ""),
           read("read_index {}", "read-index {}"),
           read("get_status {tree: true}", ""),
           read("discover {}", ""),

@@ -1,0 +1,95 @@
+package quarry.meta.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.archive.ModelCluster.State;
+import quarry.meta.files.DurableFiles;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+
+/** Archives a model, and compares the two. Bases are copied on the caller's thread. */
+abstract class ArchiveFixture {
+  static final DurableFiles NO_SYNCS =
+      new DurableFiles() {
+        @Override
+        public void sync(Path file, FileChannel channel) {}
+
+        @Override
+        public void syncFolder(Path folder) {}
+      };
+
+  @TempDir Path temp;
+  ModelCluster cluster = new ModelCluster();
+
+  Path folder() {
+    return temp.resolve("archive");
+  }
+
+  Archiver archiver(ArchiveOptions options) throws IOException {
+    return new Archiver(folder(), cluster, options, NO_SYNCS, cluster, Runnable::run);
+  }
+
+  Archiver archiver() throws IOException {
+    return archiver(ArchiveOptions.UNCHANGED);
+  }
+
+  /** Reads all that there is, and lets the time pass after which it is durable. */
+  Archive catchUp(Archiver archiver) throws IOException {
+    for (int round = 0; round < 2; round++) {
+      while (archiver.step()) {
+        cluster.nowMs++;
+      }
+      cluster.nowMs += Archiver.BLOCK_MS;
+    }
+    Archive archive = archiver.archive().orElseThrow();
+    assertThat(archive.end().index()).isEqualTo(cluster.index());
+    return archive;
+  }
+
+  /** Archives this many more entries. */
+  Archive churn(Archiver archiver, int entries) throws IOException {
+    cluster.churn(entries);
+    return catchUp(archiver);
+  }
+
+  State stateAt(Archive archive, long index) throws IOException {
+    try (ArchivedNamespace namespace = archive.namespaceAt(index, temp)) {
+      return State.of(namespace);
+    }
+  }
+
+  static List<ChangeEntry> entriesAfter(Archive archive, long index) throws IOException {
+    List<ChangeEntry> entries = new ArrayList<>();
+    try (ChangeReader reader = archive.changesAfter(index)) {
+      for (ChangePage page; (page = reader.next()) != null; ) {
+        entries.addAll(page.getEntriesList());
+      }
+    }
+    return entries;
+  }
+
+  /** It holds each entry once, except in the gaps that it owns to, and verifies. */
+  void assertExact(Archive archive) throws IOException {
+    long from = archive.start().index();
+    for (Gap gap : archive.gaps()) {
+      assertHolds(archive, from, gap.from().index());
+      from = gap.to().index();
+    }
+    assertHolds(archive, from, archive.end().index());
+    assertThat(Verification.run(archive, temp, _ -> {})).isEmpty();
+  }
+
+  private void assertHolds(Archive archive, long after, long through) throws IOException {
+    assertThat(entriesAfter(archive, after))
+        .isEqualTo(cluster.entries.subList((int) after, (int) through));
+    if (archive.baseFor(through).isPresent()) {
+      assertThat(stateAt(archive, through)).isEqualTo(cluster.stateAt(through));
+    }
+  }
+}

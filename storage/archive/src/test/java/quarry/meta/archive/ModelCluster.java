@@ -1,0 +1,292 @@
+package quarry.meta.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
+import quarry.meta.namespace.Tally;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.SettingChange;
+
+/** A log that remembers the whole namespace at every index, and the clock that goes with it. */
+final class ModelCluster implements LogSource, InstantSource {
+  static final long START_MS = 1_800_000_000_000L;
+  private static final int PAGE_ENTRIES = 5;
+  private static final int RANGES = 3;
+
+  /** Objects are one to a run, in key order. */
+  record State(
+      SortedMap<String, ByteString> settings,
+      List<BucketRecord> buckets,
+      List<BucketObjects> objects) {
+    static State of(BackupSource source) throws IOException {
+      List<BucketObjects> objects = new ArrayList<>();
+      source.scan(
+          0, run -> run.getObjectsList().forEach(o -> objects.add(single(run.getBucket(), o))));
+      return new State(source.settings(), source.buckets(), objects);
+    }
+
+    Tally tally() {
+      Tally tally = new Tally();
+      buckets.forEach(tally::add);
+      objects.forEach(tally::add);
+      return tally;
+    }
+  }
+
+  final List<ChangeEntry> entries = new ArrayList<>();
+  final List<Integer> scannedRanges = new ArrayList<>();
+  long nowMs = START_MS;
+  long logTimeMs = START_MS;
+  long historyId = 7;
+  long trimmedThrough;
+  boolean down;
+
+  /** A scan of this range fails. */
+  int failingRange = -1;
+
+  /** Pins at lower indexes cannot be taken up again. */
+  long pinsFrom;
+
+  private final List<State> states = new ArrayList<>();
+  private final SortedMap<String, ByteString> settings = new TreeMap<>();
+  private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
+  private final SortedMap<ByteString, BucketObjects> objects =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final Random random = new Random(1);
+  private ChangeEntry.Builder draft = ChangeEntry.newBuilder();
+
+  ModelCluster() {
+    states.add(state());
+    createBucket("logs").createBucket("logs-2").commit();
+  }
+
+  long index() {
+    return entries.size();
+  }
+
+  State stateAt(long index) {
+    return states.get((int) index);
+  }
+
+  /** Logs entries of every kind of change. */
+  void churn(int count) {
+    for (int i = 0; i < count; i++) {
+      for (int changes = random.nextInt(4); changes > 0; changes--) {
+        String bucket = random.nextBoolean() ? "logs" : "logs-2";
+        // These two sort one way as UTF-8, and the other as Java's strings.
+        String key = List.of("a", "a/", "\uFFEE", "😀").get(random.nextInt(4)) + random.nextInt(3);
+        switch (random.nextInt(8)) {
+          case 0, 1 -> delete(bucket, key, "");
+          case 2 -> toggleBucket("spare");
+          case 3 -> toggleSetting("storage-class/COLD");
+          default -> put(bucket, key);
+        }
+      }
+      commit();
+    }
+  }
+
+  ModelCluster createBucket(String name) {
+    long createdMs = 1 + random.nextInt(1000);
+    buckets.put(name, BucketRecord.newBuilder().setName(name).setCreatedMs(createdMs).build());
+    change(name).setKind(Change.Kind.BUCKET_CREATED).setCreatedMs(createdMs);
+    return this;
+  }
+
+  ModelCluster toggleBucket(String name) {
+    if (buckets.remove(name) == null) {
+      return createBucket(name);
+    }
+    change(name).setKind(Change.Kind.BUCKET_DELETED);
+    return this;
+  }
+
+  private void toggleSetting(String name) {
+    SettingChange.Builder change = draft.addSettingsBuilder().setName(name);
+    if (settings.remove(name) == null) {
+      settings.put(name, ByteString.EMPTY);
+      change.setValue(ByteString.EMPTY);
+    }
+  }
+
+  ModelCluster put(String bucket, String key) {
+    ByteString body = ByteString.copyFromUtf8("body " + random.nextInt());
+    ObjectRecord record =
+        ObjectRecord.newBuilder()
+            .setSize(body.size())
+            .setEtag("e")
+            .setVersion(index() + 1)
+            .setModifiedMs(logTimeMs)
+            .setBody(body)
+            .build();
+    ByteString name = ByteString.copyFromUtf8(key);
+    objects.put(position(bucket, key), single(bucket, record.toBuilder().setKey(name).build()));
+    change(bucket).setKey(name).setAfter(record);
+    return this;
+  }
+
+  ModelCluster delete(String bucket, String key, String by) {
+    if (objects.remove(position(bucket, key)) != null) {
+      change(bucket).setKey(ByteString.copyFromUtf8(key)).setBy(by);
+    }
+    return this;
+  }
+
+  ModelCluster rename(String bucket, String key, String to) {
+    delete(bucket, key, "");
+    draft.getChangesBuilder(draft.getChangesCount() - 1).setMovedTo(ByteString.copyFromUtf8(to));
+    return put(bucket, to);
+  }
+
+  /** Ends an entry, a tenth of a second after the last. */
+  long commit() {
+    nowMs += 100;
+    logTimeMs += 100;
+    State state = state();
+    states.add(state);
+    draft.setIndex(index() + 1).setHash(31 * (index() + 1)).setTimeMs(logTimeMs);
+    entries.add(draft.setObjects(state.tally().objects()).setDigest(state.tally().digest()).build());
+    draft = ChangeEntry.newBuilder();
+    return index();
+  }
+
+  private Change.Builder change(String bucket) {
+    return draft.addChangesBuilder().setBucket(bucket);
+  }
+
+  private State state() {
+    return new State(
+        new TreeMap<>(settings), List.copyOf(buckets.values()), List.copyOf(objects.values()));
+  }
+
+  private static ByteString position(String bucket, String key) {
+    return ByteString.copyFromUtf8(bucket + "\0" + key);
+  }
+
+  private static BucketObjects single(String bucket, ObjectRecord object) {
+    return BucketObjects.newBuilder().setBucket(bucket).addObjects(object).build();
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(nowMs);
+  }
+
+  @Override
+  public Pinned pin(Optional<String> token) {
+    refuseIf(down, ErrorCode.UNAVAILABLE);
+    long index = token.map(Long::valueOf).filter(held -> held >= pinsFrom).orElse(index());
+    ChangeEntry entry = entries.get((int) index - 1);
+    return new Pinned(
+        new Cursor("model", historyId, index, entry.getHash()),
+        entry.getTimeMs(),
+        new Pin(index),
+        () -> {});
+  }
+
+  @Override
+  public Indexed<ChangePage> changesAfter(Cursor cursor) {
+    refuseIf(down, ErrorCode.UNAVAILABLE);
+    refuseIf(cursor.historyId() != historyId, ErrorCode.WRONG_CLUSTER);
+    refuseIf(cursor.hash() != 31 * cursor.index(), ErrorCode.WRONG_CLUSTER);
+    refuseIf(cursor.index() < trimmedThrough, ErrorCode.CURSOR_COMPACTED);
+    long last = Math.min(index(), cursor.index() + PAGE_ENTRIES);
+    return new Indexed<>(
+        index(),
+        ChangePage.newBuilder()
+            .addAllEntries(entries.subList((int) cursor.index(), (int) last))
+            .setLastIndex(last)
+            .setCursor(
+                LogCursor.newBuilder().setHistoryId(historyId).setIndex(last).setHash(31 * last))
+            .build());
+  }
+
+  private static void refuseIf(boolean refused, ErrorCode code) {
+    if (refused) {
+      throw QuarryException.of(Replies.error(code, ""));
+    }
+  }
+
+  private final class Pin implements BackupSource {
+    private final long index;
+    private final State state;
+
+    Pin(long index) {
+      this.index = index;
+      this.state = stateAt(index);
+    }
+
+    @Override
+    public Optional<String> token() {
+      return Optional.of(Long.toString(index));
+    }
+
+    @Override
+    public String clusterId() {
+      return "model";
+    }
+
+    @Override
+    public long index() {
+      return index;
+    }
+
+    @Override
+    public long loggedObjects() {
+      return state.objects.size();
+    }
+
+    @Override
+    public OptionalLong loggedDigest() {
+      return OptionalLong.of(state.tally().digest());
+    }
+
+    @Override
+    public SortedMap<String, ByteString> settings() {
+      return state.settings;
+    }
+
+    @Override
+    public List<BucketRecord> buckets() {
+      return state.buckets;
+    }
+
+    @Override
+    public int ranges() {
+      return RANGES;
+    }
+
+    @Override
+    public void scan(int range, Runs runs) throws IOException {
+      refuseIf(range == failingRange, ErrorCode.UNAVAILABLE);
+      scannedRanges.add(range);
+      int size = state.objects.size();
+      for (int i = range * size / RANGES; i < (range + 1) * size / RANGES; i++) {
+        runs.accept(state.objects.get(i));
+      }
+    }
+  }
+}

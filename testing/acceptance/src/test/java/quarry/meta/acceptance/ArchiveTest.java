@@ -1,0 +1,240 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.archive.Archive;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.LoopbackPorts;
+
+@ExtendWith(SharedCluster.Extension.class)
+class ArchiveTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final ByteString BODY = ByteString.copyFromUtf8("done");
+
+  @TempDir Path temp;
+  private final List<Process> archivers = new ArrayList<>();
+
+  @AfterEach
+  void killArchivers() {
+    archivers.forEach(archiver -> archiver.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void theRunbookUndoesAMassDeleteInOneBucketOfALiveCluster(SharedCluster cluster) throws Exception {
+    QuarryClient client = cluster.client();
+    String bucket = cluster.newBucket();
+    String other = cluster.newBucket();
+    List<String> keys = IntStream.range(0, 900).mapToObj(i -> "part-" + i).toList();
+    client.batch(bucket, keys.stream().map(key -> PutOp.of(key, 1, "e").location(BODY)).toList());
+    archive(cluster.dir());
+    awaitArchived(client);
+    client.put(bucket, PutOp.of("_SUCCESS", 4, "x").body(BODY).metadata("a", "b"));
+    client.put(bucket, PutOp.of("renamed", 1, "e"));
+    client.put(bucket, PutOp.of("expired", 1, "e"));
+    client.put(other, PutOp.of("elsewhere", 1, "e"));
+    List<ObjectInfo> before = OperationsTest.objects(client, bucket);
+
+    Instant from = instantBetweenWrites(client, other);
+    client.batch(bucket, keys.stream().map(DeleteOp::of).toList());
+    client.delete(bucket, "_SUCCESS");
+    client.delete(other, "elsewhere");
+    client.rename(bucket, "renamed", "renamed-to");
+    Instant until = instantBetweenWrites(client, other);
+    client.delete(bucket, "expired");
+    awaitArchived(client);
+
+    Map<String, String> names =
+        Map.of(
+            "/srv/quarry-archive", folder().toString(),
+            "deleted.jsonl.gz", temp.resolve("deleted.jsonl.gz").toString(),
+            "photos", bucket,
+            "2027-01-06T09:30:00Z", from.toString(),
+            "2027-01-06T09:45:00Z", until.toString());
+    List<String> commands = runbookCommands("## Undo a mass delete");
+    assertThat(commands).hasSize(3);
+    for (String command : commands) {
+      List<Object> words = new ArrayList<>();
+      List.of(command.split(" +")).forEach(word -> words.add(names.getOrDefault(word, word)));
+      if (command.startsWith("import")) {
+        // An application writes one of the keys again, too late for the export to know.
+        client.put(bucket, PutOp.of("part-7", 77, "newer"));
+        words.addAll(List.of("--dir", cluster.dir(), "--state-dir", temp));
+      }
+      Cli.PLAIN.ok(words.toArray());
+    }
+
+    List<String> untouched = List.of("part-7", "renamed", "renamed-to", "expired");
+    assertThat(lessVersions(OperationsTest.objects(client, bucket), untouched))
+        .hasSize(900)
+        .isEqualTo(lessVersions(before, untouched));
+    assertThat(client.stat(bucket, "_SUCCESS").object().orElseThrow().body()).contains(BODY);
+    assertThat(client.stat(bucket, "part-0").object().orElseThrow().location()).isEqualTo(BODY);
+    assertThat(client.stat(bucket, "part-7").object().orElseThrow().size()).isEqualTo(77);
+    assertThat(client.stat(bucket, "renamed").object()).isEmpty();
+    assertThat(client.stat(bucket, "expired").object()).isEmpty();
+    assertThat(client.stat(other, "elsewhere").object()).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  void anArchiverThatIsKilledUnderTrafficGivesTheLiveExportAndANewCluster(SharedCluster old)
+      throws Exception {
+    QuarryClient client = old.client();
+    Path live = temp.resolve("live.jsonl");
+    long index;
+    try (Traffic traffic = new Traffic(client, "archived")) {
+      for (int kills = 0; kills < 4; kills++) {
+        archive(old.dir(), "--base-interval", "1s");
+        traffic.awaitMore(300);
+        awaitArchived(client);
+        killArchivers();
+      }
+      archive(old.dir(), "--base-interval", "1d");
+      awaitArchived(client);
+      assertThat(Cli.PLAIN.run("archive", folder(), "--dir", old.dir()).err())
+          .contains("another archiver");
+      client.admin().addStorageClass("ARCHIVED");
+      client.async().createBucket("archived-old", Instant.ofEpochMilli(1234)).join();
+      client.put("archived-old", PutOp.of("é", 4, "x").body(BODY).storageClass("ARCHIVED"));
+      index = Cli.PLAIN.ok("export", live, "--dir", old.dir(), "--json").json().get("index").asLong();
+      traffic.awaitMore(300);
+    }
+    awaitArchived(client);
+
+    Cli.PLAIN.ok("archive", folder(), "--verify");
+    Path replayed = temp.resolve("replayed.jsonl");
+    Cli.PLAIN.ok("export", replayed, "--archive", folder(), "--index", index);
+    assertThat(replayed).hasSameBinaryContentAs(live);
+
+    Path dir = temp.resolve("restored");
+    int port = LoopbackPorts.findFree(18);
+    Cli.PLAIN.ok(
+        "restore", "--archive", folder(), "--index", index, "--dir", dir, "--voters", 1, "--base-port", port);
+    LocalCluster cluster =
+        LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
+    try (QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      assertThat(restored.stat("archived-old", "é").object())
+          .isEqualTo(client.stat("archived-old", "é").object());
+      assertThat(restored.admin().storageClasses()).contains("ARCHIVED");
+      Path again = temp.resolve("again.jsonl");
+      Cli.PLAIN.ok("export", again, "--dir", dir);
+      assertThat(Files.readAllLines(again).stream().skip(1))
+          .containsExactlyElementsOf(Files.readAllLines(live).stream().skip(1).toList());
+
+      killArchivers();
+      assertThat(Cli.PLAIN.run("archive", folder(), "--dir", dir).err())
+          .contains("another cluster or history");
+    } finally {
+      cluster.discard();
+      client.delete("archived-old", "é");
+      client.admin().removeStorageClass("ARCHIVED");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void anArchiverThatWasDownForLongerThanTheLogLastsSaysSo() throws Exception {
+    Path dir = temp.resolve("cluster");
+    LocalCluster cluster =
+        LocalCluster.start(
+            new ClusterSpec(dir).voters(1).listeners(1).small().logRetentionBytes(64L << 10).withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      archive(dir);
+      awaitArchived(client);
+      killArchivers();
+      long end = Archive.open(folder()).end().index();
+      try (Traffic _ = new Traffic(client, "lost")) {
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () ->
+                    cluster.describe().addresses().stream()
+                        .allMatch(node -> client.admin().status(node).getFirstLogIndex() > end + 1));
+      }
+      archive(dir);
+      awaitArchived(client);
+
+      assertThat(temp.resolve("archiver.log")).content().contains("has a gap from index " + end);
+      Cli.Run verified = Cli.PLAIN.run("archive", folder(), "--verify");
+      assertThat(verified.code()).isEqualTo(1);
+      assertThat(verified.out()).contains("GAP from index " + end, "Nothing is damaged");
+      Path file = temp.resolve("all.jsonl");
+      assertThat(Cli.PLAIN.run("export", file, "--archive", folder(), "--index", end + 1).err())
+          .contains("it has a gap");
+      Cli.PLAIN.ok("export", file, "--archive", folder());
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  private Path folder() {
+    return temp.resolve("archive");
+  }
+
+  private void archive(Path cluster, String... options) throws IOException {
+    List<String> command =
+        new ArrayList<>(Commands.small("archive", folder().toString(), "--dir", cluster.toString()));
+    command.addAll(List.of(options));
+    archivers.add(
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(temp.resolve("archiver.log").toFile())
+            .start());
+  }
+
+  /** Until the archive can give everything that has been acknowledged. */
+  private void awaitArchived(QuarryClient client) {
+    long index = client.readIndex();
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> Archive.open(folder()), a -> a.end().index() >= index && a.baseFor(a.end().index()).isPresent());
+  }
+
+  /** A time of the log's that is not before any earlier write, and before every later one. */
+  private static Instant instantBetweenWrites(QuarryClient client, String bucket) {
+    Instant between = client.put(bucket, PutOp.of("clock", 1, "e")).modified();
+    await().until(() -> client.put(bucket, PutOp.of("clock", 1, "e")).modified().isAfter(between));
+    return between;
+  }
+
+  private static List<String> runbookCommands(String heading) throws IOException {
+    return Files.readAllLines(Path.of("../../docs/runbook.md")).stream()
+        .dropWhile(line -> !line.equals(heading))
+        .skip(1)
+        .takeWhile(line -> !line.startsWith("## "))
+        .map(String::strip)
+        .filter(line -> line.startsWith("quarry-meta "))
+        .map(line -> line.substring("quarry-meta ".length()))
+        .toList();
+  }
+
+  private static List<?> lessVersions(List<ObjectInfo> objects, List<String> except) {
+    return objects.stream()
+        .filter(object -> !except.contains(object.key()))
+        .map(object -> object.record().toBuilder().clearVersion().build())
+        .toList();
+  }
+}
