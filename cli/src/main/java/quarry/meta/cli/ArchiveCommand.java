@@ -91,7 +91,9 @@ final class ArchiveCommand implements Callable<Integer> {
     String verdict =
         whole
             ? "The archive is whole."
-            : problems.isEmpty() ? "Nothing is damaged, but it has a gap." : String.join("\n", problems);
+            : problems.isEmpty()
+                ? "Nothing is damaged, but it has a gap."
+                : String.join("\n", problems);
     output.print(
         () -> ArchiveText.describe(archive) + "\n" + verdict,
         () -> {

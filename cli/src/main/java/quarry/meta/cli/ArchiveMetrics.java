@@ -21,7 +21,10 @@ final class ArchiveMetrics {
 
   ArchiveMetrics(Archiver archiver, Path folder) {
     this.archiver = archiver;
-    gauge("lag_seconds", "Every write older than this is archived", () -> archiver.lag().toMillis() / 1e3);
+    gauge(
+        "lag_seconds",
+        "Every write older than this is archived",
+        () -> archiver.lag().toMillis() / 1e3);
     gauge("disk_free_bytes", "Room on the archive's disk", folder.toFile()::getUsableSpace);
     stored("index", "The last index that is durable", archive -> archive.end().index());
     stored("bytes", "Of bases and changes", archive -> archive.baseBytes() + archive.changeBytes());

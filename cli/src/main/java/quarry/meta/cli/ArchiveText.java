@@ -27,7 +27,9 @@ final class ArchiveText {
             archive.baseBytes()));
     lines.add(
         "Retention %s, a base every %s"
-            .formatted(inWords(archive.retention().toMillis()), inWords(archive.baseInterval().toMillis())));
+            .formatted(
+                inWords(archive.retention().toMillis()),
+                inWords(archive.baseInterval().toMillis())));
     archive.bases().forEach(base -> lines.add("Base at " + base));
     archive.gaps().forEach(gap -> lines.add("GAP " + gap));
     if (archive.baseFor(archive.end().index()).isEmpty()) {

@@ -1,12 +1,10 @@
 package quarry.meta.cli;
 
-import quarry.meta.archive.ArchivedNamespace;
-import quarry.meta.archive.Archive;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +14,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchivedNamespace;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.BackupWriter;
@@ -27,8 +27,8 @@ import quarry.meta.server.backup.StoppedNodeSource;
 @Command(
     sortOptions = false,
     description =
-        "Copy the namespace, at one log index, from a listener, an archive or a stopped node's folder into a"
-            + " checksummed file.")
+        "Copy the namespace, at one log index, from a listener, an archive or a stopped node's"
+            + " folder into a checksummed file.")
 final class BackupCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -127,7 +127,8 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static BackupInfo write(BackupSource source, PartialBackup target, Output output) throws IOException {
+  private static BackupInfo write(BackupSource source, PartialBackup target, Output output)
+      throws IOException {
     double total = Math.max(1, source.loggedObjects());
     try (ProgressBar progress = new ProgressBar(output.err())) {
       return BackupWriter.write(source, target, done -> progress.onProgress(done / total, done));

@@ -1,24 +1,25 @@
 package quarry.meta.cli;
 
-import quarry.meta.archive.ArchivedNamespace;
-import quarry.meta.archive.Archive;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Callable;
-import java.util.Optional;
-import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchivedNamespace;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.transfer.Exporter;
 
-@Command(sortOptions = false,
+@Command(
+    sortOptions = false,
     description = "Write every bucket and object, at one log index, in a form that 'import' reads.")
 final class ExportCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -37,7 +38,8 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--deleted",
       description =
-          "With --bucket: only the objects that were deleted after --time or --index, and not written since.")
+          "With --bucket: only the objects that were deleted after --time or --index, and not"
+              + " written since.")
   private boolean deleted;
 
   @Option(
@@ -47,7 +49,10 @@ final class ExportCommand implements Callable<Integer> {
       description = "With --deleted: only deletes up to this time.")
   private @Nullable Instant until;
 
-  @Option(names = "--by", paramLabel = "NAME", description = "With --deleted: only this credential's deletes.")
+  @Option(
+      names = "--by",
+      paramLabel = "NAME",
+      description = "With --deleted: only this credential's deletes.")
   private @Nullable String by;
 
   @Mixin private ClientOptions cluster;

@@ -31,10 +31,16 @@ final class PastOptions {
     }
   }
 
-  @Option(names = "--archive", paramLabel = "FOLDER", description = "Read this archive, with no cluster.")
+  @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description = "Read this archive, with no cluster.")
   private @Nullable Path folder;
 
-  @Option(names = "--index", paramLabel = "N", description = "With --archive: as of this log index. Default: its end.")
+  @Option(
+      names = "--index",
+      paramLabel = "N",
+      description = "With --archive: as of this log index. Default: its end.")
   private @Nullable Long index;
 
   @Option(
@@ -57,7 +63,9 @@ final class PastOptions {
       return Optional.empty();
     }
     Optional<String> other =
-        Stream.of(otherSources).filter(spec.commandLine().getParseResult()::hasMatchedOption).findAny();
+        Stream.of(otherSources)
+            .filter(spec.commandLine().getParseResult()::hasMatchedOption)
+            .findAny();
     if (other.isPresent()) {
       throw new IllegalArgumentException("give either --archive or " + other.get() + ", not both");
     }

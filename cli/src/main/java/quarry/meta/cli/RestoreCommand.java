@@ -1,16 +1,16 @@
 package quarry.meta.cli;
 
-import java.nio.file.Files;
-import quarry.meta.archive.Archive;
-import java.util.Optional;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.archive.Archive;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.launcher.ClusterSpec;
@@ -22,7 +22,8 @@ import quarry.meta.server.NodeConfig;
 @Command(
     sortOptions = false,
     description =
-        "Create a new cluster from a backup or an archive. The old one's nodes and cursors are refused.")
+        "Create a new cluster from a backup or an archive. The old one's nodes and cursors are"
+            + " refused.")
 final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", arity = "0..1", description = "Made by 'backup'.")
   private @Nullable Path file;
@@ -71,7 +72,8 @@ final class RestoreCommand implements Callable<Integer> {
 
   private BackupInfo restore(Archive archive) throws IOException {
     if (config != null && !past.namesPoint()) {
-      throw new IllegalArgumentException("every voter needs the same point; give --index or --time");
+      throw new IllegalArgumentException(
+          "every voter needs the same point; give --index or --time");
     }
     long index = past.indexIn(archive);
     Path folder = Files.createTempDirectory(scratch.folder(), "quarry-meta-restore");
@@ -94,7 +96,8 @@ final class RestoreCommand implements Callable<Integer> {
     if (config != null) {
       load(NodeConfig.read(config), backup);
     } else if (dir != null) {
-      LocalCluster.create(new ClusterSpec(dir).voters(voters).basePort(basePort), voter -> load(voter, backup));
+      LocalCluster.create(
+          new ClusterSpec(dir).voters(voters).basePort(basePort), voter -> load(voter, backup));
     }
     return info;
   }

@@ -100,7 +100,8 @@ public final class AsyncSession {
     ReadChanges.Builder changes =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
-            .setAfterHash(afterHash).setFullEntries(fullEntries)
+            .setAfterHash(afterHash)
+            .setFullEntries(fullEntries)
             .setWaitMs(Math.toIntExact(wait.toMillis()));
     return scope
         .withTimeout(wait.plusNanos(scope.timeoutNanos()))

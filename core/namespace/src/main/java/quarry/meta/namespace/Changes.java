@@ -3,8 +3,6 @@ package quarry.meta.namespace;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import quarry.meta.protocol.wire.SettingChange;
-import quarry.meta.namespace.state.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
@@ -17,10 +15,12 @@ import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.SettingChange;
 
 /**
  * Turns log payloads into one page of the change stream, straight in wire form, since every reader

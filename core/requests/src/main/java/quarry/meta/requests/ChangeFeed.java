@@ -248,7 +248,11 @@ public final class ChangeFeed {
   /** Stops early if compressed entries grow into more than a page should hold. */
   private Reply page(List<Entry> entries, Poll poll, long applied) {
     int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
-    Changes changes = new Changes(Math.min(2 * loggedBytes, MAX_PAGE_BYTES), poll.buckets(), poll.request().getFullEntries());
+    Changes changes =
+        new Changes(
+            Math.min(2 * loggedBytes, MAX_PAGE_BYTES),
+            poll.buckets(),
+            poll.request().getFullEntries());
     Entry last = entries.getFirst();
     for (Entry entry : entries) {
       if (entry.getKind() == Entry.Kind.DATA) {

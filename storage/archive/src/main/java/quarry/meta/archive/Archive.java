@@ -1,6 +1,5 @@
 package quarry.meta.archive;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;

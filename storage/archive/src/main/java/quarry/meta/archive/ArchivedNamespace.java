@@ -40,7 +40,12 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   private long loggedDigest;
 
   ArchivedNamespace(
-      Archive archive, Point base, long index, @Nullable String onlyBucket, Overlay overlay, Path scratch)
+      Archive archive,
+      Point base,
+      long index,
+      @Nullable String onlyBucket,
+      Overlay overlay,
+      Path scratch)
       throws IOException {
     this.archive = archive;
     this.base = base;
@@ -141,7 +146,8 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     buckets.values().forEach(tally::add);
     BaseMerge merge =
         new BaseMerge(
-            changed.sorted(), overlay,
+            changed.sorted(),
+            overlay,
             this::includes,
             run -> {
               tally.add(run);

@@ -7,10 +7,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.LogSource.Pinned;
@@ -299,7 +299,9 @@ public final class Archiver implements Closeable {
     Archive archive = writer.current();
     LogCursor read = unwritten.getCursor();
     Point end =
-        unwritten.getLastIndex() > 0 ? new Point(read.getIndex(), read.getHash(), 0) : archive.end();
+        unwritten.getLastIndex() > 0
+            ? new Point(read.getIndex(), read.getHash(), 0)
+            : archive.end();
     return new Cursor(archive.clusterId(), archive.historyId(), end.index(), end.hash());
   }
 

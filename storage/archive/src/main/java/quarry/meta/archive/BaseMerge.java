@@ -29,7 +29,8 @@ final class BaseMerge {
   private @Nullable Item change;
 
   /** The changes are the overlay's values, by stored key. */
-  BaseMerge(RowSorter.Rows changes, Overlay overlay, Predicate<String> buckets, BackupSource.Runs out) {
+  BaseMerge(
+      RowSorter.Rows changes, Overlay overlay, Predicate<String> buckets, BackupSource.Runs out) {
     this.overlay = overlay;
     this.changes = changes;
     this.buckets = buckets;

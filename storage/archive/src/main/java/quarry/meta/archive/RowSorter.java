@@ -171,7 +171,10 @@ final class RowSorter implements Closeable {
       while (!heads.isEmpty()
           && (result == null || Arrays.equals(result.key, heads.element().row.key))) {
         Head head = heads.remove();
-        result = result == null ? head.row : new Item(result.key, combine.apply(result.value, head.row.value));
+        result =
+            result == null
+                ? head.row
+                : new Item(result.key, combine.apply(result.value, head.row.value));
         advance(sources, head.source, heads);
       }
       return result;

@@ -77,12 +77,14 @@ public final class Verification {
       }
     }
     if (changes != file.getChanges()) {
-      throw new IOException(archive.folder.pathOf(file) + " has not the manifest's count of changes");
+      throw new IOException(
+          archive.folder.pathOf(file) + " has not the manifest's count of changes");
     }
   }
 
   private void replay(Point base, long end, Path scratch) throws IOException {
-    try (ArchivedNamespace namespace = new ArchivedNamespace(archive, base, end, null, Overlay.LATEST, scratch)) {
+    try (ArchivedNamespace namespace =
+        new ArchivedNamespace(archive, base, end, null, Overlay.LATEST, scratch)) {
       namespace.scan(0, _ -> {});
     }
   }

@@ -1,6 +1,7 @@
 /**
  * Keeps the log's history in a folder, and gives the namespace as it was at any point of it. {@link
- * quarry.meta.archive.Archiver} writes an archive, and {@link quarry.meta.archive.Archive} reads it.
+ * quarry.meta.archive.Archiver} writes an archive, and {@link quarry.meta.archive.Archive} reads
+ * it.
  */
 @NullMarked
 package quarry.meta.archive;

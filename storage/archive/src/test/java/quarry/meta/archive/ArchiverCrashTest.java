@@ -43,7 +43,8 @@ class ArchiverCrashTest extends ArchiveFixture {
       }
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
-      try (Archiver again = new Archiver(folder, cluster, keepAll, NO_SYNCS, cluster, Runnable::run)) {
+      try (Archiver again =
+          new Archiver(folder, cluster, keepAll, NO_SYNCS, cluster, Runnable::run)) {
         catchUp(again);
         Archive resumed = catchUp(again);
         assertThat(resumed.gaps()).isSubsetOf(realGap);
@@ -53,7 +54,9 @@ class ArchiverCrashTest extends ArchiveFixture {
           assertThat(files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum())
               .as("nothing is left over after %s number %d", crashed.image.crash(), i)
               .isEqualTo(
-                  resumed.baseBytes() + resumed.changeBytes() + Files.size(folder.resolve("manifest")));
+                  resumed.baseBytes()
+                      + resumed.changeBytes()
+                      + Files.size(folder.resolve("manifest")));
         }
       }
     }

@@ -96,7 +96,8 @@ class ArchiverTest extends ArchiveFixture {
       assertThat(archive.holdsChangesAfter(10)).isFalse();
       assertThat(archive.holdsChangesAfter(30)).isTrue();
       for (long lost : List.of(11L, 29L)) {
-        assertThatThrownBy(() -> stateAt(archive, lost)).hasMessageContaining("a gap from index 10");
+        assertThatThrownBy(() -> stateAt(archive, lost))
+            .hasMessageContaining("a gap from index 10");
       }
       assertThatThrownBy(() -> archive.indexAt(before.timeMs() + 500))
           .hasMessageContaining("a gap from index 10");
@@ -176,11 +177,11 @@ class ArchiverTest extends ArchiveFixture {
     Archive archive = Archive.open(folder());
     assertThat(archive.retention()).as("kept by a start without options").isEqualTo(ofSeconds(5));
     assertThat(archive.bases()).extracting(Point::index).containsExactly(141L, 161L, 181L, 201L);
-    assertThat(archive.start().index()).isEqualTo(141);
+    assertThat(archive.start().index()).as("of the file that holds that base").isEqualTo(126);
     try (Stream<?> bases = Files.list(folder().resolve("bases"));
         Stream<?> changes = Files.list(folder().resolve("changes"))) {
       assertThat(bases).hasSize(4);
-      assertThat(changes).hasSize(3);
+      assertThat(changes).hasSize(4);
     }
     assertExact(archive);
   }

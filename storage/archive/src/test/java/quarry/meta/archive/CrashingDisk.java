@@ -5,10 +5,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -86,7 +84,8 @@ final class CrashingDisk extends DurableFiles {
           case TOP_FOLDER_ONLY -> folder.equals(root);
           case SUBFOLDERS_ONLY -> !folder.equals(root);
         };
-    Map<Path, Object> names = keepsNames ? names(folder) : syncedNames.getOrDefault(folder, Map.of());
+    Map<Path, Object> names =
+        keepsNames ? names(folder) : syncedNames.getOrDefault(folder, Map.of());
     for (Map.Entry<Path, Object> name : names.entrySet()) {
       Path link = linked.get(name.getValue());
       if (link == null) {

@@ -5,15 +5,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
@@ -168,7 +165,8 @@ final class ModelCluster implements LogSource, InstantSource {
     State state = state();
     states.add(state);
     draft.setIndex(index() + 1).setHash(31 * (index() + 1)).setTimeMs(logTimeMs);
-    entries.add(draft.setObjects(state.tally().objects()).setDigest(state.tally().digest()).build());
+    entries.add(
+        draft.setObjects(state.tally().objects()).setDigest(state.tally().digest()).build());
     draft = ChangeEntry.newBuilder();
     return index();
   }

@@ -32,7 +32,8 @@ class ReplayTest extends ArchiveFixture {
       try (ArchivedNamespace bucket = archive.bucketAt(index, "logs", temp)) {
         assertThat(bucket.buckets()).containsExactly(expected.buckets().getFirst());
         assertThat(State.of(bucket).objects())
-            .isEqualTo(expected.objects().stream().filter(o -> o.getBucket().equals("logs")).toList());
+            .isEqualTo(
+                expected.objects().stream().filter(o -> o.getBucket().equals("logs")).toList());
       }
       if (index < cluster.index()) {
         assertThat(archive.indexAt(entry.getTimeMs())).isEqualTo(index);
@@ -85,7 +86,8 @@ class ReplayTest extends ArchiveFixture {
       cluster.delete("logs", "late", "job").put("logs", "again").commit();
       Archive archive = catchUp(archiver);
 
-      assertThat(deleted(archive, from, until, "job")).isEqualTo(at(whole, "changed", "new", "old"));
+      assertThat(deleted(archive, from, until, "job"))
+          .isEqualTo(at(whole, "changed", "new", "old"));
       assertThat(deleted(archive, from, until + 1, null))
           .isEqualTo(at(whole, "changed", "late", "new", "old", "theirs"));
       try (ArchivedNamespace gone = archive.deletedBetween(from, until, "logs-2", null, temp)) {

@@ -42,7 +42,8 @@ class ArchiveTest {
   }
 
   @Test
-  void theRunbookUndoesAMassDeleteInOneBucketOfALiveCluster(SharedCluster cluster) throws Exception {
+  void theRunbookUndoesAMassDeleteInOneBucketOfALiveCluster(SharedCluster cluster)
+      throws Exception {
     QuarryClient client = cluster.client();
     String bucket = cluster.newBucket();
     String other = cluster.newBucket();
@@ -118,7 +119,8 @@ class ArchiveTest {
       client.admin().addStorageClass("ARCHIVED");
       client.async().createBucket("archived-old", Instant.ofEpochMilli(1234)).join();
       client.put("archived-old", PutOp.of("é", 4, "x").body(BODY).storageClass("ARCHIVED"));
-      index = Cli.PLAIN.ok("export", live, "--dir", old.dir(), "--json").json().get("index").asLong();
+      index =
+          Cli.PLAIN.ok("export", live, "--dir", old.dir(), "--json").json().get("index").asLong();
       traffic.awaitMore(300);
     }
     awaitArchived(client);
@@ -131,7 +133,17 @@ class ArchiveTest {
     Path dir = temp.resolve("restored");
     int port = LoopbackPorts.findFree(18);
     Cli.PLAIN.ok(
-        "restore", "--archive", folder(), "--index", index, "--dir", dir, "--voters", 1, "--base-port", port);
+        "restore",
+        "--archive",
+        folder(),
+        "--index",
+        index,
+        "--dir",
+        dir,
+        "--voters",
+        1,
+        "--base-port",
+        port);
     LocalCluster cluster =
         LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
     try (QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
@@ -159,7 +171,12 @@ class ArchiveTest {
     Path dir = temp.resolve("cluster");
     LocalCluster cluster =
         LocalCluster.start(
-            new ClusterSpec(dir).voters(1).listeners(1).small().logRetentionBytes(64L << 10).withoutLedgerview());
+            new ClusterSpec(dir)
+                .voters(1)
+                .listeners(1)
+                .small()
+                .logRetention(64L << 10)
+                .withoutLedgerview());
     try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
       archive(dir);
       awaitArchived(client);
@@ -171,7 +188,8 @@ class ArchiveTest {
             .until(
                 () ->
                     cluster.describe().addresses().stream()
-                        .allMatch(node -> client.admin().status(node).getFirstLogIndex() > end + 1));
+                        .allMatch(
+                            node -> client.admin().status(node).getFirstLogIndex() > end + 1));
       }
       archive(dir);
       awaitArchived(client);
@@ -195,7 +213,8 @@ class ArchiveTest {
 
   private void archive(Path cluster, String... options) throws IOException {
     List<String> command =
-        new ArrayList<>(Commands.small("archive", folder().toString(), "--dir", cluster.toString()));
+        new ArrayList<>(
+            Commands.small("archive", folder().toString(), "--dir", cluster.toString()));
     command.addAll(List.of(options));
     archivers.add(
         new ProcessBuilder(command)
@@ -210,7 +229,9 @@ class ArchiveTest {
     await()
         .atMost(PATIENCE)
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> Archive.open(folder()), a -> a.end().index() >= index && a.baseFor(a.end().index()).isPresent());
+        .until(
+            () -> Archive.open(folder()),
+            a -> a.end().index() >= index && a.baseFor(a.end().index()).isPresent());
   }
 
   /** A time of the log's that is not before any earlier write, and before every later one. */

@@ -1,13 +1,11 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.BucketRecord;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.OptionalLong;
-import quarry.meta.client.BucketInfo;
-import quarry.meta.client.Cursor;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 

@@ -1,9 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.BucketRecord;
-import quarry.meta.backup.PinnedSource;
-import quarry.meta.backup.BackupSource;
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,17 +7,19 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
-import quarry.meta.client.BucketInfo;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.ScanPage;
 
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
@@ -93,7 +91,9 @@ public final class Exporter {
       tally.requireAsLogged(source.loggedObjects(), source.loggedDigest());
     }
     long objects = tally.objects();
-    append(out -> ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
+    append(
+        out ->
+            ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
     return new Result(source.index(), buckets.size(), objects);
   }
