@@ -89,13 +89,15 @@ class GrowthTest {
     assertThat(status(founder).obstacle()).contains("may be an old copy");
   }
 
-  /** Without the count they look just like a cluster of two that has lost one disk. */
+  /** No configuration records the voter that was added, so only the announcement can tell. */
   @Test
-  void twoRemovedVotersDoNotMeetAgainIfTheEmptyOneHasTheCount() {
+  void twoRemovedVotersDoNotMeetAgainThoughOneIsEmptyAndTheOtherNeverHeard() {
     Story story = new Story(1, 2, 0);
     Machine sole = story.leader();
     Machine unaware = story.followers().getFirst();
     story.cluster.makeConfigurationsReadOnly();
+    story.ask(sole, voter -> voter.removeVoter(unaware.id()));
+    story.await(() -> status(sole).membershipCommitted());
     story.isolate(List.of(unaware));
     story.removeVoter(unaware);
     story.addVoter(story.cluster.machine("v3"));
@@ -106,11 +108,41 @@ class GrowthTest {
     sole.kill();
     sole.disk().wipe();
     story.heal();
-    restartWith(sole, 1);
+    sole.start();
     story.world.runFor(3 * SECONDS);
 
     assertThat(story.acceptsWrite(unaware)).isFalse();
     assertThat(story.term()).isEqualTo(term);
+    assertThat(status(unaware).obstacle()).contains("since a change of voters began");
+  }
+
+  @Test
+  void oneOfTwoVotersDoesNotRemoveTheOtherUnheard() {
+    Story story = new Story(1, 2, 0);
+    Machine leader = story.leader();
+    Machine other = story.followers().getFirst();
+    story.isolate(List.of(other));
+    story.every(10 * MILLIS, () -> story.ask(leader, voter -> voter.removeVoter(other.id())));
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.cluster.voters()).containsExactlyInAnyOrder(leader, other);
+    story.heal();
+    story.removeVoter(other);
+  }
+
+  @Test
+  void twoVotersThatAreNotChangingRecoverFromOneEmptyDisk() {
+    Story story = new Story(1, 1, 0);
+    Machine emptied = story.cluster.machine("v2");
+    story.addVoter(emptied);
+    story.write();
+
+    emptied.kill();
+    emptied.disk().wipe();
+    emptied.start();
+
+    story.await(() -> node(emptied).isVerified());
+    assertThat(story.acceptsWrite(story.leader())).isTrue();
   }
 
   @Test

@@ -84,8 +84,11 @@ final class Campaign {
 
   /** Why the members that answer cannot elect this one, and what to do about it; or empty. */
   String obstacle() {
-    if (RollCall.haveMostLostData(membership(), this::answering)) {
-      return "A majority of the voters have lost data, so acknowledged writes may be missing."
+    if (RollCall.haveTooManyLostData(membership(), this::answering)) {
+      return (membership().getChangeAnnounced()
+              ? "Half of the voters or more have lost data since a change of voters began,"
+              : "A majority of the voters have lost data,")
+          + " so acknowledged writes may be missing."
           + " Bring back their disks, or restore a backup into a new cluster.";
     }
     List<String> silent = waitingFor();

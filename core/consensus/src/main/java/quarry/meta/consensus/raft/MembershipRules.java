@@ -50,6 +50,23 @@ final class MembershipRules {
   }
 
   /**
+   * The step that must commit before an even number of voters changes. Half of them can commit the
+   * change, go on without the rest, and later be emptied. To the rest that would look like half of
+   * the disks lost and nothing missed. This entry reaches more than half, and tells the two apart.
+   * It is never withdrawn, since some log may hold the change.
+   */
+  static Membership announce(Membership membership) {
+    return Memberships.isAtFirstLevel(membership) || Memberships.voters(membership).size() % 2 == 1
+        ? membership
+        : membership.toBuilder().setChangeAnnounced(true).build();
+  }
+
+  /** Whether the voters may change, once this membership is committed. */
+  static boolean isAnnounced(Membership membership) {
+    return announce(membership).equals(membership);
+  }
+
+  /**
    * Takes the next step of a removal. A voter first gives up its vote, and stays on the roll, since
    * that entry may never commit. Level 1 has no leaving members, but a joining one does as well.
    */
@@ -60,7 +77,7 @@ final class MembershipRules {
       if (firstLevel && member.getStartId().isEmpty()) {
         next.setStartId(NO_START);
       }
-      return Memberships.with(membership, next.build());
+      return Memberships.with(membership, next.build()).toBuilder().clearChangeAnnounced().build();
     }
     if (member.getId().equals(leaderId)) {
       // After a power cut it might hold the only log that could win, and have no right to campaign.
@@ -100,6 +117,7 @@ final class MembershipRules {
     return Memberships.with(membership, member.toBuilder().setJoining(false).build()).toBuilder()
         .setVotersAdded(membership.getVotersAdded() + membership.getNumbersToSkip() + 1)
         .clearNumbersToSkip()
+        .clearChangeAnnounced()
         .setVotersAddedToRecord(votersAddedToRecord(membership))
         .setFewestWitnesses(fewest == 0 ? count : Math.min(fewest, count))
         .build();

@@ -61,7 +61,7 @@ final class Reconfiguration {
     }
     for (Member member : membership().getMembersList()) {
       Incarnation incarnation = followers.incarnationOf(member.getId());
-      if (incarnation != null && (RollCall.isOnRoll(member) || mayLengthenRoll())) {
+      if (incarnation != null && (RollCall.isOnRoll(member) || mayEndRollCall())) {
         named = MembershipRules.name(named, member, incarnation);
         named = MembershipRules.move(named, member.getId(), incarnation);
       }
@@ -70,7 +70,7 @@ final class Reconfiguration {
     for (Member member : membership().getMembersList()) {
       if (member.getLeaving() && isSettled()) {
         append(MembershipRules.remove(membership(), member, voter.id()));
-      } else if (member.getJoining() && mayChange() && isReady(member)) {
+      } else if (member.getJoining() && mayChange() && isReady(member) && announce()) {
         promote(member);
       }
     }
@@ -132,7 +132,9 @@ final class Reconfiguration {
           ? AdminResult.busy("without " + id + ", too few voters are verified and answering")
           : AdminResult.refused("without " + id + ", the voters that are up would be no quorum");
     }
-    append(rest);
+    if (!Memberships.isVoter(member) || announce()) {
+      append(rest);
+    }
     return removing;
   }
 
@@ -152,8 +154,17 @@ final class Reconfiguration {
         && membership().getMembersList().stream().noneMatch(Member::getLeaving);
   }
 
-  /** A member that was not at this term's roll call ends its use, so it must not be needed. */
-  private boolean mayLengthenRoll() {
+  /** Returns whether the next change of voters is announced, and otherwise logs that. */
+  private boolean announce() {
+    boolean announced = MembershipRules.isAnnounced(membership());
+    if (mayEndRollCall()) {
+      append(MembershipRules.announce(membership()));
+    }
+    return announced;
+  }
+
+  /** A longer roll or an announcement may void this term's roll call, so it must not be needed. */
+  private boolean mayEndRollCall() {
     return Quorum.isMet(membership(), followers.standingsIf(followers::isReachable));
   }
 

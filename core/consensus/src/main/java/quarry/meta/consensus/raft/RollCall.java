@@ -65,7 +65,7 @@ final class RollCall {
         return false;
       }
     }
-    return !haveMostLostData(membership, agreeing);
+    return !haveTooManyLostData(membership, agreeing);
   }
 
   /** Release 0.1.0 sends no run id, which leaves the start id to tell its processes apart. */
@@ -73,8 +73,11 @@ final class RollCall {
     return one.getRunId() == other.getRunId() && one.getStartId().equals(other.getStartId());
   }
 
-  /** Then the harm is plainly more than a minority. */
-  static boolean haveMostLostData(
+  /**
+   * Whether the voters that are known to have lost data could have committed something among
+   * themselves: most of them, or half once a change of voters is announced.
+   */
+  static boolean haveTooManyLostData(
       Membership membership, Function<String, @Nullable Incarnation> answering) {
     List<Member> voters = Memberships.voters(membership);
     long lost =
@@ -82,7 +85,7 @@ final class RollCall {
             .map(voter -> answering.apply(voter.getId()))
             .filter(incarnation -> incarnation != null && incarnation.getLost())
             .count();
-    return 2 * lost > voters.size();
+    return 2 * lost > voters.size() - (membership.getChangeAnnounced() ? 1 : 0);
   }
 
   /**

@@ -90,10 +90,14 @@ final class ModelFaults {
     return lead > 0;
   }
 
-  /** The rules must see to this themselves, unless a voter that was removed is harmed. */
+  /**
+   * The rules must see to this themselves, unless a voter that was removed is harmed, and it or
+   * another runs on an old copy.
+   */
   private static boolean isPromotionKnown(ModelState state, ModelLog before) {
     ModelLog witnessed = before.upTo(Math.max(before.membershipIndex, before.barrierIndex));
     boolean guarded = true;
+    boolean visible = true;
     for (int n = 0; n < state.nodes.length; n++) {
       ModelNode node = state.nodes[n];
       if (before.isVoter(n)) {
@@ -102,9 +106,10 @@ final class ModelFaults {
           return true;
         }
         guarded &= !node.harmed || state.committed.isVoter(n);
+        visible &= !node.harmed || node.start.lost();
       }
     }
-    return guarded;
+    return guarded || visible;
   }
 
   private void rollBack(ModelState state, int n, int kept) {

@@ -94,7 +94,8 @@ final class ModelLog {
       return known;
     }
     long hash = length == 0 ? 0 : prefixes[length - 1].hash(order);
-    hash = ModelState.mix(hash, term << 16 | membership.getFewestWitnesses());
+    int announced = membership.getChangeAnnounced() ? 1 << 8 : 0;
+    hash = ModelState.mix(hash, term << 16 | announced | membership.getFewestWitnesses());
     for (int place = 0; place < order.size(); place++) {
       hash = ModelState.mix(hash, describe(order.node(place)));
     }

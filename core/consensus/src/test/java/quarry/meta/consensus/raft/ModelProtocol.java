@@ -117,13 +117,20 @@ final class ModelProtocol {
       return;
     }
     Incarnation incarnation = answers(state, l, 0).apply(id(n));
-    if (member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation)) {
+    boolean ready =
+        member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation);
+    Membership announced = rules.announce(membership);
+    boolean mayChangeVoters = announced.equals(membership);
+    if (ready || (n == l && state.may(Event.REMOVE))) {
+      change(state.then("%d announces a change", l), l, announced);
+    }
+    if (ready && incarnation != null && mayChangeVoters) {
       Membership promoted = rules.promote(membership, member, incarnation, witnesses(state, l));
       if (!Objects.requireNonNull(Memberships.find(promoted, id(n))).getJoining()) {
         change(state.then("%d promotes %d", l, n, 0), l, promoted);
       }
     }
-    if (state.may(Event.REMOVE) && (n != l || Memberships.voters(membership).size() > 1)) {
+    if (state.may(Event.REMOVE) && (mayChangeVoters || !log.isVoter(n)) && (n != l || Memberships.voters(membership).size() > 1)) {
       ModelState after = state.then("%d removes %d", l, n, 0).spend(Event.REMOVE);
       change(after, l, rules.remove(membership, member, id(l)));
     }

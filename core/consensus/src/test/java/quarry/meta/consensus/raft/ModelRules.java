@@ -29,7 +29,7 @@ enum ModelRules {
           return false;
         }
       }
-      return !RollCall.haveMostLostData(membership, votes);
+      return !RollCall.haveTooManyLostData(membership, votes);
     }
 
     @Override
@@ -58,6 +58,11 @@ enum ModelRules {
     @Override
     Membership name(Membership membership, Member member, Incarnation incarnation) {
       return NAMES_A_SUPERSEDED_START.name(membership, member, incarnation);
+    }
+
+    @Override
+    Membership announce(Membership membership) {
+      return membership;
     }
 
     @Override
@@ -161,6 +166,20 @@ enum ModelRules {
           membership, member, newcomer, Collections.nCopies(voters, witnesses.getFirst()));
     }
   },
+  ANNOUNCES_NO_CHANGE {
+    @Override
+    Membership announce(Membership membership) {
+      return membership;
+    }
+  },
+
+  ALWAYS_REFUSES_HALF_LOST {
+    @Override
+    Membership called(Membership membership) {
+      return MembershipRules.announce(membership);
+    }
+  },
+
   NAMES_A_SUPERSEDED_START {
     @Override
     Membership name(Membership membership, Member member, Incarnation incarnation) {
@@ -207,6 +226,10 @@ enum ModelRules {
 
   Membership name(Membership membership, Member member, Incarnation incarnation) {
     return MembershipRules.name(membership, member, incarnation);
+  }
+
+  Membership announce(Membership membership) {
+    return MembershipRules.announce(membership);
   }
 
   Membership remove(Membership membership, Member member, String leaderId) {

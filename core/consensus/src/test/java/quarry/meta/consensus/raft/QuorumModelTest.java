@@ -19,20 +19,23 @@ class QuorumModelTest {
   private static final String MOVE = "voters=3 swap=2 terms=2 log=5 partial";
   private static final String READ = "voters=3 harm=2 read=1 terms=2 log=5";
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
-  private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=7";
+  private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=8";
+  private static final String HALF_REMOVES = "voters=2 remove=1 wipe=1 terms=3 log=6 visible";
+  private static final String HALF_PROMOTES = "voters=2 spares=1 add=1 wipe=2 terms=2 log=7 visible";
+  private static final String HALF_OF_FOUR = "voters=4 remove=1 wipe=2 terms=2 log=5 visible";
   private static final String ONE_TO_THREE =
-      "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=7";
+      "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=8";
   private static final String THREE_TO_FIVE =
-      "voters=3 spares=2 add=2 grown=2 harm=2 terms=2 log=7 campaign=1";
+      "voters=3 spares=2 add=2 grown=2 harm=2 terms=2 log=8 campaign=1";
   private static final String FOUNDER_RETURNS =
-      "voters=1 spares=2 add=3 remove=1 handover=1 grown=3 record=3 harm=1 terms=3 log=15"
+      "voters=1 spares=2 add=3 remove=1 handover=1 grown=3 record=3 harm=1 terms=3 log=17"
           + " campaign=1";
   private static final String MOVE_AND_REBOOT = "voters=3 swap=1 reboot=1 terms=3 log=6";
   private static final String HARM_IN_TURN = "voters=5 harm=3 terms=2 log=4";
   private static final String LATE_VOTES = "voters=5 harm=3 terms=2 log=3 campaign=2 late";
 
   @ParameterizedTest
-  @ValueSource(strings = {REMOVAL, MOVE, READ, WIPES, TWO_TO_THREE, ONE_TO_THREE})
+  @ValueSource(strings = {REMOVAL, MOVE, READ, WIPES, TWO_TO_THREE, ONE_TO_THREE, HALF_REMOVES, HALF_PROMOTES})
   void noScheduleBreaksAPromise(String bounds) {
     ModelSearch.Result result = ModelSearch.run(bounds, ModelRules.PRODUCT);
     System.out.printf("%,d states: %s%n", result.states(), bounds);
@@ -51,6 +54,9 @@ class QuorumModelTest {
     "KEEPS_AN_UNVERIFIED_START, " + MOVE + " visible, " + FORK,
     "EVERY_MEMBER_CONFIRMS_A_READ, " + READ + ", a check misses a commit",
     "IGNORES_LOST_DISKS, " + WIPES + ", " + FORK,
+    "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
+    "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,
+    "ALWAYS_REFUSES_HALF_LOST, " + REMOVAL + ", " + STRANDED,
     "LEAVES_JOINING_MEMBERS_OFF_THE_ROLL, " + TWO_TO_THREE + " visible, " + FORK,
     "IGNORES_CONFIGURATIONS, " + ONE_TO_THREE + " visible, " + FORK,
     "OUTGROWS_ITS_WITNESSES, " + ONE_TO_THREE + " visible, " + FORK
@@ -67,14 +73,15 @@ class QuorumModelTest {
         FOUNDER_RETURNS,
         MOVE_AND_REBOOT,
         HARM_IN_TURN,
-        "voters=1 spares=2 add=2 record=3 harm=1 terms=2 log=8",
-        "voters=2 spares=1 add=1 remove=1 harm=1 power_cut=1 terms=3 log=7",
+        HALF_OF_FOUR,
+        "voters=1 spares=2 add=2 record=3 harm=1 terms=2 log=9",
+        "voters=2 spares=1 add=1 remove=1 harm=1 power_cut=1 terms=3 log=8",
         "voters=3 harm=2 trust=1 power_cut=1 terms=3 log=5",
         "voters=3 remove=1 harm=1 terms=3 log=5 late",
         "voters=3 remove=1 harm=2 terms=2 log=5 partial late",
-        "voters=3 remove=2 harm=1 power_cut=1 terms=3 log=8",
-        "voters=3 spares=1 add=1 remove=1 harm=1 terms=2 log=7",
-        "voters=4 remove=1 harm=1 power_cut=1 terms=2 log=6"
+        "voters=3 remove=2 harm=1 power_cut=1 terms=3 log=9",
+        "voters=3 spares=1 add=1 remove=1 harm=1 terms=2 log=8",
+        "voters=4 remove=1 harm=1 power_cut=1 terms=2 log=7"
       })
   void noLongerScheduleBreaksAPromise(String bounds) {
     noScheduleBreaksAPromise(bounds);
@@ -87,6 +94,7 @@ class QuorumModelTest {
     "ACKS_FROM_ANY_RUN, " + HARM_IN_TURN + " visible, " + FORK,
     "VOTES_FROM_ANY_RUN, " + LATE_VOTES + ", a term is led twice",
     "MOST_OF_THE_ROLL_COMMITS, " + MOVE_AND_REBOOT + " visible, " + FORK,
+    "ANNOUNCES_NO_CHANGE, " + HALF_OF_FOUR + ", " + FORK,
     "ASKS_NO_RECORD_OF_A_NEWCOMER, " + FOUNDER_RETURNS + " visible, " + FORK,
     "TAKES_EVERY_VOTER_FOR_A_WITNESS, " + THREE_TO_FIVE + " visible, " + FORK
   })

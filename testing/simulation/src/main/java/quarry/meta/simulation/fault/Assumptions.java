@@ -1,5 +1,6 @@
 package quarry.meta.simulation.fault;
 
+import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,6 +49,9 @@ public final class Assumptions {
   private Membership membership;
   private long barrierIndex;
 
+  /** Level 1 announces no removal, so from then on even empty disks need their configurations. */
+  private boolean shrankAtFirstLevel;
+
   public Assumptions(Cluster cluster) {
     this.cluster = cluster;
     this.voters = cluster.voters();
@@ -55,21 +59,29 @@ public final class Assumptions {
     cluster.checkers().watchCommits(this::onCommitted);
   }
 
-  /** Whether this voter's disk may be harmed now, perhaps along with its configuration. */
-  boolean allow(Machine victim, boolean withConfiguration) {
+  /**
+   * Whether this voter's disk may be harmed now, perhaps along with its configuration.
+   *
+   * @param visibly whether the node is sure to notice
+   */
+  boolean allow(Machine victim, boolean withConfiguration, boolean visibly) {
+    Set<String> oldCopies = oldCopies();
+    if (!visibly) {
+      oldCopies.add(victim.id());
+    }
     Set<String> disks = new HashSet<>(harmed());
     Set<String> configurations = new HashSet<>(oldConfigurations);
     disks.add(victim.id());
     if (withConfiguration) {
       configurations.add(victim.id());
     }
-    return hold(voters, disks, configurations);
+    return hold(voters, disks, oldCopies, configurations);
   }
 
   /** Whether a careful operator would ask for this removal now. */
   boolean allowRemoval(Machine leaving) {
     List<Machine> rest = voters.stream().filter(voter -> !voter.equals(leaving)).toList();
-    return hold(rest, harmed(), oldConfigurations);
+    return hold(rest, harmed(), oldCopies(), oldConfigurations);
   }
 
   boolean isAnyHarmed() {
@@ -110,19 +122,20 @@ public final class Assumptions {
         promotions.add(new Promotion(voters, witnessed, next.getVotersAdded()));
       }
       boolean fewer = cluster.voters().size() < voters.size();
+      shrankAtFirstLevel |= fewer && FormatLevel.of(next.getFormatLevel()) == FormatLevel.FIRST;
       membership = next;
       voters = cluster.voters();
-      if (fewer && !hold(voters, harmed(), oldConfigurations)) {
+      if (fewer && !hold(voters, harmed(), oldCopies(), oldConfigurations)) {
         cluster.world().hit(Probe.ASSUMPTIONS_LEFT, "cluster");
         throw new Left();
       }
     }
   }
 
-  private boolean hold(List<Machine> present, Set<String> disks, Set<String> configurations) {
+  private boolean hold(List<Machine> present, Set<String> disks, Set<String> oldCopies, Set<String> configurations) {
     long count = present.stream().filter(voter -> disks.contains(voter.id())).count();
     return 2 * count < present.size()
-        && promotions.stream().allMatch(each -> isKnown(each, present, disks, configurations));
+        && promotions.stream().filter(each -> shrankAtFirstLevel || each.earlierVoters().stream().anyMatch(voter -> oldCopies.contains(voter.id()))).allMatch(each -> isKnown(each, present, disks, configurations));
   }
 
   /** The leader sees to this, unless a removed voter or a configuration is harmed. */
@@ -145,6 +158,12 @@ public final class Assumptions {
   private Set<String> harmed() {
     harmed.entrySet().removeIf(entry -> hasRecovered(entry.getKey(), entry.getValue()));
     return harmed.keySet();
+  }
+
+  private Set<String> oldCopies() {
+    Set<String> ids = new HashSet<>(harmed());
+    ids.removeIf(id -> isTrustworthy(cluster.machine(id)));
+    return ids;
   }
 
   private boolean hasRecovered(String id, Harm harm) {

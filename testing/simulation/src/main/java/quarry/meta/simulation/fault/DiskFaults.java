@@ -56,7 +56,8 @@ final class DiskFaults {
   /** Harms the disk of a machine that is down, if the assumptions allow. */
   void harm(Machine machine, Probe kind) {
     boolean withConfiguration = kind == Probe.CONFIGURATION_ROLLED_BACK;
-    if (machine.isVoter() && !mayHarm(machine, withConfiguration)) {
+    boolean visibly = kind == Probe.DISK_WIPED || kind == Probe.LOG_DAMAGED;
+    if (machine.isVoter() && !mayHarm(machine, withConfiguration, visibly)) {
       return;
     }
     Disk disk = machine.disk();
@@ -100,7 +101,7 @@ final class DiskFaults {
     boolean allowed =
         earlier == null
             ? machine.isVoter() && cluster.voters().size() > 1 && !mistakenTogether
-            : mayHarm(machine, true);
+            : mayHarm(machine, true, false);
     if (!allowed || realFolders.containsKey(machine.id())) {
       return;
     }
@@ -164,8 +165,8 @@ final class DiskFaults {
     machine.configure(old);
   }
 
-  private boolean mayHarm(Machine voter, boolean withConfiguration) {
-    return !mistakenTogether && assumptions.allow(voter, withConfiguration);
+  private boolean mayHarm(Machine voter, boolean withConfiguration, boolean visibly) {
+    return !mistakenTogether && assumptions.allow(voter, withConfiguration, visibly);
   }
 
   private DiskImage anyVersion(Machine machine) {
