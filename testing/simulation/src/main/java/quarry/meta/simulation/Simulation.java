@@ -29,9 +29,14 @@ public final class Simulation {
    * @throws AssertionError naming the seed, if a promise was broken or any code threw
    */
   public static World run(long seed, @Nullable Consumer<String> trace) {
+    return run(seed, false, trace);
+  }
+
+  /** With {@code changingVoters}, the seed tells another story, in which voters come and go. */
+  static World run(long seed, boolean changingVoters, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     try {
-      run(world);
+      run(world, changingVoters);
       return world;
     } catch (Assumptions.Left outside) {
       return world;
@@ -41,7 +46,7 @@ public final class Simulation {
     }
   }
 
-  private static void run(World world) {
+  private static void run(World world, boolean changingVoters) {
     Setup setup = Setup.random(world.dice());
     world.trace(setup.toString());
     Cluster cluster =
@@ -51,15 +56,18 @@ public final class Simulation {
       cluster.makeConfigurationsReadOnly();
     }
     try {
-      run(world, cluster);
+      run(world, cluster, changingVoters);
     } finally {
       cluster.close();
     }
   }
 
-  private static void run(World world, Cluster cluster) {
+  private static void run(World world, Cluster cluster, boolean changingVoters) {
     Dice dice = world.dice();
     Nemesis nemesis = new Nemesis(cluster);
+    if (changingVoters) {
+      nemesis.favourChangesOfVoters();
+    }
     SimClient client = dice.chance(0.4) ? new SimClient(cluster) : null;
     Requests requests = new Requests(dice);
     Workload workload = new Workload(cluster, requests, client);

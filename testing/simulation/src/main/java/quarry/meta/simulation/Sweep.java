@@ -1,5 +1,6 @@
 package quarry.meta.simulation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,18 +23,20 @@ public final class Sweep {
   private final LongAdder simulatedNanos = new LongAdder();
 
   /** Runs the seeds from {@code first} on. */
-  Sweep(long first, long count) {
-    LongStream.range(first, first + count).parallel().forEach(this::run);
+  Sweep(long first, long count, boolean changingVoters) {
+    LongStream.range(first, first + count).parallel().forEach(seed -> run(seed, changingVoters));
   }
 
-  /** Takes the first seed and how many to run. With one seed alone, tells its story. */
+  /** Takes the first seed and how many to run. With one seed alone, tells its story. With {@code --voters}, the runs favour changes of voters. */
   public static void main(String[] args) {
-    long first = Long.parseLong(args[0]);
-    if (args.length == 1) {
-      Simulation.run(first, System.out::println);
+    List<String> numbers = new ArrayList<>(List.of(args));
+    boolean changingVoters = numbers.remove("--voters");
+    long first = Long.parseLong(numbers.getFirst());
+    if (numbers.size() == 1) {
+      Simulation.run(first, changingVoters, System.out::println);
       return;
     }
-    Sweep sweep = new Sweep(first, Long.parseLong(args[1]));
+    Sweep sweep = new Sweep(first, Long.parseLong(numbers.get(1)), changingVoters);
     System.out.print(sweep.report());
     System.exit(sweep.failures().isEmpty() ? 0 : 1);
   }
@@ -59,12 +62,12 @@ public final class Sweep {
                 passed.sum(), failures.size(), events.sum(), simulatedNanos.sum() / World.SECONDS);
   }
 
-  private void run(long seed) {
+  private void run(long seed, boolean changingVoters) {
     if (failures.size() >= MAX_FAILURES) {
       return;
     }
     try {
-      World world = Simulation.run(seed, null);
+      World world = Simulation.run(seed, changingVoters, null);
       world.probes().forEach(probe -> seedsByProbe.merge(probe, 1L, Long::sum));
       passed.increment();
       events.add(world.eventCount());

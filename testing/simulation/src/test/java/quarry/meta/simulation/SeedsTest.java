@@ -21,7 +21,7 @@ class SeedsTest {
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
     long seeds = Long.getLong("seeds", DEFAULT_SEEDS);
-    Sweep sweep = new Sweep(Long.getLong("seeds.first", 0), seeds);
+    Sweep sweep = new Sweep(Long.getLong("seeds.first", 0), seeds, false);
     System.out.print(sweep.report());
 
     assertThat(sweep.failures()).isEmpty();

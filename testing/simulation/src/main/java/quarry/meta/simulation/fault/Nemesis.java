@@ -95,6 +95,16 @@ public final class Nemesis {
     faults.add(_ -> fault.run());
   }
 
+  /** Has voters come and go far more often than usual, among disks that are harmed. */
+  public void favourChangesOfVoters() {
+    for (int weight = dice.between(2, 8); weight > 0; weight--) {
+      faults.add(_ -> operator.changeMembership());
+      faults.add(machine -> takeDown(machine, dice.chance(0.5), dice.pick(DISK_HARMS)));
+    }
+    faults.add(this::abandonRemoval);
+    faults.add(_ -> takeDown(dice.pick(cluster.machines()), false, Probe.DISK_WIPED));
+  }
+
   public void start() {
     for (Consumer<Machine> fault : repertoire()) {
       for (int weight = dice.between(-2, 2); weight > 0; weight--) {
