@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.put;
 import static quarry.meta.namespace.Requests.request;
@@ -71,6 +72,39 @@ class WriteSessionsTest {
 
     assertThat(LongStream.of(ids).mapToObj(id -> write("", id, 2)))
         .containsExactly(ErrorCode.OK, ErrorCode.SESSION_EXPIRED, ErrorCode.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.FIRST, FormatLevel.SECOND})
+  void aCredentialThatOpensTooManySessionsEvictsItsOwn(int level) {
+    node.formatLevel = level;
+    long quiet = open("ann");
+    long[] greedy = LongStream.range(0, 4).map(_ -> open("bob")).toArray();
+
+    assertThat(write("ann", quiet, 1)).isEqualTo(ErrorCode.OK);
+    assertThat(LongStream.of(greedy).filter(id -> write("bob", id, 1) == ErrorCode.OK))
+        .containsExactly(greedy[2], greedy[3]);
+  }
+
+  @Test
+  void aCredentialThatSettlesNothingEvictsItsOwn() {
+    long quiet = open("ann");
+    write("ann", quiet, 1);
+    long greedy = open("bob");
+    node.flushAndRestart();
+    LongStream.rangeClosed(1, 100)
+        .forEach(i -> node.write(from("bob", request(put("k", "bob"), greedy, i, 1))));
+
+    assertThat(write("ann", quiet, 2)).isEqualTo(ErrorCode.OK);
+    assertThat(write("bob", greedy, 101)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void amongEqualSharesTheLongestIdleGoes() {
+    long[] ids = {open("0"), open("1"), open("2"), open("3")};
+
+    assertThat(IntStream.range(0, 4).filter(i -> write("" + i, ids[i], 1) == ErrorCode.OK))
+        .containsExactly(1, 2, 3);
   }
 
   @Test

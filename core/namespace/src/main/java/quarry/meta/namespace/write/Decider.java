@@ -101,9 +101,7 @@ final class Decider {
     if (write.hasCloseSession()) {
       return sessions.close(write.getCloseSession().getSession(), request.getSender(), draft);
     }
-    Outcome opened = sessions.open(draft);
-    sessions.claim(opened.number(), request.getSender(), draft, isSecondLevel);
-    return opened;
+    return sessions.open(draft, request.getSender(), isSecondLevel);
   }
 
   private Draft.Result decideNew(PendingWrite attempt, Draft draft, boolean isSecondLevel) {

@@ -32,15 +32,18 @@ final class LeaderSessions {
   /** Owners that format level 1 cannot log. They hold until the next leader. */
   private final Map<Long, String> unloggedOwners = new HashMap<>();
 
+  private final SessionShares shares = new SessionShares();
+
   private long nowNanos;
 
   LeaderSessions(SessionTable table, WriteLimits limits, long nowNanos) {
     this.table = table;
     this.limits = limits;
+    this.nowNanos = nowNanos;
     table.ids().stream()
         .map(id -> Map.entry(id, requireNonNull(table.get(id)).lastIndex()))
         .sorted(Map.Entry.comparingByValue())
-        .forEach(session -> lastUsedNanos.put(session.getKey(), nowNanos));
+        .forEach(session -> noteUse(session.getKey()));
   }
 
   /** Notes the time, and expires sessions that have been idle for too long. */
@@ -50,15 +53,18 @@ final class LeaderSessions {
       if (nowNanos - lastUsedNanos.firstEntry().getValue() <= limits.sessionIdle().toNanos()) {
         return;
       }
-      expireLongestIdle(draft);
+      expire(lastUsedNanos.firstEntry().getKey(), draft);
     }
   }
 
-  Outcome open(Draft draft) {
+  /** Takes the last two arguments of {@link #claim}. */
+  Outcome open(Draft draft, String sender, boolean mayLog) {
     long id = draft.nextSerial();
     table.open(id);
     draft.add(new SessionEvent.Opened(id));
-    used(id, draft);
+    noteUse(id);
+    claim(id, sender, draft, mayLog);
+    makeRoom(draft);
     return new Outcome(ErrorCode.OK, id, draft.timeMs());
   }
 
@@ -75,12 +81,14 @@ final class LeaderSessions {
     if (sender.isEmpty() || !requireNonNull(table.get(id)).owner().isEmpty()) {
       return;
     }
+    shares.remove(ownerOf(id), id);
     if (mayLog) {
       table.claim(id, sender);
       draft.add(new SessionEvent.Claimed(id, sender));
     } else {
       unloggedOwners.put(id, sender);
     }
+    noteUse(id);
   }
 
   /** Returns the answer to a write that must not be decided now, or null if it is new. */
@@ -104,7 +112,8 @@ final class LeaderSessions {
     draft.add(
         new SessionEvent.Answered(
             id.getSession(), id.getSequence(), settledBelow(id), answer.outcome()));
-    used(id.getSession(), draft);
+    noteUse(id.getSession());
+    makeRoom(draft);
   }
 
   /** To any other credential than its owner, a session does not exist. */
@@ -113,22 +122,31 @@ final class LeaderSessions {
     if (session == null) {
       return null;
     }
-    String owner = session.owner().isEmpty() ? unloggedOwners.get(id) : session.owner();
-    return owner == null || owner.equals(sender) ? session : null;
+    String owner = ownerOf(id);
+    return owner.isEmpty() || owner.equals(sender) ? session : null;
   }
 
-  private void used(long id, Draft draft) {
+  private String ownerOf(long id) {
+    String logged = requireNonNull(table.get(id)).owner();
+    return logged.isEmpty() ? unloggedOwners.getOrDefault(id, "") : logged;
+  }
+
+  private void noteUse(long id) {
     lastUsedNanos.putLast(id, nowNanos);
-    while (lastUsedNanos.size() > limits.sessions() || table.answers() > limits.totalAnswers()) {
-      expireLongestIdle(draft);
+    shares.onUsed(ownerOf(id), id, requireNonNull(table.get(id)).size());
+  }
+
+  private void makeRoom(Draft draft) {
+    while (lastUsedNanos.size() > limits.sessions()) {
+      expire(shares.longestIdleOfMostSessions(), draft);
+    }
+    while (table.answers() > limits.totalAnswers()) {
+      expire(shares.longestIdleOfMostAnswers(), draft);
     }
   }
 
-  private void expireLongestIdle(Draft draft) {
-    expire(lastUsedNanos.firstEntry().getKey(), draft);
-  }
-
   private void expire(long id, Draft draft) {
+    shares.remove(ownerOf(id), id);
     lastUsedNanos.remove(id);
     unloggedOwners.remove(id);
     table.expire(id);

@@ -1,0 +1,59 @@
+package quarry.meta.namespace.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * How much of the session table each credential holds. A full table takes from the largest share,
+ * so a caller that fills it evicts its own sessions.
+ */
+final class SessionShares {
+  private record Use(long order, int answers) {}
+
+  private static final class Share {
+    /** Longest idle first. */
+    final SequencedMap<Long, Use> sessions = new LinkedHashMap<>();
+
+    long answers;
+  }
+
+  private final Map<String, Share> byOwner = new HashMap<>();
+  private long uses;
+
+  /** Notes that a session has just been used, and how many answers it now holds. */
+  void onUsed(String owner, long id, int answers) {
+    Share share = byOwner.computeIfAbsent(owner, _ -> new Share());
+    Use before = share.sessions.putLast(id, new Use(++uses, answers));
+    share.answers += answers - (before == null ? 0 : before.answers());
+  }
+
+  void remove(String owner, long id) {
+    Share share = requireNonNull(byOwner.get(owner));
+    share.answers -= requireNonNull(share.sessions.remove(id)).answers();
+    if (share.sessions.isEmpty()) {
+      byOwner.remove(owner);
+    }
+  }
+
+  long longestIdleOfMostSessions() {
+    return longestIdleOfMost(share -> share.sessions.size());
+  }
+
+  long longestIdleOfMostAnswers() {
+    return longestIdleOfMost(share -> share.answers);
+  }
+
+  private long longestIdleOfMost(ToLongFunction<Share> size) {
+    Comparator<Share> largestThenIdlest =
+        Comparator.comparingLong(size)
+            .thenComparingLong(share -> -share.sessions.firstEntry().getValue().order());
+    return Collections.max(byOwner.values(), largestThenIdlest).sessions.firstEntry().getKey();
+  }
+}
