@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import quarry.meta.protocol.Replies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ import quarry.meta.protocol.wire.StatMany;
 class LoopReaderTest implements LoopReader.Host, Fetcher {
   private final Random random = new Random(1);
   private final List<Runnable> tasks = new ArrayList<>();
+  private final List<RuntimeException> failures = new ArrayList<>();
   private final LoopReader reader = new LoopReader(this, this);
   private final TestNode node =
       TestNode.with(
@@ -56,6 +58,29 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     }
 
     assertThat(replies).containsExactlyElementsOf(expected);
+    assertThat(failures).isEmpty();
+    node.namespace.close();
+  }
+
+  @Test
+  void aCallbackThatThrowsCostsNoOtherReadItsAnswer() {
+    IllegalStateException bug = new IllegalStateException("in a callback");
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      reader.add(
+          Requests.stat("d0/0"),
+          _ -> {
+            throw bug;
+          },
+          null);
+      reader.add(Requests.stat("d0/1"), replies::add, null);
+    }
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+
+    assertThat(replies).hasSize(50).containsOnly(node.read(Requests.stat("d0/1")));
+    assertThat(failures).hasSize(50).containsOnly(bug);
     node.namespace.close();
   }
 
@@ -70,6 +95,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     tasks.forEach(Runnable::run);
 
     assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(failures).isEmpty();
   }
 
   @Override
@@ -79,7 +105,8 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
 
   @Override
   public Reply failed(Request request, RuntimeException cause) {
-    throw cause;
+    failures.add(cause);
+    return Replies.error(ErrorCode.INTERNAL, cause.toString());
   }
 
   @Override

@@ -80,7 +80,12 @@ abstract class LoopRead {
 
   final void end(Reply reply) {
     leave();
-    done.accept(reply);
+    try {
+      done.accept(reply);
+    } catch (RuntimeException e) {
+      // The reads that share its batch, or its turn at the disk, must still be answered.
+      var _ = reader.host.failed(request, e);
+    }
   }
 
   /** Ends it without a reply. */
