@@ -23,18 +23,22 @@ public final class Forwarder implements RequestHandler {
 
   private static final Reply STOPPING = Replies.unavailable("this node is stopping");
 
+  private static final Reply NO_TIME_LEFT = Replies.unavailable("the request has run out of time");
+
+  /** Sends a request through the client library. */
+  public interface Client {
+    void send(Request request, Duration timeout, Consumer<Reply> done);
+  }
+
   private final RequestHandler local;
-  private final RequestHandler client;
+  private final Client client;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   // Guarded by this.
   private int unanswered;
   private boolean stopping;
 
-  /**
-   * @param client sends a request through the client library
-   */
-  public Forwarder(RequestHandler local, RequestHandler client) {
+  public Forwarder(RequestHandler local, Client client) {
     this.local = local;
     this.client = client;
   }
@@ -42,12 +46,15 @@ public final class Forwarder implements RequestHandler {
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (request.hasAdmin()) {
-      client.handle(request, done);
+      client.send(request, TIMEOUT, done);
     } else if (!request.hasWrite()) {
       local.handle(request, done);
+    } else if (spentNanos(request) >= TIMEOUT.toNanos()) {
+      done.accept(NO_TIME_LEFT);
     } else if (admit()) {
-      client.handle(
+      client.send(
           request.toBuilder().setDecideBy(LeaderTime.getDefaultInstance()).build(),
+          TIMEOUT.minusNanos(spentNanos(request)),
           reply -> {
             try {
               done.accept(reply);
@@ -68,6 +75,11 @@ public final class Forwarder implements RequestHandler {
     stopping = true;
     completeIfStopped();
     return stopped;
+  }
+
+  /** A caller that writes in several rounds says so in a {@code decide_by} that names no clock. */
+  private static long spentNanos(Request request) {
+    return request.getDecideBy().getNanos();
   }
 
   private synchronized boolean admit() {

@@ -1,5 +1,7 @@
 package quarry.meta.requests;
 
+import quarry.meta.protocol.wire.LeaderTime;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,8 +19,22 @@ class ForwarderTest {
       Request.newBuilder().setWrite(Write.getDefaultInstance()).build();
 
   private final List<Consumer<Reply>> forwarded = new ArrayList<>();
+  private final List<Duration> timeouts = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
-  private final Forwarder forwarder = new Forwarder((_, _) -> {}, (_, done) -> forwarded.add(done));
+  private final Forwarder forwarder = new Forwarder((_, _) -> {}, (_, timeout, done) -> {
+  timeouts.add(timeout);
+  forwarded.add(done);});
+
+  @Test
+  void aWriteGetsOnlyWhatIsLeftOfItsCallersTime() {
+    for (int spent : List.of(0, 2, 5)) {
+      var nanos = LeaderTime.newBuilder().setNanos(Duration.ofSeconds(spent).toNanos());
+      forwarder.handle(WRITE.toBuilder().setDecideBy(nanos).build(), replies::add);
+    }
+
+    assertThat(timeouts).containsExactly(Duration.ofSeconds(5), Duration.ofSeconds(3));
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+  }
 
   @Test
   void aStopWaitsForForwardedWritesAndRefusesNewOnes() {

@@ -1,5 +1,6 @@
 package quarry.meta.gateway;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.gateway.ScriptedNode.INDEX;
 import static quarry.meta.gateway.ScriptedNode.request;
@@ -43,6 +44,10 @@ class S3IfMatchTest extends S3Fixture {
     s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(ifMatch));
   }
 
+  private Stream<Request> untimed() {
+    return node.requests.stream().map(request -> request.toBuilder().clearDecideBy().build());
+  }
+
   private static Request deleteOf(String etag) {
     return request("write {bucket:'logs' delete {key:'k' if_match:'" + etag + "'}}");
   }
@@ -52,14 +57,19 @@ class S3IfMatchTest extends S3Fixture {
   void aConditionThatHoldsThroughoutSurvivesARace(String ifMatch) {
     changesThrough("a", "b");
     delete(ifMatch);
-    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
+    assertThat(untimed()).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
+    assertThat(node.requests.stream().filter(Request::hasWrite).map(r -> r.getDecideBy().getNanos()))
+        .as("the time that the rounds have used up")
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .allMatch(nanos -> nanos > 0);
   }
 
   @Test
   void aConditionThatStopsHoldingFails() {
     changesThrough("a", "c");
     assertError(() -> delete("\"a\", \"b\""), 412, "PreconditionFailed");
-    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT);
+    assertThat(untimed()).containsExactly(STAT, deleteOf("a"), STAT);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.LeaderTime;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -35,6 +36,7 @@ final class S3Writes {
   private final S3Call call;
   private final S3Request request;
   private int attempts;
+  private long firstAttemptNanos;
 
   S3Writes(S3Call call) {
     this.call = call;
@@ -146,9 +148,12 @@ final class S3Writes {
 
   /**
    * The leader compares with one etag. So {@code *} or a list is judged by a stat, and the write
-   * requires the etag that was found. If that has changed, the new one may pass too.
+   * requires the etag that was found. If that has changed, the new one may pass too. All the rounds share the time of one write.
    */
   private void compareAndWrite(String header, ConditionalWrite write, FullHttpResponse onSuccess) {
+    if (attempts == 0) {
+      firstAttemptNanos = System.nanoTime();
+    }
     if (++attempts > MAX_ATTEMPTS) {
       throw new Refusal(
           409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
@@ -159,7 +164,7 @@ final class S3Writes {
             throw Refusal.preconditionFailed();
           }
           call.ask(
-              inBucket(write.requiring(found.getEtag())),
+              inBucket(write.requiring(found.getEtag())).setDecideBy(LeaderTime.newBuilder().setNanos(System.nanoTime() - firstAttemptNanos)),
               result -> call.respond(onSuccess),
               () -> compareAndWrite(header, write, onSuccess));
         });
