@@ -1,5 +1,7 @@
 package quarry.meta.server;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -22,7 +24,7 @@ import quarry.meta.security.Authority;
  *
  * @param version of the file's format
  * @param listen where the native port binds, as {@code host:port}; HTTP and S3 take the next two
- * @param advertise where others reach the native port
+ * @param advertise where others reach the native port. By default {@code listen}, or if that is every interface, this voter's entry in {@code voters}
  * @param dataDir relative to the file, unless absolute
  * @param voters for a voter, every voter; for a listener, one or more nodes to join through
  * @param votersAdded how many voters have been added to the cluster; a running voter keeps it
@@ -117,13 +119,21 @@ public record NodeConfig(
     require(dataDir != null, "\"dataDir\" is missing");
     require(voters != null && !voters.isEmpty(), "\"voters\" must name at least one node");
     require(votersAdded >= 0, "\"votersAdded\" cannot be negative");
-    advertise = Objects.requireNonNullElse(advertise, listen);
-    Addresses.parse(advertise);
     for (Peer voter : voters) {
       require(voter != null && voter.address() != null, "each of \"voters\" needs an \"address\"");
       Addresses.parse(voter.address());
     }
     voters = List.copyOf(voters);
+    advertise = Objects.requireNonNullElse(advertise, listen);
+    for (Peer voter : voters) {
+      if (isWildcard(advertise) && id.equals(voter.id())) {
+        advertise = voter.address();
+      }
+    }
+    // Without credentials a node may not listen there at all, and is told so.
+    require(
+        !isWildcard(advertise) || credentials == null,
+        "no other machine can reach " + advertise + "; set \"advertise\" to this node's address");
     hosts = List.copyOf(Objects.requireNonNullElse(hosts, List.of()));
     hosts.forEach(Authority::checkHost);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
@@ -203,6 +213,12 @@ public record NodeConfig(
         credentials == null ? null : file.resolveSibling(credentials).toString(),
         hosts,
         tuning);
+  }
+
+  private static boolean isWildcard(String address) {
+    String host = Addresses.parse(address).getHostString();
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal != null && literal.isAnyLocalAddress();
   }
 
   private static void require(boolean condition, String problem) {
