@@ -184,6 +184,18 @@ public final class NodeSecurity {
 
   /** Stores the list for the next start. Blocks; call it from one thread at a time. */
   public void saveRevocations() throws IOException {
-    PrivateFiles.write(folder.path(), Revocations.FILE, revocations.text());
+    Revocations held = revocations;
+    if (!isStored(held)) {
+      PrivateFiles.write(folder.path(), Revocations.FILE, held.text());
+    }
+  }
+
+  /** The stored list may be the next authority's, and a peer's that of one soon to be retired. */
+  private boolean isStored(Revocations list) {
+    try {
+      return Revocations.read(folder.path()).includes(list);
+    } catch (IOException unusable) {
+      return false;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.security;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +61,25 @@ class AuthorityChangeTest {
     assertThatThrownBy(() -> change.trust(company.resolve("ca.pem"), company.resolve("ca.pem")))
         .hasMessageContaining("unencrypted private key");
     assertThat(node.authorities()).hasSize(1);
+  }
+
+  @Test
+  void aListUnderTheOldSignatureThatArrivesLateDoesNotStopALaterStart() throws Exception {
+    authority.add("leaked", Role.READ, List.of(), DAY);
+    change.trustNew();
+    NodeSecurity running = new NodeSecurity(node.path());
+    Revocations late = authority.revoke("leaked");
+    change.issue(DAY);
+
+    assertThat(running.adopt(late.text())).isTrue();
+    running.saveRevocations();
+    Path stored = node.path().resolve(Revocations.FILE);
+    String kept = Files.readString(stored);
+    change.retire();
+    // On another machine, only the authorities are copied again.
+    Files.writeString(stored, kept);
+
+    assertThat(new NodeSecurity(node.path()).revocations().keyIds()).isEqualTo(late.keyIds());
   }
 
   @Test
