@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +60,29 @@ public final class RangeWriter implements AutoCloseable {
       throw StoreFailures.of("resume " + writer.name, e);
     }
     return writer;
+  }
+
+  /** Deletes the runs that a crash or a full disk cut short. Call it while no writer is open. */
+  public static void deleteUnfinishedRuns(Folder folder) {
+    try {
+      // The process may have died between a record's rename and its sync.
+      folder.sync();
+      Set<String> unfinished = new HashSet<>();
+      Set<String> recorded = new HashSet<>();
+      for (String name : folder.list()) {
+        if (name.endsWith(RunSummary.SUFFIX)) {
+          unfinished.add(name);
+        } else if (name.matches(PROGRESS + "\\d+")) {
+          Manifest.read(folder, name).files().forEach(file -> recorded.add(file.name()));
+        }
+      }
+      unfinished.removeAll(recorded);
+      for (String name : unfinished) {
+        folder.delete(name);
+      }
+    } catch (IOException e) {
+      throw StoreFailures.of("tidy " + folder, e);
+    }
   }
 
   /**

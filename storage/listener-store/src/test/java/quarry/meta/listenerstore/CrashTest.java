@@ -155,6 +155,14 @@ class CrashTest {
     List<byte[]> bounds = List.of(new byte[0], new byte[] {'c'}, Changes.end(), Changes.end());
     StoreLimits limits = new StoreLimits(1, 4 * PageFormat.SIZE, 8, 1, 0);
     int resumed = 0;
+    if (!RunStore.isStore(folder)) {
+      RangeWriter.deleteUnfinishedRuns(folder);
+      assertThat(folder.list().stream().filter(name -> name.endsWith(".run")))
+          .hasSize(
+              IntStream.range(0, 3)
+                  .map(range -> RangeWriter.open(folder, range, limits, () -> 0).files().size())
+                  .sum());
+    }
     for (int range = 0; range < 3 && !RunStore.isStore(folder); range++) {
       try (RangeWriter writer = RangeWriter.open(folder, range, limits, random::nextLong)) {
         if (!writer.isFinished()) {

@@ -12,8 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 
@@ -31,7 +29,6 @@ final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
 
   /** The identity's version keeps out a release that could misread any part of the folder. */
   private static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
@@ -90,7 +87,7 @@ final class DataFolder implements AutoCloseable {
 
   private static List<String> namesThatWeReplace() {
     return PARTS.stream()
-        .flatMap(part -> Stream.of(part, part + ".new", part + ".tmp", "damaged/" + part))
+        .flatMap(part -> Stream.of(part, part + ".new", part + ".tmp", DamagedParts.FOLDER + "/" + part))
         .toList();
   }
 
@@ -189,15 +186,7 @@ final class DataFolder implements AutoCloseable {
     if (Files.notExists(path(part))) {
       return;
     }
-    Path aside = path("damaged").resolve(part);
-    LOGGER.error(
-        "Damaged data: {}. Moving {} to {}; this node will copy what it lacks from its peers.",
-        cause.getMessage(),
-        path(part),
-        aside);
-    disk.createFolder(path("damaged"));
-    Disk.deleteTree(aside);
-    disk.rename(path(part), aside);
+    DamagedParts.setAside(disk, path(part), path(DamagedParts.FOLDER).resolve(part), cause);
   }
 
   private static String describe(Identity identity) {

@@ -122,6 +122,7 @@ class ListenerCopyTest {
       assertThat(listener.install()).isFalse();
       assertThat(listener.rows()).isEmpty();
     }
+    assertThat(folder.resolve("damaged/conversion/rocksdb")).isDirectoryContaining("glob:**.sst");
   }
 
   /** A voter's store and log are laid out as a listener's were. */

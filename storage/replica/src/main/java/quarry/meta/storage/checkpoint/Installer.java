@@ -1,5 +1,6 @@
 package quarry.meta.storage.checkpoint;
 
+import quarry.meta.storage.DamagedParts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -56,7 +57,7 @@ final class Installer implements AutoCloseable {
       conversion = opened;
       return opened.stateMetadata();
     } catch (DamagedDataException e) {
-      deleteConversion(String.valueOf(e.getMessage()));
+      setAsideConversion(e);
       return null;
     }
   }
@@ -94,19 +95,24 @@ final class Installer implements AutoCloseable {
   private void convert(Conversion running, Consumer<Boolean> done) throws IOException {
     LOG.info(
         "Converting the RocksDB store at {}", running.stateMetadata().getPosition().getIndex());
-    String failure = "the log has moved past it";
     try {
       if (!closed && running.run(folder.next())) {
         changer.submit(() -> switchStores(done));
         return;
       }
+      if (closed) {
+        return;
+      }
+      LOG.warn("Giving up the conversion of a RocksDB store: the log has moved past it");
+      conversion = null;
+      Conversion.delete(disk, folder.conversion());
     } catch (DamagedDataException e) {
-      failure = String.valueOf(e.getMessage());
+      if (closed) {
+        return;
+      }
+      setAsideConversion(e);
     }
-    if (!closed) {
-      deleteConversion(failure);
-      changer.submit(() -> done.accept(false));
-    }
+    changer.submit(() -> done.accept(false));
   }
 
   private void switchStores(Consumer<Boolean> done) throws IOException {
@@ -120,10 +126,10 @@ final class Installer implements AutoCloseable {
     Disk.deleteTree(converted);
   }
 
-  private void deleteConversion(String reason) throws IOException {
-    LOG.warn("Giving up the conversion of a RocksDB store: {}", reason);
+  /** What is left of it may be the last copy of its rows. */
+  private void setAsideConversion(DamagedDataException cause) throws IOException {
     conversion = null;
-    Conversion.delete(disk, folder.conversion());
+    DamagedParts.setAside(disk, folder.conversion(), folder.damagedConversion(), cause);
   }
 
   /** Makes a running conversion fail soon. Any thread. */

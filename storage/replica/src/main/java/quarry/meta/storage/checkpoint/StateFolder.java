@@ -1,5 +1,6 @@
 package quarry.meta.storage.checkpoint;
 
+import quarry.meta.storage.DamagedParts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +111,10 @@ public final class StateFolder {
 
   synchronized Path conversion() {
     return conversion(root, generation);
+  }
+
+  Path damagedConversion() {
+    return root.resolveSibling(DamagedParts.FOLDER).resolve("conversion");
   }
 
   Path checkpoint(long id) {

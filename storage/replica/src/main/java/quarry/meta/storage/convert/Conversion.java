@@ -107,6 +107,7 @@ public final class Conversion {
     Folder runs = new DiskFolder(folder.resolve("runs"));
     try {
       if (!RunStore.isStore(runs)) {
+        RangeWriter.deleteUnfinishedRuns(runs);
         convertRanges(runs);
         if (stopped) {
           return false;
