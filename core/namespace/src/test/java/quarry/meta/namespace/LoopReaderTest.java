@@ -1,6 +1,5 @@
 package quarry.meta.namespace;
 
-import quarry.meta.protocol.Replies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;

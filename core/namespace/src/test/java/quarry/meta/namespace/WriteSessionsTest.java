@@ -1,11 +1,11 @@
 package quarry.meta.namespace;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.put;
 import static quarry.meta.namespace.Requests.request;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

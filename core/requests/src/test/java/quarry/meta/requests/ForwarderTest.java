@@ -1,15 +1,15 @@
 package quarry.meta.requests;
 
-import quarry.meta.protocol.wire.LeaderTime;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -21,9 +21,13 @@ class ForwarderTest {
   private final List<Consumer<Reply>> forwarded = new ArrayList<>();
   private final List<Duration> timeouts = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
-  private final Forwarder forwarder = new Forwarder((_, _) -> {}, (_, timeout, done) -> {
-  timeouts.add(timeout);
-  forwarded.add(done);});
+  private final Forwarder forwarder =
+      new Forwarder(
+          (_, _) -> {},
+          (_, timeout, done) -> {
+            timeouts.add(timeout);
+            forwarded.add(done);
+          });
 
   @Test
   void aWriteGetsOnlyWhatIsLeftOfItsCallersTime() {

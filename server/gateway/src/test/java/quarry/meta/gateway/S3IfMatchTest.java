@@ -1,6 +1,5 @@
 package quarry.meta.gateway;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.gateway.ScriptedNode.INDEX;
 import static quarry.meta.gateway.ScriptedNode.request;
@@ -8,6 +7,7 @@ import static quarry.meta.gateway.ScriptedNode.request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,7 +58,8 @@ class S3IfMatchTest extends S3Fixture {
     changesThrough("a", "b");
     delete(ifMatch);
     assertThat(untimed()).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
-    assertThat(node.requests.stream().filter(Request::hasWrite).map(r -> r.getDecideBy().getNanos()))
+    assertThat(
+            node.requests.stream().filter(Request::hasWrite).map(r -> r.getDecideBy().getNanos()))
         .as("the time that the rounds have used up")
         .isSorted()
         .doesNotHaveDuplicates()

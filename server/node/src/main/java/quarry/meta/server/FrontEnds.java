@@ -118,7 +118,8 @@ final class FrontEnds {
     Forwarder forwarder =
         new Forwarder(
             new LeadersView(requests, cluster),
-            (request, timeout, done) -> cluster.withTimeout(timeout).async().send(request).thenAccept(done));
+            (request, timeout, done) ->
+                cluster.withTimeout(timeout).async().send(request).thenAccept(done));
     lifetime.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =

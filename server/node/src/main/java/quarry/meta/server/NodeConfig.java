@@ -1,13 +1,13 @@
 package quarry.meta.server;
 
-import io.netty.util.NetUtil;
-import java.net.InetAddress;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +24,8 @@ import quarry.meta.security.Authority;
  *
  * @param version of the file's format
  * @param listen where the native port binds, as {@code host:port}; HTTP and S3 take the next two
- * @param advertise where others reach the native port. By default {@code listen}, or if that is every interface, this voter's entry in {@code voters}
+ * @param advertise where others reach the native port. By default {@code listen}, or if that is
+ *     every interface, this voter's entry in {@code voters}
  * @param dataDir relative to the file, unless absolute
  * @param voters for a voter, every voter; for a listener, one or more nodes to join through
  * @param votersAdded how many voters have been added to the cluster; a running voter keeps it

@@ -1,25 +1,34 @@
 package quarry.meta.server;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.ListenerReplica;
+import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.latency.OldRecordWaits;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
+import quarry.meta.server.net.OwnAddressProbe;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.JitWarmUp;
 import quarry.meta.server.request.WriteThreads;
@@ -29,6 +38,7 @@ import quarry.meta.server.status.Latencies;
 import quarry.meta.server.status.SpaceWatch;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.UnusableFolderException;
 
 /** Wires a replica to its disk, its peers and its threads. */
 final class ReplicaHost {
@@ -65,6 +75,10 @@ final class ReplicaHost {
       throw e;
     }
     ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
+    EventLoop bulkLoop = lifetime.loops("bulk", 1).next();
+    if (sizing.isVoter() && storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
+      refuseSecondProcess(config, applier.stateMetadata().getMembership(), access, bulkLoop);
+    }
     WriteThreads writeThreads =
         lifetime.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));
     writes = writeThreads.path();
@@ -80,7 +94,7 @@ final class ReplicaHost {
             !sizing.isVoter(),
             access,
             core,
-            lifetime.loops("bulk", 1).next(),
+            bulkLoop,
             storage.requiredLevel(),
             storage::requireLevel);
     // The core thread stops first, since it calls all of the above.
@@ -109,6 +123,33 @@ final class ReplicaHost {
             new SpaceWatch(storage, sizing.replica().logRetentionBytes(), replica, config.self()));
     lifetime.keep(
         new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
+  }
+
+  /** A folder that no start mark speaks of may be a copy, whose original still runs. */
+  private void refuseSecondProcess(
+      NodeConfig config, Membership applied, Access access, EventLoop loop)
+      throws UnusableFolderException {
+    Stream<Peer> logged =
+        Stream.concat(
+                Stream.of(applied),
+                storage.log().membershipEntries().reversed().stream()
+                    .limit(1)
+                    .map(HashChain::membershipOf))
+            .flatMap(membership -> membership.getMembersList().stream().map(Memberships::peer));
+    List<String> addresses =
+        Stream.of(logged, config.voters().stream(), Stream.of(config.self()))
+            .flatMap(peers -> peers)
+            .filter(peer -> peer.id().equals(config.id()))
+            .map(Peer::address)
+            .distinct()
+            .toList();
+    Optional<String> running =
+        new OwnAddressProbe(config.clusterId(), config.id(), access, loop).findRunning(addresses);
+    if (running.isPresent()) {
+      throw new UnusableFolderException(
+          "%s is already running at %s. A voter must run as one process; stop that one first"
+              .formatted(config.id(), running.get()));
+    }
   }
 
   private void onLoad(double load, boolean busy, double loss) {

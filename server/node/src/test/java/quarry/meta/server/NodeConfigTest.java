@@ -15,7 +15,11 @@ class NodeConfigTest {
   @TempDir private Path dir;
 
   @ParameterizedTest
-  @CsvSource({"0.0.0.0:7000, one.test:7000", "[::]:7000, one.test:7000", "10.0.0.1:7000, 10.0.0.1:7000"})
+  @CsvSource({
+    "0.0.0.0:7000, one.test:7000",
+    "[::]:7000, one.test:7000",
+    "10.0.0.1:7000, 10.0.0.1:7000"
+  })
   void aVoterNeverAdvertisesEveryInterface(String listen, String expected) throws IOException {
     assertThat(read("voter-1", listen).advertise()).isEqualTo(expected);
   }

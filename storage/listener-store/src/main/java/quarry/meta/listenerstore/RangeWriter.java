@@ -1,11 +1,11 @@
 package quarry.meta.listenerstore;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.Folder;

@@ -29,7 +29,6 @@ final class DataFolder implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
-
   /** The identity's version keeps out a release that could misread any part of the folder. */
   private static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
 
@@ -87,7 +86,8 @@ final class DataFolder implements AutoCloseable {
 
   private static List<String> namesThatWeReplace() {
     return PARTS.stream()
-        .flatMap(part -> Stream.of(part, part + ".new", part + ".tmp", DamagedParts.FOLDER + "/" + part))
+        .flatMap(
+            part -> Stream.of(part, part + ".new", part + ".tmp", DamagedParts.FOLDER + "/" + part))
         .toList();
   }
 

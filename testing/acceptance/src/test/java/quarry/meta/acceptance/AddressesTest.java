@@ -18,6 +18,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.Commands;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.server.NodeConfig;
 
@@ -60,6 +61,45 @@ class AddressesTest {
         assertThat(client.listBuckets("")).hasSize(4);
       }
       awaitVotersAt(cluster, SECOND);
+    }
+  }
+
+  @Test
+  void aVoterRunsAsOneProcess() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, FIRST)) {
+      startVoters(cluster, FIRST);
+      cluster.kill("voter-1");
+      Path copy = cluster.folder("copy");
+      List<String> cp = List.of("cp", "-a", cluster.folder("voter-1").toString(), copy.toString());
+      assertThat(cluster.spawn("cp", cp).waitFor()).isZero();
+      cluster.start("voter-1", FIRST[0]);
+      cluster.awaitReady(FIRST[0]);
+      String moved = cluster.at(SECOND[0]);
+      cluster.configure("copy", settings -> settings.put("listen", moved).put("advertise", moved));
+      cluster.configure("copy", settings -> listVoters(cluster, settings));
+      List<String> runCopy = Commands.small("node", "--config", copy + "/node.json");
+
+      // Only its log knows where the original is.
+      assertThat(cluster.spawn("copy", runCopy).waitFor()).isNotZero();
+      assertThat(cluster.log("copy"))
+          .contains("voter-1 is already running at " + cluster.at(FIRST[0]));
+
+      // The original has never heard of the copy's address, so it is for the others to refuse.
+      cluster.kill("voter-1");
+      cluster.spawn("copy", runCopy);
+      cluster.awaitReady(SECOND[0]);
+      cluster.start("voter-1", FIRST[0]);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.log("voter-1").contains("voter-1 is already running at " + moved));
+      try (QuarryClient client = cluster.client(moved)) {
+        client.createBucket("bucket");
+        assertThat(client.at(moved).statBucket("bucket")).isPresent();
+        assertThat(client.admin().status(cluster.at(FIRST[0])).getReady()).isFalse();
+      }
+
+      cluster.kill("copy");
+      cluster.awaitReady(FIRST);
     }
   }
 

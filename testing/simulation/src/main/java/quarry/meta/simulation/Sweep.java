@@ -27,7 +27,10 @@ public final class Sweep {
     LongStream.range(first, first + count).parallel().forEach(seed -> run(seed, changingVoters));
   }
 
-  /** Takes the first seed and how many to run. With one seed alone, tells its story. With {@code --voters}, the runs favour changes of voters. */
+  /**
+   * Takes the first seed and how many to run. With one seed alone, tells its story. With {@code
+   * --voters}, the runs favour changes of voters.
+   */
   public static void main(String[] args) {
     List<String> numbers = new ArrayList<>(List.of(args));
     boolean changingVoters = numbers.remove("--voters");

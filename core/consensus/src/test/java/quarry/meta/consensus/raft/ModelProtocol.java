@@ -130,7 +130,9 @@ final class ModelProtocol {
         change(state.then("%d promotes %d", l, n, 0), l, promoted);
       }
     }
-    if (state.may(Event.REMOVE) && (mayChangeVoters || !log.isVoter(n)) && (n != l || Memberships.voters(membership).size() > 1)) {
+    if (state.may(Event.REMOVE)
+        && (mayChangeVoters || !log.isVoter(n))
+        && (n != l || Memberships.voters(membership).size() > 1)) {
       ModelState after = state.then("%d removes %d", l, n, 0).spend(Event.REMOVE);
       change(after, l, rules.remove(membership, member, id(l)));
     }

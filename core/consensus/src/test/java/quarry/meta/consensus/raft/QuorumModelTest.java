@@ -21,7 +21,8 @@ class QuorumModelTest {
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
   private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=8";
   private static final String HALF_REMOVES = "voters=2 remove=1 wipe=1 terms=3 log=6 visible";
-  private static final String HALF_PROMOTES = "voters=2 spares=1 add=1 wipe=2 terms=2 log=7 visible";
+  private static final String HALF_PROMOTES =
+      "voters=2 spares=1 add=1 wipe=2 terms=2 log=7 visible";
   private static final String HALF_OF_FOUR = "voters=4 remove=1 wipe=2 terms=2 log=5 visible";
   private static final String ONE_TO_THREE =
       "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=8";
@@ -35,7 +36,17 @@ class QuorumModelTest {
   private static final String LATE_VOTES = "voters=5 harm=3 terms=2 log=3 campaign=2 late";
 
   @ParameterizedTest
-  @ValueSource(strings = {REMOVAL, MOVE, READ, WIPES, TWO_TO_THREE, ONE_TO_THREE, HALF_REMOVES, HALF_PROMOTES})
+  @ValueSource(
+      strings = {
+        REMOVAL,
+        MOVE,
+        READ,
+        WIPES,
+        TWO_TO_THREE,
+        ONE_TO_THREE,
+        HALF_REMOVES,
+        HALF_PROMOTES
+      })
   void noScheduleBreaksAPromise(String bounds) {
     ModelSearch.Result result = ModelSearch.run(bounds, ModelRules.PRODUCT);
     System.out.printf("%,d states: %s%n", result.states(), bounds);

@@ -1,6 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.LeaderTime;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -18,6 +17,7 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Request;
@@ -148,7 +148,8 @@ final class S3Writes {
 
   /**
    * The leader compares with one etag. So {@code *} or a list is judged by a stat, and the write
-   * requires the etag that was found. If that has changed, the new one may pass too. All the rounds share the time of one write.
+   * requires the etag that was found. If that has changed, the new one may pass too. All the rounds
+   * share the time of one write.
    */
   private void compareAndWrite(String header, ConditionalWrite write, FullHttpResponse onSuccess) {
     if (attempts == 0) {
@@ -164,7 +165,9 @@ final class S3Writes {
             throw Refusal.preconditionFailed();
           }
           call.ask(
-              inBucket(write.requiring(found.getEtag())).setDecideBy(LeaderTime.newBuilder().setNanos(System.nanoTime() - firstAttemptNanos)),
+              inBucket(write.requiring(found.getEtag()))
+                  .setDecideBy(
+                      LeaderTime.newBuilder().setNanos(System.nanoTime() - firstAttemptNanos)),
               result -> call.respond(onSuccess),
               () -> compareAndWrite(header, write, onSuccess));
         });

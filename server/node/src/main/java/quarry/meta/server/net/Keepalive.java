@@ -1,5 +1,6 @@
 package quarry.meta.server.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Future;
@@ -16,11 +17,20 @@ final class Keepalive extends ChannelInboundHandlerAdapter {
   /** Outlasts a bad pause, and leaves time for an election within ten seconds. */
   private static final int SILENT_SECONDS = 4;
 
+  /** A link that works sees an empty frame between any two ticks, give or take their jitter. */
+  private static final int HEARD_WITHIN_TICKS = 2;
+
   private final PeerLink link;
-  private int silentTicks;
+  private volatile int silentTicks;
 
   Keepalive(PeerLink link) {
     this.link = link;
+  }
+
+  /** Whether a link's other end seems alive. Safe on any thread. */
+  static boolean isHeard(Channel channel) {
+    Keepalive keepalive = channel.pipeline().get(Keepalive.class);
+    return channel.isOpen() && (keepalive == null || keepalive.silentTicks < HEARD_WITHIN_TICKS);
   }
 
   @Override
@@ -32,7 +42,9 @@ final class Keepalive extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    silentTicks = 0;
+    if (silentTicks > 0) {
+      silentTicks = 0;
+    }
     context.fireChannelRead(bytes);
   }
 
@@ -40,7 +52,9 @@ final class Keepalive extends ChannelInboundHandlerAdapter {
     if (link.isWithOldNode()) {
       return;
     }
-    if (++silentTicks > SILENT_SECONDS) {
+    int silent = silentTicks + 1;
+    silentTicks = silent;
+    if (silent > SILENT_SECONDS) {
       link.warn("nothing has arrived for " + SILENT_SECONDS + " s");
       context.close();
     } else if (link.isGreeted()) {

@@ -55,6 +55,7 @@ public final class NativePort {
             .setClusterId(clusterId)
             .setNodeId(nodeId)
             .setListener(peers.isOnListener())
+            .setProcessId(peers.processId())
             .build();
     this.requests = requests;
     this.peers = peers;
@@ -164,9 +165,13 @@ public final class NativePort {
       }
       Hello hello = Frames.parse(frame, Hello.parser());
       String objection = objectionTo(hello);
+      PeerHello peer = hello.getPeer();
+      Peer caller = new Peer(peer.getNodeId(), peer.getAddress());
       if (objection == null) {
-        String nodeId = hello.hasPeer() ? hello.getPeer().getNodeId() : null;
-        objection = access.admit(context.channel(), nodeId);
+        objection =
+            hello.hasPeer()
+                ? peers.admit(context.channel(), caller, peer.getListener(), peer.getProcessId())
+                : access.admit(context.channel(), null);
       }
       if (objection == null && !findRoom(context.channel(), hello)) {
         objection = ConnectionBudget.TOO_MANY_CONNECTIONS;
@@ -180,11 +185,10 @@ public final class NativePort {
       sendFrame(channel, welcome);
       channel.pipeline().remove(this);
       if (hello.hasPeer()) {
-        PeerHello peer = hello.getPeer();
         channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         peers.adopt(
             channel,
-            new Peer(peer.getNodeId(), peer.getAddress()),
+            caller,
             peer.getListener(),
             FormatLevel.of(hello.getNewestLevel()),
             LANES.get(peer.getLane()));

@@ -29,13 +29,14 @@ final class PeerDialer {
   private final PeerHello introduction;
   private final Access access;
 
-  PeerDialer(String clusterId, Peer self, boolean listener, Access access) {
+  PeerDialer(String clusterId, Peer self, boolean listener, long processId, Access access) {
     this.introduction =
         PeerHello.newBuilder()
             .setClusterId(clusterId)
             .setNodeId(self.id())
             .setAddress(self.address())
             .setListener(listener)
+            .setProcessId(processId)
             .build();
     this.access = access;
   }

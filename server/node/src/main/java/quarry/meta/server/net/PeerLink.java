@@ -50,6 +50,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile boolean greeted;
   private boolean saysListener;
   private boolean refused;
+  private int noticedLevel = FormatLevel.FIRST;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
 
@@ -89,6 +90,15 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   /** The highest format level that the peer is known to read. */
   int newestLevel() {
     return newestLevel;
+  }
+
+  /** The format level that the peer has said its later messages may use. */
+  int noticedLevel() {
+    return noticedLevel;
+  }
+
+  void setNoticedLevel(int level) {
+    noticedLevel = level;
   }
 
   boolean isOpen() {
@@ -197,13 +207,14 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void onWelcome(ChannelHandlerContext context, Welcome welcome) {
-    String objection =
-        welcome.getRefusal().isEmpty()
-            ? network.objectionTo(context.channel(), welcome.getNodeId())
-            : welcome.getRefusal();
+    Peer answerer = new Peer(welcome.getNodeId(), peer.address());
+    String objection = welcome.getRefusal();
     if (!peer.id().isEmpty() && !peer.id().equals(welcome.getNodeId())) {
       objection = "it is " + welcome.getNodeId() + ", not " + peer.id();
       network.mistaken(peer, welcome.getNodeId());
+    } else if (objection.isEmpty()) {
+      objection =
+          network.admit(context.channel(), answerer, welcome.getListener(), welcome.getProcessId());
     }
     if (objection != null) {
       warn(objection);
@@ -211,10 +222,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       context.close();
       return;
     }
-    greeted(
-        new Peer(welcome.getNodeId(), peer.address()),
-        welcome.getListener(),
-        FormatLevel.of(welcome.getNewestLevel()));
+    greeted(answerer, welcome.getListener(), FormatLevel.of(welcome.getNewestLevel()));
     network.welcomed(this);
   }
 

@@ -2,6 +2,7 @@ package quarry.meta.server.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class PeerNetwork implements Transport {
   private record Route(Peer peer, Lane lane) {}
 
   private final String selfId;
+  private final long processId = new SecureRandom().nextLong() | 1;
+  private final VoterProcesses processes = new VoterProcesses();
   private final PeerDialer dialer;
   private final AddressBook addresses;
   private final boolean listener;
@@ -70,7 +73,7 @@ public final class PeerNetwork implements Transport {
     this.requiredLevel = requiredLevel;
     this.storeLevel = storeLevel;
     this.selfId = self.id();
-    this.dialer = new PeerDialer(clusterId, self, listener, access);
+    this.dialer = new PeerDialer(clusterId, self, listener, processId, access);
     this.addresses = new AddressBook(voters);
     this.listener = listener;
     this.core = core;
@@ -124,6 +127,10 @@ public final class PeerNetwork implements Transport {
     return sentBytes.sum();
   }
 
+  long processId() {
+    return processId;
+  }
+
   boolean isOnListener() {
     return listener;
   }
@@ -163,11 +170,15 @@ public final class PeerNetwork implements Transport {
           if (link.newestLevel() < requiredLevel) {
             link.close();
           } else if (message.getRequiredLevel() > 0) {
-            // A voter stores nothing from a listener, which may be left over from another history.
-            if (fromVoter || listener) {
+            // A listener may be left over from another history, so its word waits for its data.
+            link.setNoticedLevel(message.getRequiredLevel());
+            if (fromVoter) {
               requireLevel(message.getRequiredLevel());
             }
           } else if (replica != null) {
+            if (listener && (message.getRelay().hasFeed() || message.getCatchUp().hasChunk())) {
+              requireLevel(link.noticedLevel());
+            }
             follow(link);
             replica.onMessage(from, fromVoter, message);
           }
@@ -188,9 +199,12 @@ public final class PeerNetwork implements Transport {
     }
   }
 
-  /** Returns why a node that we dialled may not be who it says, or null. */
-  @Nullable String objectionTo(Channel channel, String nodeId) {
-    return access.admit(channel, nodeId);
+  /** Returns why a node that has introduced itself is refused, or null. Safe on any thread. */
+  @Nullable String admit(Channel channel, Peer peer, boolean saysListener, long itsProcessId) {
+    String objection = access.admit(channel, peer.id());
+    return objection == null && !saysListener && access.isVoter(peer.id())
+        ? processes.admit(peer, itsProcessId, channel)
+        : objection;
   }
 
   /** A node that we dialled has said who it is. A seed's link now serves that node too. */

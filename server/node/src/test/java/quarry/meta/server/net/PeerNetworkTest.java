@@ -6,10 +6,13 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport.Lane;
@@ -25,8 +28,8 @@ class PeerNetworkTest {
 
   /** Or a listener of a cluster that was since restored at level 1 would raise that one too. */
   @ParameterizedTest
-  @CsvSource({"false, false, 2", "false, true, 1", "true, false, 2", "true, true, 2"})
-  void onlyAVoterRaisesAVotersLevel(boolean onListener, boolean fromListener, int expected) {
+  @CsvSource({"false, false, 2", "false, true, 1", "true, false, 2", "true, true, 1"})
+  void onlyAVotersWordRaisesTheLevel(boolean onListener, boolean fromListener, int expected) {
     PeerNetwork network = network(onListener);
     PeerLink link =
         new PeerLink(network, new Peer("other", "127.0.0.1:2"), Lane.STREAM, FormatLevel.NEWEST);
@@ -39,13 +42,69 @@ class PeerNetworkTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListenerTakesAnothersLevelAlongWithItsData(boolean checkpoint) {
+    PeerNetwork network = network(true);
+    PeerLink link =
+        new PeerLink(network, new Peer("other", "127.0.0.1:2"), Lane.STREAM, FormatLevel.NEWEST);
+    PeerMessage.Builder follow = PeerMessage.newBuilder();
+    follow.getRelayBuilder().getFollowBuilder();
+    PeerMessage.Builder data = PeerMessage.newBuilder();
+    var _ =
+        checkpoint
+            ? data.getCatchUpBuilder().getChunkBuilder()
+            : data.getRelayBuilder().getFeedBuilder();
+
+    network.received(
+        link, true, PeerMessage.newBuilder().setRequiredLevel(FormatLevel.SECOND).build());
+    network.received(link, true, follow.build());
+    assertThat(stored).hasValue(FormatLevel.FIRST);
+    network.received(link, true, data.build());
+    assertThat(stored).hasValue(FormatLevel.SECOND);
+  }
+
+  @Test
+  void aSecondProcessOfAVoterIsRefusedUntilTheFirstHasGone() {
+    PeerNetwork network = network(false);
+    Peer first = new Peer("voter", "127.0.0.1:2");
+    Peer second = new Peer("voter", "127.0.0.1:3");
+    EmbeddedChannel link = adopt(network, first);
+    assertThat(network.admit(link, first, false, 1)).isNull();
+
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2))
+        .startsWith("voter is already running at 127.0.0.1:2");
+    assertThat(network.admit(new EmbeddedChannel(), second, true, 2)).as("a listener").isNull();
+    link.close();
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2)).isNull();
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2)).isNull();
+  }
+
+  @Test
+  void aProcessThatFallsSilentLosesItsPlaceAndCannotComeBack() {
+    PeerNetwork network = network(false);
+    Peer voter = new Peer("voter", "127.0.0.1:2");
+    EmbeddedChannel link = adopt(network, voter);
+    link.freezeTime();
+    assertThat(network.admit(link, voter, false, 1)).isNull();
+
+    tick(link);
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2)).isNotNull();
+    tick(link);
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2)).isNull();
+
+    assertThat(link.isOpen()).isFalse();
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 1)).isNotNull();
+  }
+
+  private static void tick(EmbeddedChannel link) {
+    link.advanceTimeBy(1, TimeUnit.SECONDS);
+    link.runPendingTasks();
+  }
+
+  @ParameterizedTest
   @CsvSource({"lower, false, true", "upper, false, false", "lower, true, false"})
   void ofTwoNodesWithCrossedLinksOneFollowsTheOther(String id, boolean closed, boolean follows) {
     PeerNetwork network = network(false);
-    network.deliverTo(
-        (Replica)
-            Proxy.newProxyInstance(
-                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> null));
     Peer peer = new Peer(id, "127.0.0.1:2");
     EmbeddedChannel ours = adopt(network, peer);
     EmbeddedChannel theirs = adopt(network, peer);
@@ -73,15 +132,21 @@ class PeerNetworkTest {
 
   private PeerNetwork network(boolean onListener) {
     EventLoop loop = core.eventLoop();
-    return new PeerNetwork(
-        "cluster",
-        new Peer("self", "127.0.0.1:1"),
-        List.of(),
-        onListener,
-        new LoopbackAccess(Credentials.loopback("key", "secret")),
-        new PolledLoop(loop, Assertions::fail),
-        loop,
-        stored.get(),
-        stored::set);
+    PeerNetwork network =
+        new PeerNetwork(
+            "cluster",
+            new Peer("self", "127.0.0.1:1"),
+            List.of(),
+            onListener,
+            new LoopbackAccess(Credentials.loopback("key", "secret")),
+            new PolledLoop(loop, Assertions::fail),
+            loop,
+            stored.get(),
+            stored::set);
+    network.deliverTo(
+        (Replica)
+            Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> null));
+    return network;
   }
 }

@@ -1,6 +1,5 @@
 package quarry.meta.storage.checkpoint;
 
-import quarry.meta.storage.DamagedParts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.DamagedParts;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.convert.Conversion;

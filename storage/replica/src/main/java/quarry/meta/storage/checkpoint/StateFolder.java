@@ -1,6 +1,5 @@
 package quarry.meta.storage.checkpoint;
 
-import quarry.meta.storage.DamagedParts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.regex.Pattern;
 import quarry.meta.consensus.wire.CheckpointManifest.Engine;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.DamagedParts;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.convert.Conversion;

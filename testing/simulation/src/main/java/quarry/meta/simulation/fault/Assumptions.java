@@ -1,6 +1,5 @@
 package quarry.meta.simulation.fault;
 
-import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.check.History;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
@@ -132,10 +132,17 @@ public final class Assumptions {
     }
   }
 
-  private boolean hold(List<Machine> present, Set<String> disks, Set<String> oldCopies, Set<String> configurations) {
+  private boolean hold(
+      List<Machine> present, Set<String> disks, Set<String> oldCopies, Set<String> configurations) {
     long count = present.stream().filter(voter -> disks.contains(voter.id())).count();
     return 2 * count < present.size()
-        && promotions.stream().filter(each -> shrankAtFirstLevel || each.earlierVoters().stream().anyMatch(voter -> oldCopies.contains(voter.id()))).allMatch(each -> isKnown(each, present, disks, configurations));
+        && promotions.stream()
+            .filter(
+                each ->
+                    shrankAtFirstLevel
+                        || each.earlierVoters().stream()
+                            .anyMatch(voter -> oldCopies.contains(voter.id())))
+            .allMatch(each -> isKnown(each, present, disks, configurations));
   }
 
   /** The leader sees to this, unless a removed voter or a configuration is harmed. */

@@ -42,6 +42,7 @@ public final class HttpWrites {
   private Forwarder newForwarder(Node node) {
     SimClient client = new SimClient(cluster, node);
     client.setHoldChance(holdChance);
-    return new Forwarder(node::handle, (request, _, done) -> client.send(request, timeoutNanos, done));
+    return new Forwarder(
+        node::handle, (request, _, done) -> client.send(request, timeoutNanos, done));
   }
 }

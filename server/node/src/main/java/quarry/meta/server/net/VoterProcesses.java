@@ -1,0 +1,54 @@
+package quarry.meta.server.net;
+
+import io.netty.channel.Channel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Peer;
+
+/**
+ * Admits one process of each voter at a time. A second, on a copy of the folder, would take turns
+ * with the first, and each turn is a disk that forgets. The first keeps its place for as long as it
+ * is heard. Thread-safe.
+ */
+final class VoterProcesses {
+  private record Admitted(long processId, String address, Set<Channel> channels) {}
+
+  private final Map<String, Admitted> byVoter = new HashMap<>();
+
+  /**
+   * Returns why a voter's connection is refused, or null.
+   *
+   * @param processId 0 from release 0.1.0, whose processes cannot be told apart
+   */
+  synchronized @Nullable String admit(Peer voter, long processId, Channel channel) {
+    if (processId == 0) {
+      return null;
+    }
+    Admitted present = byVoter.get(voter.id());
+    if (present == null || present.processId() != processId) {
+      List<Channel> former = present == null ? List.of() : List.copyOf(present.channels());
+      if (present != null && former.stream().anyMatch(Keepalive::isHeard)) {
+        return "%s is already running at %s; a voter must run as one process"
+            .formatted(voter.id(), present.address());
+      }
+      // It may only be paused, and must not come back on these.
+      former.forEach(Channel::close);
+      present = new Admitted(processId, voter.address(), new HashSet<>());
+      byVoter.put(voter.id(), present);
+    }
+    present.channels().add(channel);
+    channel.closeFuture().addListener(_ -> forget(voter.id(), channel));
+    return null;
+  }
+
+  private synchronized void forget(String voterId, Channel channel) {
+    Admitted present = byVoter.get(voterId);
+    if (present != null && present.channels().remove(channel) && present.channels().isEmpty()) {
+      byVoter.remove(voterId);
+    }
+  }
+}
