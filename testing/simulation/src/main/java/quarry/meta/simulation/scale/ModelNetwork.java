@@ -1,46 +1,48 @@
 package quarry.meta.simulation.scale;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.simulation.world.Network;
 import quarry.meta.simulation.world.World;
 
 /**
- * Connections that keep their order and lose nothing, between machines that each send at a limited
- * rate. Checkpoint files yield to other traffic, as small flows do under fair queueing.
+ * The model's connections, over the simulator's {@link Network} in calm weather. Checkpoint files
+ * yield to other traffic.
  */
 final class ModelNetwork {
-  private record Connection(ModelNode from, ModelNode to, Lane lane) {}
+  private static final List<Lane> LANES = List.of(Lane.values());
 
-  /** One machine's way out. */
-  private static final class Port {
-    long freeAt;
-    long bulkFreeAt;
-  }
+  private record Connection(ModelNode from, ModelNode to, Lane lane) {}
 
   private final World world;
   private final RandomGenerator random;
-  private final int linkMbit;
+  private final Network network;
+  private final long linkBytesPerSecond;
   private final Dialling dialling;
   private final Map<String, ModelNode> nodes = new HashMap<>();
-  private final Map<ModelNode, Port> ports = new HashMap<>();
-  private final Map<Connection, Long> lastArrivals = new LinkedHashMap<>();
+  private final Map<ModelNode, Integer> hosts = new HashMap<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
 
   ModelNetwork(World world, Model model) {
     this.world = world;
     this.random = world.dice().fork();
-    this.linkMbit = model.linkMbit();
+    this.network = new Network(world, this::oneWayNanos, Model.VOTERS + model.listeners());
+    this.linkBytesPerSecond = model.linkMbit() * 1_000_000L / Byte.SIZE;
     this.dialling = new Dialling(world, model.firstContactMillis() * World.MILLIS);
   }
 
   void attach(ModelNode node) {
     nodes.put(node.peer().address(), node);
-    ports.put(node, new Port());
+    hosts.put(node, network.addHost());
+    network.setLinkSpeed(hostOf(node), linkBytesPerSecond);
   }
 
   long oneWayNanos() {
@@ -59,29 +61,26 @@ final class ModelNetwork {
     if (openAt == Dialling.NEVER) {
       return;
     }
-    Port port = Objects.requireNonNull(ports.get(from));
-    long wireNanos = ModelNode.wireBytes(message) * Byte.SIZE * 1_000L / linkMbit;
-    long sentAt;
-    if (lane == Lane.BULK) {
-      port.bulkFreeAt = Math.max(port.bulkFreeAt, readyAt) + wireNanos;
-      sentAt = port.bulkFreeAt;
-    } else {
-      port.bulkFreeAt += wireNanos;
-      port.freeAt = Math.max(port.freeAt, readyAt) + wireNanos;
-      sentAt = port.freeAt;
-    }
-    long arrival =
-        lastArrivals.merge(
-            new Connection(from, to, lane), Math.max(sentAt, openAt) + oneWayNanos(), Math::max);
-    world.after(arrival - world.now(), () -> to.receive(from, message, ownPacket));
+    connections.add(new Connection(from, to, lane));
+    network.carry(
+        hostOf(from),
+        hostOf(to),
+        LANES.indexOf(lane),
+        ModelNode.wireBytes(message),
+        new Network.Departure(readyAt, openAt, lane == Lane.BULK),
+        () -> to.receive(from, message, ownPacket));
   }
 
   /** Tells every machine that has sent to a dead process that its connection has closed. */
   void close(ModelNode dead) {
-    for (Connection connection : lastArrivals.keySet()) {
+    for (Connection connection : connections) {
       if (connection.to().equals(dead)) {
         world.after(oneWayNanos(), () -> connection.from().disconnected(dead.peer()));
       }
     }
+  }
+
+  private int hostOf(ModelNode node) {
+    return Objects.requireNonNull(hosts.get(node));
   }
 }

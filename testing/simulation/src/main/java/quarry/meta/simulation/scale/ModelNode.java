@@ -1,8 +1,6 @@
 package quarry.meta.simulation.scale;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -15,10 +13,18 @@ import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.Loop;
+import quarry.meta.requests.ReadPath;
+import quarry.meta.requests.RequestCounters;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.Drive;
 import quarry.meta.simulation.disk.SimLog;
@@ -28,12 +34,37 @@ import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
-/** A production replica on a core thread that pays for every message, with reads at its gate. */
+/**
+ * A production replica on a core thread that pays for every message, and the production path of a
+ * read.
+ */
 final class ModelNode implements ReplicaEvents {
   private static final int CACHED_ENTRIES = 2_000;
   private static final long WAKE_NANOS = 20 * World.MICROS;
 
-  private record Read(long ticket, long arrivedAt, long committedAtArrival) {}
+  private static final Request STAT =
+      Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+  private static final Reply FOUND = Replies.ok(0);
+
+  /** A request thread, which waits for no turn of the core thread. */
+  private record RequestLoop(World world, SimProcess process) implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      if (process.isAlive()) {
+        task.run();
+      }
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+      world.after(delayNanos, () -> execute(task));
+    }
+  }
 
   private record Route(Peer to, Lane lane) {}
 
@@ -44,7 +75,7 @@ final class ModelNode implements ReplicaEvents {
   private final SimProcess process;
   private final ModelState state;
   private final Replica replica;
-  private final Deque<Read> parked = new ArrayDeque<>();
+  private final ReadPath reads;
   private final Set<Route> usedInTurn = new HashSet<>();
   private boolean refusesConnections;
   private long epoch;
@@ -88,6 +119,15 @@ final class ModelNode implements ReplicaEvents {
                 new SimVoterStore(drive),
                 RaftOptions.defaults(peer, settings.seeds(), 0, false))
             : new ListenerReplica(settings, host);
+    Loop loop = new RequestLoop(world, process);
+    this.reads =
+        new ReadPath(
+            loop,
+            replica.gate(),
+            () -> process.run(replica::requestCheck),
+            read -> read.done().accept(FOUND),
+            new ChangeFeed("model", loop, loop, clock, log, replica.gate(), 1),
+            new RequestCounters());
     process.start(this::poll);
     watchLoad();
     if (machine.stallEveryNanos() > 0) {
@@ -180,16 +220,9 @@ final class ModelNode implements ReplicaEvents {
 
   /** On a request thread, so it does not wait for the core thread. */
   void read() {
-    ReadGate gate = replica.gate();
-    long ticket = gate.ticketFor(ReadGate.LINEARIZABLE, 0);
-    if (gate.judge(ticket, 0) == ReadGate.Verdict.REFUSE) {
-      cluster.refused();
-      return;
-    }
-    parked.addLast(new Read(ticket, world.now(), cluster.acknowledgedIndex()));
-    if (gate.isFirstToWait(ticket)) {
-      process.run(replica::requestCheck);
-    }
+    long arrivedAt = world.now();
+    long committed = cluster.acknowledgedIndex();
+    reads.read(STAT, reply -> onAnswered(reply, arrivedAt, committed));
   }
 
   @Override
@@ -204,25 +237,21 @@ final class ModelNode implements ReplicaEvents {
 
   @Override
   public void readsAdvanced() {
-    ReadGate gate = replica.gate();
-    while (!parked.isEmpty()) {
-      ReadGate.Verdict verdict = gate.judge(parked.getFirst().ticket(), 0);
-      if (verdict == ReadGate.Verdict.WAIT) {
-        return;
-      }
-      Read read = parked.removeFirst();
-      if (verdict == ReadGate.Verdict.REFUSE) {
-        cluster.refused();
-      } else {
-        Violation.unless(
-            state.flushedIndex() >= read.committedAtArrival(),
-            "P2 fresh reads",
-            () -> peer.id() + " answered without entry " + read.committedAtArrival());
-        chargeOtherThread(Model.READ_NANOS);
-        lastServedAt = read.arrivedAt();
-        cluster.served(world.now() - read.arrivedAt());
-      }
+    reads.wake();
+  }
+
+  private void onAnswered(Reply reply, long arrivedAt, long committedAtArrival) {
+    if (reply.getError() != ErrorCode.OK) {
+      cluster.refused();
+      return;
     }
+    Violation.unless(
+        state.flushedIndex() >= committedAtArrival,
+        "P2 fresh reads",
+        () -> peer.id() + " answered without entry " + committedAtArrival);
+    chargeOtherThread(Model.READ_NANOS);
+    lastServedAt = arrivedAt;
+    cluster.served(world.now() - arrivedAt);
   }
 
   private long poll() {

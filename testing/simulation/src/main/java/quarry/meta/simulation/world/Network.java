@@ -2,6 +2,7 @@ package quarry.meta.simulation.world;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /**
  * Carries deliveries between numbered hosts. Each lane of each link keeps its order, except as the
@@ -16,15 +17,39 @@ public final class Network {
     public static final Weather CALM = new Weather(0, 0, 0, 0);
   }
 
-  /** What a host's messages to other nodes pass first. It is a plain queue. */
+  /**
+   * When and how a message may leave.
+   *
+   * @param readyAt when its sender has finished making it
+   * @param openAt when its connection is open
+   * @param yields whether other traffic passes it, as small flows do under fair queueing
+   */
+  public record Departure(long readyAt, long openAt, boolean yields) {
+    static final Departure AT_ONCE = new Departure(0, 0, false);
+  }
+
+  /** What a host's messages to other nodes pass first. It is a plain queue, but for what yields. */
   private static final class Uplink {
     long bytesPerSecond = Long.MAX_VALUE;
     long freeAt;
+    long yieldingFreeAt;
     double retransmissions;
+
+    /** Returns when the last byte has left. */
+    long send(long bytes, long readyAt, boolean yields) {
+      long wireNanos = bytes * World.SECONDS / bytesPerSecond;
+      if (yields) {
+        yieldingFreeAt = Math.max(yieldingFreeAt, readyAt) + wireNanos;
+        return yieldingFreeAt;
+      }
+      yieldingFreeAt += wireNanos;
+      freeAt = Math.max(freeAt, readyAt) + wireNanos;
+      return freeAt;
+    }
   }
 
   private final World world;
-  private final long latencyNanos;
+  private final LongSupplier oneWayNanos;
   private final int maxHosts;
   private final boolean[] cut;
   private final long[] extraNanos;
@@ -33,9 +58,14 @@ public final class Network {
   private Weather weather = Weather.CALM;
   private int hosts;
 
+  /** Each delivery takes from one to two times the latency. */
   public Network(World world, long latencyNanos, int maxHosts) {
+    this(world, () -> latencyNanos + world.dice().around(latencyNanos / 2), maxHosts);
+  }
+
+  public Network(World world, LongSupplier oneWayNanos, int maxHosts) {
     this.world = world;
-    this.latencyNanos = latencyNanos;
+    this.oneWayNanos = oneWayNanos;
     this.maxHosts = maxHosts;
     this.cut = new boolean[maxHosts * maxHosts];
     this.extraNanos = new long[maxHosts];
@@ -85,12 +115,17 @@ public final class Network {
 
   /** Carries a message between nodes, which may meet any mishap. */
   public void carry(int from, int to, int lane, int bytes, Runnable delivery) {
+    carry(from, to, lane, bytes, Departure.AT_ONCE, delivery);
+  }
+
+  public void carry(
+      int from, int to, int lane, long bytes, Departure departure, Runnable delivery) {
     Dice dice = world.dice();
     Uplink uplink = uplinks[from];
-    uplink.freeAt =
-        Math.max(uplink.freeAt, world.now()) + bytes * World.SECONDS / uplink.bytesPerSecond;
+    long sentAt = uplink.send(bytes, Math.max(world.now(), departure.readyAt), departure.yields);
     boolean resent = uplink.retransmissions > 0 && dice.chance(uplink.retransmissions);
-    long heldNanos = uplink.freeAt - world.now() + (resent ? RETRANSMISSION_NANOS : 0);
+    long heldNanos =
+        Math.max(sentAt, departure.openAt) - world.now() + (resent ? RETRANSMISSION_NANOS : 0);
     if (dice.chance(weather.replay())) {
       world.after(dice.scale(50 * World.MILLIS, 30 * World.SECONDS), delivery);
     }
@@ -112,12 +147,7 @@ public final class Network {
     if (cut[link]) {
       return;
     }
-    long delay =
-        heldNanos
-            + latencyNanos
-            + dice.around(latencyNanos / 2)
-            + extraNanos[from]
-            + extraNanos[to];
+    long delay = heldNanos + oneWayNanos.getAsLong() + extraNanos[from] + extraNanos[to];
     if (dice.chance(weather.loss())) {
       world.hit(Probe.MESSAGE_LOST, "network");
     } else if (dice.chance(weather.reordering())) {
