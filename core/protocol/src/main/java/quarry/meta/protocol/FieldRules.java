@@ -12,7 +12,6 @@ import quarry.meta.protocol.wire.ObjectRecord;
 /** The rules for names, keys and records. */
 final class FieldRules {
   private static final int MIN_BUCKET_LENGTH = 3;
-  private static final int MAX_BUCKET_LENGTH = 63;
   private static final Pattern IP_ADDRESS = Pattern.compile("[0-9]{1,3}(\\.[0-9]{1,3}){3}");
 
   private FieldRules() {}
@@ -26,7 +25,7 @@ final class FieldRules {
   /** S3's rules. On the path of every read, so no pattern runs for an ordinary name. */
   static void bucket(String name) throws InvalidRequest {
     int length = name.length();
-    if (length < MIN_BUCKET_LENGTH || length > MAX_BUCKET_LENGTH) {
+    if (length < MIN_BUCKET_LENGTH || length > Limits.BUCKET_BYTES) {
       throw badBucket(name, "must have 3 to 63 characters");
     }
     boolean dotted = false;

@@ -3,6 +3,9 @@ package quarry.meta.protocol;
 /** The limits that callers can see. A request past one is refused and changes nothing. */
 public final class Limits {
   /** As in S3. */
+  public static final int BUCKET_BYTES = 63;
+
+  /** As in S3. */
   public static final int KEY_BYTES = 1024;
 
   /** Of a prefix, delimiter or start-after. Clients probe for a directory under the longest key. */
@@ -53,12 +56,45 @@ public final class Limits {
   /** Holds the largest log entry, with both the old and the new records of a full batch. */
   public static final int FRAME_BYTES = 64 << 20;
 
+  /** Into which a scan can be cut, to be read in parallel. */
+  public static final int SCAN_RANGES = 1024;
+
+  /** On one native connection. With this many, the node stops reading from it. */
+  public static final int REQUESTS_IN_FLIGHT = 8192;
+
+  /** Writes of one session whose outcomes the cluster remembers. */
+  public static final int UNSETTLED_WRITES = 131_072;
+
+  /** With room for its numbers and tags. */
+  public static final int LISTED_RECORD_BYTES = KEY_BYTES + ETAG_BYTES + STORAGE_CLASS_BYTES + 128;
+
+  public static final int FULL_RECORD_BYTES =
+      LISTED_RECORD_BYTES
+          + CONTENT_TYPE_BYTES
+          + LOCATION_BYTES
+          + USER_METADATA_BYTES
+          + INLINE_BODY_BYTES;
+
   private static final int DEFAULT_SCAN_PAGE_BYTES = 256 << 10;
 
   /** Bounds how long one page holds a thread and a connection. */
   private static final int MAX_SCAN_PAGE_BYTES = 4 << 20;
 
   private Limits() {}
+
+  static {
+    long batchBytes = (long) BATCH_KEYS * FULL_RECORD_BYTES;
+    require(batchBytes <= REQUEST_BYTES, "a request must hold a full batch");
+    require(2L * REQUEST_BYTES < FRAME_BYTES, "a frame must hold a request's old and new records");
+    require(MAX_SCAN_PAGE_BYTES + FULL_RECORD_BYTES < FRAME_BYTES, "a frame must hold a page");
+  }
+
+  /** States how two limits relate, so that a node does not start if they disagree. */
+  public static void require(boolean holds, String relation) {
+    if (!holds) {
+      throw new IllegalArgumentException("limits disagree: " + relation);
+    }
+  }
 
   /** The size at which a scan's page ends, given its unsigned {@code max_bytes}. */
   public static int scanPageBytes(int asked) {

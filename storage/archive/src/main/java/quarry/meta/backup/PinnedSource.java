@@ -12,15 +12,13 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.namespace.read.Pins;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ScanPage;
 
 /** A running node's namespace, through the public client. */
 public record PinnedSource(Snapshot snapshot) implements BackupSource {
-  /** The most that a node gives. At two billion keys, each takes a few seconds. */
-  private static final int MAX_RANGES = 1024;
-
   /** Takes up an unfinished backup's snapshot, if its node still has it, or else opens one. */
   public static PinnedSource open(Session session, Optional<String> token) {
     Snapshot snapshot =
@@ -28,7 +26,7 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
             .map(session::resumeSnapshot)
             .filter(earlier -> earlier.cursor().clusterId().equals(session.cursor().clusterId()))
             .filter(PinnedSource::isHeld)
-            .orElseGet(() -> session.snapshot(MAX_RANGES, Pins.MAX_LEASE));
+            .orElseGet(() -> session.snapshot(Limits.SCAN_RANGES, Pins.MAX_LEASE));
     if (snapshot.isLimited()) {
       snapshot.close();
       throw new IllegalArgumentException(

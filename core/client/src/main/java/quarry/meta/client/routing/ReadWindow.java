@@ -2,13 +2,16 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import quarry.meta.protocol.Limits;
+
 /**
  * How many reads one node may owe, and whether it has all the work that it can do. A backlog then
  * waits in the client, for whichever node is free first, and can be refused there at no cost to the
  * node.
  */
 final class ReadWindow {
-  private static final int MAX_READS = 4096;
+  /** Leaves room for writes and pings, before the node stops reading. */
+  private static final int MAX_READS = Limits.REQUESTS_IN_FLIGHT / 2;
 
   /** A thousand clients at this many still give a listener under half a second of work. */
   private static final int MIN_READS = 32;

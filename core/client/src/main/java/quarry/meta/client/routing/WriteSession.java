@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.CloseSession;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -24,7 +25,7 @@ final class WriteSession {
   private static final long OPEN_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /** Well within the number of outcomes that the cluster remembers for one session. */
-  private static final int MAX_UNSETTLED = 65_536;
+  private static final int MAX_UNSETTLED = Limits.UNSETTLED_WRITES / 2;
 
   private static final Request OPEN =
       Request.newBuilder()

@@ -2,6 +2,9 @@ package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_PATIENCE_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MIN_PATIENCE_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.REPEAT_NANOS;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +33,8 @@ import quarry.meta.consensus.wire.StateMetadata;
 public final class CheckpointReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointReceiver.class);
 
-  /** Without progress for this long, requests are repeated. */
-  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(400);
-
   /** Each try opens a connection, and a thousand nodes may be trying. */
   private static final long PICK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
-
-  /**
-   * Another source has other files, so a source that fails is waited for as long as the transfer
-   * had run, within these bounds.
-   */
-  private static final long MIN_PATIENCE_NANOS = SECONDS.toNanos(1);
-
-  private static final long MAX_PATIENCE_NANOS = SECONDS.toNanos(20);
 
   /**
    * A source that answers but sends nothing for this long is given up, and the next gets twice as

@@ -2,6 +2,10 @@ package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.LISTENER_PLACES;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_CHUNK_BYTES;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_PLACES;
+import static quarry.meta.consensus.catchup.CatchUpLimits.PLACE_TIMEOUT_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -30,17 +34,6 @@ import quarry.meta.consensus.wire.NodeInfo;
  * the core thread.
  */
 public final class CheckpointSource {
-  /** Voters may take places beyond those that listeners can, and their chunks go first. */
-  static final int MAX_PLACES = 4;
-
-  private static final int LISTENER_PLACES = 2;
-
-  /** Several times the interval at which a waiting receiver repeats its request. */
-  private static final long PLACE_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-  /** The most that one read may ask for, whatever the receiver's settings. */
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
-
   /** Time lost to a late poll is made up for, up to this much. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(5);
 
@@ -78,6 +71,7 @@ public final class CheckpointSource {
       LocalProgress progress,
       KnownVoters voters,
       BackgroundSendRate backgroundRate) {
+    CatchUpLimits.check(settings.batchBytes());
     this.backgroundRate = backgroundRate;
     this.settings = settings;
     this.host = host;

@@ -1,6 +1,6 @@
 package quarry.meta.consensus.catchup;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.STALL_NANOS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -24,11 +24,6 @@ import quarry.meta.consensus.wire.ChunkRequest;
 final class Download {
   /** Chunks asked for and not yet written: enough to fill a fast link, and a bound on memory. */
   static final int WINDOW_CHUNKS = 8;
-
-  /**
-   * Longer than a source takes to restart a chunk that was lost, or to serve its other receivers.
-   */
-  private static final long STALL_NANOS = SECONDS.toNanos(5);
 
   private static final class Slot {
     final ChunkRequest range;

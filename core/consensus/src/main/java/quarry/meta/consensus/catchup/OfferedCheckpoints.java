@@ -1,6 +1,8 @@
 package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.LINGER_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_KEPT;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,17 +22,11 @@ import quarry.meta.consensus.wire.ChunkRequest;
  * and expire, and the one that it is still receiving, which it passes on as the bytes arrive.
  */
 final class OfferedCheckpoints {
-  /** Long enough for a receiver to restart and resume. */
-  private static final long LINGER_NANOS = SECONDS.toNanos(60);
-
   /** For files that only wait for the receivers that are just behind this node. */
   private static final long RETIRED_LINGER_NANOS = SECONDS.toNanos(5);
 
   /** Long enough for a new checkpoint to be given to the receiver that asked for it. */
   private static final long SHORT_LINGER_NANOS = SECONDS.toNanos(1) / 5;
-
-  /** More than the receivers served at once, so that the one to go is never in use. */
-  private static final int MAX_KEPT = CheckpointSource.MAX_PLACES + 1;
 
   /** Whether a range can be read. */
   enum Availability {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.Limits;
 
 /**
  * A voter's settings.
@@ -40,6 +41,7 @@ public record RaftOptions(
     if (heartbeatNanos <= 0 || maxAppendBytes <= 0 || maxInFlightBytes <= 0) {
       throw new IllegalArgumentException("the heartbeat and the byte limits must be positive");
     }
+    Limits.require(maxAppendBytes <= maxInFlightBytes, "a follower's window must hold an append");
   }
 
   public static RaftOptions defaults(

@@ -25,8 +25,6 @@ final class Scans {
   /** Room for the record that takes a page over its size. */
   private static final int PAGE_SLACK_BYTES = 4 << 10;
 
-  private static final int MAX_RANGES = 1024;
-
   private Scans() {}
 
   static BucketPage buckets(StoreView rows, ListBuckets request, List<String> patterns) {
@@ -64,7 +62,7 @@ final class Scans {
 
   /** Returns positions that cut the objects into at most {@code ranges} similar parts. */
   static List<ByteString> splits(OrderedStore store, int ranges) {
-    return store.splits(Math.clamp(Integer.toUnsignedLong(ranges), 1, MAX_RANGES)).stream()
+    return store.splits(Math.clamp(Integer.toUnsignedLong(ranges), 1, Limits.SCAN_RANGES)).stream()
         .filter(key -> key.length > 1 && key[0] == Keys.OBJECT)
         .map(key -> ByteString.copyFrom(key, 1, key.length - 1))
         .toList();

@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write;
 
 import java.time.Duration;
+import quarry.meta.protocol.Limits;
 
 /**
  * Bounds on what the leader holds.
@@ -27,7 +28,18 @@ public record WriteLimits(
   /** Holds a third of a second of peak load, and keeps the session table under about 40 MiB. */
   public static final WriteLimits DEFAULT =
       new WriteLimits(
-          131_072, 64 << 20, 256 << 10, 4, 65_536, 131_072, 524_288, Duration.ofMinutes(10));
+          131_072,
+          64 << 20,
+          256 << 10,
+          4,
+          65_536,
+          Limits.UNSETTLED_WRITES,
+          524_288,
+          Duration.ofMinutes(10));
+
+  public WriteLimits {
+    Limits.require(sessionAnswers <= totalAnswers, "one session's outcomes must fit among all");
+  }
 
   /** The same within a heap. Deciding and logging a write takes about five times its bytes. */
   public WriteLimits within(long heapBytes) {

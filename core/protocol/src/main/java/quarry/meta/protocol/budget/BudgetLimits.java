@@ -1,5 +1,7 @@
 package quarry.meta.protocol.budget;
 
+import quarry.meta.protocol.Limits;
+
 /**
  * The size of a node's budget.
  *
@@ -29,7 +31,7 @@ public record BudgetLimits(
   static final int RESERVATION_TICKS = 2 * STALL_TICKS;
 
   /**
-   * What each connection may hold of each kind without asking the node: the largest put, a score of
+   * What each connection may hold of each kind without asking the node: a put of 6 KiB, a score of
    * stats, or one buffer of replies. No other caller can take this away.
    */
   public static final int ALLOWANCE_BYTES = 16 << 10;
@@ -39,6 +41,12 @@ public record BudgetLimits(
 
   /** The store and the log get half of the descriptors, up to this many. */
   private static final long DESCRIPTORS_FOR_FILES = 32_768;
+
+  public BudgetLimits {
+    Limits.require(
+        Limits.FULL_RECORD_BYTES + Costs.CALL_BYTES <= ALLOWANCE_BYTES,
+        "an allowance must hold a stat's reply");
+  }
 
   /** Caches and the store's buffers take up to two fifths of the heap, and this as much again. */
   public static BudgetLimits of(long heapBytes, long descriptors) {

@@ -21,19 +21,6 @@ public final class Costs {
    */
   public static final int PART_BYTES = 96;
 
-  /** Room for a record's numbers and tags. */
-  private static final int RECORD_EXTRA_BYTES = 128;
-
-  private static final int LISTED_RECORD_BYTES =
-      Limits.KEY_BYTES + Limits.ETAG_BYTES + Limits.STORAGE_CLASS_BYTES + RECORD_EXTRA_BYTES;
-
-  private static final int FULL_RECORD_BYTES =
-      LISTED_RECORD_BYTES
-          + Limits.CONTENT_TYPE_BYTES
-          + Limits.LOCATION_BYTES
-          + Limits.USER_METADATA_BYTES
-          + Limits.INLINE_BODY_BYTES;
-
   private static final int BUCKET_RECORD_BYTES = 256;
 
   /** A reply is built in an array that doubles. */
@@ -74,10 +61,11 @@ public final class Costs {
   static long ofLargestReply(Request request) {
     long bytes =
         switch (request.getOperationCase()) {
-          case STAT_MANY -> (long) request.getStatMany().getKeysCount() * FULL_RECORD_BYTES;
+          case STAT_MANY -> (long) request.getStatMany().getKeysCount() * Limits.FULL_RECORD_BYTES;
           case LIST_OBJECTS -> ofPage(request.getListObjects());
           case LIST_BUCKETS -> (long) Limits.PAGE_BUCKETS * BUCKET_RECORD_BYTES;
-          case SCAN -> Limits.scanPageBytes(request.getScan().getMaxBytes()) + FULL_RECORD_BYTES;
+          case SCAN ->
+              Limits.scanPageBytes(request.getScan().getMaxBytes()) + Limits.FULL_RECORD_BYTES;
           default -> 0;
         };
     return GROWTH * bytes;
@@ -87,7 +75,8 @@ public final class Costs {
     long asked = list.hasMaxKeys() ? Integer.toUnsignedLong(list.getMaxKeys()) : Limits.PAGE_KEYS;
     long keys = Math.min(asked, Limits.PAGE_KEYS);
     return list.getFullRecords()
-        ? Math.min(keys * FULL_RECORD_BYTES, Limits.FULL_PAGE_BYTES + 2L * FULL_RECORD_BYTES)
-        : keys * LISTED_RECORD_BYTES;
+        ? Math.min(
+            keys * Limits.FULL_RECORD_BYTES, Limits.FULL_PAGE_BYTES + 2L * Limits.FULL_RECORD_BYTES)
+        : keys * Limits.LISTED_RECORD_BYTES;
   }
 }

@@ -3,6 +3,7 @@ package quarry.meta.requests.connection;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.BudgetedCall;
@@ -19,7 +20,6 @@ import quarry.meta.requests.Loop;
  * has to be refused. Used on the connection's loop.
  */
 public final class ClientConnection implements RequestReader.Sink {
-  private static final int MAX_IN_FLIGHT = 8192;
   private static final Reply STOPPING = Replies.unavailable("this node is stopping");
 
   private final Loop loop;
@@ -111,7 +111,8 @@ public final class ClientConnection implements RequestReader.Sink {
 
   /** With nothing in flight, all that the connection holds is a frame that has yet to be read. */
   private void throttle() {
-    boolean full = inFlight >= MAX_IN_FLIGHT || (inFlight > 0 && budget.requests.isFull());
+    boolean full =
+        inFlight >= Limits.REQUESTS_IN_FLIGHT || (inFlight > 0 && budget.requests.isFull());
     if (paused != (full || !socket.isWritable())) {
       paused = !paused;
       socket.setReading(!paused);

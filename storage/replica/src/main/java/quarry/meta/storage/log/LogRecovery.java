@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.Limits;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.format.SegmentStart;
@@ -21,7 +22,7 @@ import quarry.meta.storage.format.SegmentStart;
  */
 final class LogRecovery {
   /** A full segment and one entry are far below this; a longer file is not ours. */
-  static final int MAX_FILE_BYTES = 128 << 20;
+  static final int MAX_FILE_BYTES = 2 * Limits.FRAME_BYTES;
 
   private final LogIndex index = new LogIndex();
   private final List<Path> unused = new ArrayList<>();

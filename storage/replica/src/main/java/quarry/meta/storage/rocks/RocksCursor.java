@@ -11,6 +11,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.protocol.Limits;
 
 /**
  * A RocksDB iterator that is used for one range after another, because making one costs as much as
@@ -18,7 +19,7 @@ import quarry.meta.namespace.store.StoreCursor;
  */
 final class RocksCursor implements StoreCursor {
   /** Longer than any stored key, so a longer bound can be cut to this with the same effect. */
-  private static final int MAX_BOUND_BYTES = 2048;
+  private static final int MAX_BOUND_BYTES = 2 * Limits.KEY_BYTES;
 
   /** Stepping over this many rows costs about as much as one seek through every level. */
   private static final int MAX_STEPS = 32;
