@@ -29,6 +29,20 @@ A second generator wrote 2,000 a second. The machine had other work (load averag
 The reads at voters include the generators' own set-up. Our run of the old client, at 500,000/s, did not reproduce the move to the voters:
 its deep queue made the client patient. So that part rests on the tests in virtual time.
 
+### At three times the peak
+
+On `0192428`, with three voters, 2 million keys and 20,000 writes/s, the listener had a core to itself. The voters and the generator shared eleven with
+other work, at a load of 40, so the writes' times say little. One run each.
+
+| The listener's pool | Offered for 30 s | Served in a second | Reads' p99 in the second second after the surge |
+|---|---|---|---|
+| Holds every key | 300,000/s | 133,000 to 220,000 | 13 ms |
+| Holds every key | 510,000/s | 135,000 to 216,000 in the seconds that we looked at | 13 ms |
+| 25 MB, a fifth of the keys | 240,000/s | 13,000 to 81,000, on a disk that others kept busy | 125 ms, and 38 in the third |
+
+No write failed, and no read was refused after the first second. Reads that were due in the surge's first two seconds waited up to 1.7 s, which is the price of
+telling a burst from an overload.
+
 ## Calls that never ended
 
 Four clients with 100 large `statMany` calls each, in a heap of 1 GiB, had not ended after 30 s, with every node alive. Reading the code gave
