@@ -51,14 +51,7 @@ final class PutCommand extends ClientCommand {
   @Option(names = "--if-absent", description = "Only if the key does not exist.")
   private boolean ifAbsent;
 
-  @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
-  private @Nullable String ifMatch;
-
-  @Option(
-      names = "--if-version",
-      paramLabel = "VERSION",
-      description = "Only if the key has this version.")
-  private @Nullable Long ifVersion;
+  @Mixin private ConditionOptions only;
 
   @Mixin private PreviousOption previous;
 
@@ -74,8 +67,8 @@ final class PutCommand extends ClientCommand {
       put = put.metadata(entry.getKey(), entry.getValue());
     }
     put = ifAbsent ? put.ifAbsent() : put;
-    put = ifMatch == null ? put : put.ifMatch(ifMatch);
-    put = ifVersion == null ? put : put.ifVersion(ifVersion);
+    put = only.ifMatch == null ? put : put.ifMatch(only.ifMatch);
+    put = only.ifVersion == null ? put : put.ifVersion(only.ifVersion);
     if (previous.wanted) {
       PreviousOption.print(
           output, "Put " + path, client.writeReturningPrevious(path.bucket(), put));

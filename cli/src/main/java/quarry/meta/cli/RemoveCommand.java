@@ -1,6 +1,5 @@
 package quarry.meta.cli;
 
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,14 +13,7 @@ final class RemoveCommand extends ClientCommand {
   @Parameters(paramLabel = "BUCKET/KEY", description = "The object.")
   private String target;
 
-  @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
-  private @Nullable String ifMatch;
-
-  @Option(
-      names = "--if-version",
-      paramLabel = "VERSION",
-      description = "Only if the key has this version.")
-  private @Nullable Long ifVersion;
+  @Mixin private ConditionOptions only;
 
   @Option(
       names = {"-r", "--recursive"},
@@ -33,7 +25,7 @@ final class RemoveCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) {
-    boolean conditional = ifMatch != null || ifVersion != null;
+    boolean conditional = only.ifMatch != null || only.ifVersion != null;
     if (recursive) {
       previous.refuseFor("--recursive");
       if (conditional) {
@@ -50,8 +42,8 @@ final class RemoveCommand extends ClientCommand {
       return ExitCode.OK;
     }
     DeleteOp delete = DeleteOp.of(path.key());
-    delete = ifMatch == null ? delete : delete.ifMatch(ifMatch);
-    delete = ifVersion == null ? delete : delete.ifVersion(ifVersion);
+    delete = only.ifMatch == null ? delete : delete.ifMatch(only.ifMatch);
+    delete = only.ifVersion == null ? delete : delete.ifVersion(only.ifVersion);
     if (previous.wanted) {
       PreviousOption.print(
           output, "Removed " + path, client.writeReturningPrevious(path.bucket(), delete));

@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
@@ -42,17 +40,6 @@ public final class Changes {
     this.fullEntries = fullEntries && buckets.isEmpty();
     this.buckets = buckets;
     out = new ByteWriter(expectedBytes);
-  }
-
-  /** Returns one entry's changes, of which there may be none. */
-  public static ChangeEntry decode(long index, ByteString encoded) {
-    Changes entry = new Changes(2 * encoded.size(), List.of(), false);
-    entry.writeEntry(index, Payload.decode(encoded));
-    try {
-      return ChangeEntry.parseFrom(entry.out.finish());
-    } catch (InvalidProtocolBufferException e) {
-      throw new MalformedException("a logged change is invalid: " + e.getMessage());
-    }
   }
 
   /** Adds an entry to the page. A limited reader learns nothing of those that are not about it. */

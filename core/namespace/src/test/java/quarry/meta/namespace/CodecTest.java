@@ -93,7 +93,7 @@ class CodecTest {
         () -> {
           ByteString again = Payload.decode(ByteString.copyFrom(input)).encode();
           assertThat(Payload.decode(again).encode()).isEqualTo(again);
-          Changes.decode(1, again);
+          LoggedChanges.of(again);
         });
   }
 

@@ -228,8 +228,7 @@ class NamespaceModelTest {
     private Map<String, String> mirror() {
       Map<String, ObjectRecord> records = new HashMap<>();
       node.log.stream()
-          .flatMap(
-              logged -> Changes.decode(logged.index(), logged.bytes()).getChangesList().stream())
+          .flatMap(logged -> LoggedChanges.of(logged.bytes()).stream())
           .filter(change -> change.getKind() == Change.Kind.OBJECT)
           .forEach(
               change -> {

@@ -72,7 +72,7 @@ class WriteRulesTest {
     node.write(write().setRename(rename("dir/", "moved/")));
 
     assertThat(node.stat("moved/").getContentType()).isEqualTo("application/x-directory");
-    var changes = Changes.decode(1, node.log.getLast().bytes()).getChangesList();
+    var changes = LoggedChanges.of(node.log.getLast().bytes());
     assertThat(changes)
         .extracting((Change change) -> change.hasAfter() ? change.getAfter() : change.getBefore())
         .extracting(record -> record.getContentType())
@@ -159,7 +159,7 @@ class WriteRulesTest {
             node.pipeline.submit(
                 Request.newBuilder().setWrite(write).setCaller(caller).build(), _ -> {}));
     node.settle();
-    return Changes.decode(1, node.log.getLast().bytes()).getChangesList().stream()
+    return LoggedChanges.of(node.log.getLast().bytes()).stream()
         .map(
             change ->
                 "%s %s >%s"

@@ -21,10 +21,6 @@ public interface Leadership {
     return "";
   }
 
-  static Leadership of(VoterReplica voter) {
-    return of(voter, () -> "");
-  }
-
   static Leadership of(VoterReplica voter, Supplier<String> spaceProblem) {
     return new Leadership() {
       @Override

@@ -1,12 +1,10 @@
 package quarry.meta.server.net;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
@@ -49,10 +47,7 @@ public record OwnAddressProbe(String clusterId, String voterId, Access access, E
   private CompletableFuture<Optional<String>> ask(String name, InetSocketAddress address) {
     CompletableFuture<Boolean> isSelf = new CompletableFuture<>();
     ChannelFuture connected =
-        new Bootstrap()
-            .group(loop)
-            .channel(Sockets.channelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Dialing.CONNECT_TIMEOUT_MS)
+        Sockets.dialer(loop)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

@@ -3,7 +3,6 @@ package quarry.meta.server.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
@@ -63,10 +62,7 @@ final class PeerDialer {
   }
 
   private Bootstrap bootstrap(PeerLink link, EventLoop loop) {
-    return new Bootstrap()
-        .group(loop)
-        .channel(Sockets.channelClass())
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Dialing.CONNECT_TIMEOUT_MS)
+    return Sockets.dialer(loop)
         .handler(
             new ChannelInitializer<>() {
               @Override

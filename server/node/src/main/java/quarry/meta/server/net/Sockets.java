@@ -1,6 +1,9 @@
 package quarry.meta.server.net;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -13,6 +16,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import org.slf4j.LoggerFactory;
+import quarry.meta.protocol.Dialing;
 
 /** Chooses epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
 public final class Sockets {
@@ -37,7 +41,14 @@ public final class Sockets {
         EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static Class<? extends Channel> channelClass() {
+  static Bootstrap dialer(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(channelClass())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Dialing.CONNECT_TIMEOUT_MS);
+  }
+
+  private static Class<? extends Channel> channelClass() {
     return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 

@@ -19,7 +19,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Status;
-import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
@@ -96,18 +95,6 @@ public final class RocksStore implements DiskStore {
   /** Opens a checkpoint or a closed store for reading only, and changes no file. */
   public static RocksStore inspect(Path folder) throws IOException {
     return new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL);
-  }
-
-  /**
-   * Returns {@link Namespace#stateMetadata} from a checkpoint or a closed store, and changes no
-   * file.
-   */
-  public static byte[] readStateMetadata(Path folder) throws IOException {
-    try (RocksStore store = inspect(folder)) {
-      return Namespace.stateMetadataOf(store);
-    } catch (StoreException e) {
-      throw DiskStore.asIoException(e);
-    }
   }
 
   /** Returns the share of their room that indexes and filters need; 0 once closed. Any thread. */

@@ -79,7 +79,9 @@ class RocksStoreTest {
     }
     List<Path> files = files(checkpoint);
 
-    assertThat(RocksStore.readStateMetadata(checkpoint)).containsExactly(7);
+    try (RocksStore inspected = RocksStore.inspect(checkpoint)) {
+      assertThat(Namespace.stateMetadataOf(inspected)).containsExactly(7);
+    }
     assertThat(files(checkpoint)).isEqualTo(files);
     try (Namespace copy = namespace(RocksStore.open(checkpoint, StoreOptions.SMALL))) {
       assertThat(copy.appliedIndex()).isEqualTo(7);

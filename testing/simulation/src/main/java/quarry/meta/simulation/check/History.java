@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.namespace.Changes;
+import quarry.meta.namespace.LoggedChanges;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Change;
@@ -119,9 +119,7 @@ public final class History {
         OneHistory.NAME,
         () -> "entry " + entry.getIndex() + " needs format level 2, which has not begun");
     List<Change> changes =
-        entry.getKind() == Entry.Kind.DATA
-            ? Changes.decode(entry.getIndex(), entry.getPayload()).getChangesList()
-            : List.of();
+        entry.getKind() == Entry.Kind.DATA ? LoggedChanges.of(entry.getPayload()) : List.of();
     List<Contents> stages = new ArrayList<>(List.of(contentsAt(lastIndex())));
     changes.forEach(change -> stages.add(stages.getLast().after(change)));
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
