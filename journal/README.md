@@ -117,4 +117,8 @@ The reviews are model-labelled.
 | A thrifty check; a worried node | `quorumOnly`; `late` |
 | Resident copy, tree, fill, warm-up, census | Gone with the copy in memory |
 | The client's `Verdict` | `ReplyOutcome` |
+| A snapshot that a node copies | A checkpoint |
+| Rehearsal | `JitWarmUp` |
+| A voter's service; succession; the spare rate | `VoterLatency`; `SlowLeaderRule`; `BackgroundSendRate` |
+| Annex; intake; survivor | `PayloadExtension`; `RelayAppender`; `StoppedNodeSource` |
 | `peers/`, `bench/` | `testing/comparison/`, `testing/bench/` |
