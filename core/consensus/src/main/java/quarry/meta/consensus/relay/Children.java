@@ -1,6 +1,7 @@
 package quarry.meta.consensus.relay;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.relay.RelayLimits.CHILD_EXPIRY_NANOS;
 
 import java.util.Comparator;
 import java.util.Iterator;
@@ -33,9 +34,6 @@ final class Children {
 
   /** Merging the checks of so few would spare even a busy leader little. */
   private static final int FEW_CHILDREN = 3;
-
-  /** Many pings long, since dropping a child that has only paused gains nothing. */
-  private static final long EXPIRY_NANOS = SECONDS.toNanos(2);
 
   private final TreeNode node;
   private final Supplier<NodeInfo> self;
@@ -170,7 +168,7 @@ final class Children {
       if (obstacle != null) {
         all.remove();
         refuse(child.peer, child.feed.subscription(), obstacle);
-      } else if (now - child.heardNanos > EXPIRY_NANOS) {
+      } else if (now - child.heardNanos > CHILD_EXPIRY_NANOS) {
         all.remove();
       } else if (changed) {
         sendFeeding(child);

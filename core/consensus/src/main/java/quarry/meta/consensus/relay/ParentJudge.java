@@ -1,7 +1,8 @@
 package quarry.meta.consensus.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.relay.RelayLimits.MAX_PATIENCE_NANOS;
+import static quarry.meta.consensus.relay.RelayLimits.MIN_PATIENCE_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,11 +13,6 @@ import java.util.Deque;
  * that is overloaded, soon stops moving.
  */
 final class ParentJudge {
-  /** Well above a collector's pause, and well below a reader's deadline. */
-  private static final long MIN_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
-
-  private static final long MAX_PATIENCE_NANOS = MILLISECONDS.toNanos(800);
-
   /** Patience halves after this long without a move. */
   private static final long CALM_NANOS = SECONDS.toNanos(10);
 

@@ -1,7 +1,7 @@
 package quarry.meta.consensus.relay;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static quarry.meta.consensus.relay.RelayLimits.PING_INTERVAL_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,8 +20,6 @@ import quarry.meta.consensus.wire.RelayMessage;
  * a dead or paused parent, a slow link and a cut in either direction alike.
  */
 final class ParentLink {
-  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
-
   private final TreeNode node;
   private final Peer peer;
   private final boolean voter;

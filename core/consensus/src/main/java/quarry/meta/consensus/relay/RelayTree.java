@@ -54,6 +54,7 @@ public final class RelayTree {
       KnownVoters voters,
       BackgroundSendRate backgroundRate,
       Owner owner) {
+    RelayLimits.check();
     this.node =
         new TreeNode(
             settings,

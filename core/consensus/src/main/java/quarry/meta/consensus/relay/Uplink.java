@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.relay.RelayLimits.MAX_SILENCE_NANOS;
 
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -29,9 +30,6 @@ import quarry.meta.consensus.wire.Unfollow;
  */
 final class Uplink {
   private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
-
-  /** A parent silent for this long is dropped even though no other has been found. */
-  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
 
   /** How long a parent that is cut off has to find a new place for its whole subtree. */
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(600);
