@@ -48,6 +48,18 @@ final class ModelFaults {
       after.nodes[n].harmed = true;
       next.accept(after);
     }
+    ModelLog branch = state.may(Event.OLD_BRANCH) ? node.dropped : null;
+    for (int kept = 1; branch != null && kept <= branch.length; kept++) {
+      ModelState after =
+          state.then("%d restarts with %d entries of the log that it gave up", n, kept, 0);
+      after.spend(Event.OLD_BRANCH).nodes[n].log = branch;
+      rollBack(after, n, kept);
+      after.nodes[n].harmed = true;
+      for (ModelNode each : after.nodes) {
+        each.dropped = after.may(Event.OLD_BRANCH) ? each.dropped : null;
+      }
+      next.accept(after);
+    }
     if (state.may(Event.WIPE)) {
       ModelState after = state.then("%d restarts on an empty disk", n).spend(Event.WIPE);
       rollBack(after, n, 0);

@@ -70,6 +70,10 @@ final class ModelNode {
   record Folder(ModelLog log, int term, boolean voted, Start start) {}
 
   ModelLog log;
+
+  /** Kept only while an {@link ModelState.Event#OLD_BRANCH} may still bring it back. */
+  @Nullable ModelLog dropped;
+
   int term;
   boolean voted;
   Start start;
@@ -133,6 +137,7 @@ final class ModelNode {
   ModelNode copy() {
     ModelNode copy = new ModelNode(folder(), answers.length);
     copy.lastStartId = lastStartId;
+    copy.dropped = dropped;
     copy.harmed = harmed;
     copy.role = role;
     copy.commit = commit;

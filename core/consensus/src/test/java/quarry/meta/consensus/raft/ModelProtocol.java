@@ -81,6 +81,9 @@ final class ModelProtocol {
     Start start = follower.start;
     follower.follow(leader.term);
     if (!follower.log.holds(leader.log.upTo(upTo))) {
+      if (after.may(Event.OLD_BRANCH) && !leader.log.holds(follower.log)) {
+        follower.dropped = follower.log;
+      }
       follower.log = leader.log.upTo(upTo);
     }
     if (answered) {

@@ -23,6 +23,8 @@ final class ModelState {
     POWER_CUT,
     /** An empty disk, or any earlier state of its log. */
     HARM,
+    /** A copy of the log that a leader last made the node give up, or any earlier state of that. */
+    OLD_BRANCH,
     /** An empty disk, however many others are harmed. */
     WIPE,
     /** A change between a moved folder and the one left behind, each with its mark. */
@@ -163,6 +165,9 @@ final class ModelState {
     for (int place = 0; place < nodes.length; place++) {
       ModelNode node = nodes[order.node(place)];
       hash = mix(mix(hash, node.describe()), node.log.hash(order));
+      if (node.dropped != null) {
+        hash = mix(hash, node.dropped.hash(order));
+      }
       hash = mix(hash, order.renumber(node.roll) << 8 | order.renumber(node.start.configured()));
       for (int other = 0; other < nodes.length && node.role != ModelNode.Role.FOLLOWER; other++) {
         Answer answer = node.answers[order.node(other)];
