@@ -1,5 +1,8 @@
 package quarry.meta.namespace;
 
+import quarry.meta.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
@@ -41,6 +44,21 @@ class SettingsTest {
     node.settle();
     assertThat(first.join().getIndex()).isEqualTo(node.log.size());
     assertThat(node.namespace.settings().get("count")).isEqualTo(utf8("1"));
+  }
+
+  @Test
+  void noWriteIsDecidedAfterItsAuthorsRevocationEvenBeforeThatCommits() {
+    List<ErrorCode> outcomes = new ArrayList<>();
+    node.pipeline.submit(
+        new PendingWrite(now -> now.with(Settings.REVOKED + "gone", ByteString.EMPTY), _ -> {}));
+    for (String keyId : List.of("gone", "valid")) {
+      Request put = Requests.request(Requests.put("k", keyId)).toBuilder().setCallerKeyId(keyId).build();
+      node.pipeline.submit(new PendingWrite(put, reply -> outcomes.add(reply.getError())));
+    }
+    node.settle();
+
+    assertThat(outcomes).containsExactly(ErrorCode.ACCESS_DENIED, ErrorCode.OK);
+    assertThat(node.stat("k").getEtag()).isEqualTo("valid");
   }
 
   @Test

@@ -24,6 +24,9 @@ public final class Settings {
   /** Every replica holds them in its heap, and one entry may carry them all. */
   public static final int MAX_BYTES = 4 << 20;
 
+  /** Followed by a key id, it names a credential that is revoked. */
+  public static final String REVOKED = "credentials/revoked/";
+
   /** The classes, and how far the survey of them has got. */
   private static final String OF_DATA = "storage-class";
 

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.namespace.state.Settings;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.Effect;
@@ -24,6 +25,9 @@ final class Decider {
           Replies.unavailable("the write reached the leader too late").toBuilder()
               .setCause(Cause.TOO_LATE)
               .build());
+
+  private static final Draft.Result REVOKED =
+      WriteReplies.of(Replies.error(ErrorCode.ACCESS_DENIED, "this credential has been revoked"));
 
   private final PipelineHost host;
   private final DeadlineClock deadlines;
@@ -82,6 +86,9 @@ final class Decider {
           ? index -> DisplacedRecords.gone(again.at(index))
           : again;
     }
+    if (isRevoked(request.getCallerKeyId())) {
+      return REVOKED;
+    }
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
       return TOO_LATE;
     }
@@ -94,6 +101,11 @@ final class Decider {
     return unknownClass != null
         ? WriteReplies.of(unknownClass)
         : decideNew(attempt, draft, isSecondLevel);
+  }
+
+  /** A write can wait long after it was let in, and must not follow its author's revocation. */
+  private boolean isRevoked(String keyId) {
+    return !keyId.isEmpty() && settings.decided().get(Settings.REVOKED + keyId) != null;
   }
 
   private Outcome openOrClose(Request request, Draft draft, boolean isSecondLevel) {

@@ -20,15 +20,14 @@ record LoggedCredentials(Settings settings) {
   /** The end of a secret that no clock can bring back. */
   static final long RETIRED = 0;
 
-  private static final String REVOKED = "credentials/revoked/";
   private static final String SECRET = "credentials/secret/";
 
   Set<String> revokedKeyIds() {
-    return Set.copyOf(settings.under(REVOKED).keySet());
+    return Set.copyOf(settings.under(Settings.REVOKED).keySet());
   }
 
   boolean isRevoked(String keyId) {
-    return settings.get(REVOKED + keyId) != null;
+    return settings.get(Settings.REVOKED + keyId) != null;
   }
 
   /** When each secret stops being accepted, in milliseconds since 1970, by fingerprint. */
@@ -41,7 +40,7 @@ record LoggedCredentials(Settings settings) {
   Settings revoke(Set<String> keyIds) {
     return settings.apply(
         keyIds.stream()
-            .map(id -> new PayloadExtension.Setting(REVOKED + id, ByteString.EMPTY))
+            .map(id -> new PayloadExtension.Setting(Settings.REVOKED + id, ByteString.EMPTY))
             .toList());
   }
 
