@@ -51,6 +51,9 @@ final class BackupText {
                 reach.lastWriteMs() == 0
                     ? ""
                     : ", last written at " + Instant.ofEpochMilli(reach.lastWriteMs())));
+    if (reach.historyId() != 0) {
+      lines.add("Its history is %s. Compare only survivors of one history.".formatted(historyOf(reach)));
+    }
     lines.add(
         "May be missing: any write acknowledged after index %d. Compare the other survivors."
             .formatted(reach.index()));
@@ -63,10 +66,15 @@ final class BackupText {
     return String.join("\n", lines);
   }
 
+  private static String historyOf(StoppedNodeSource.Reach reach) {
+    return reach.historyId() == 0 ? "" : HexFormat.of().toHexDigits(reach.historyId());
+  }
+
   static ObjectNode toJson(StoppedNodeSource.Reach reach) {
     ObjectNode json =
         Output.object()
             .put("clusterId", reach.clusterId())
+            .put("historyId", historyOf(reach))
             .put("node", reach.nodeId())
             .put("term", reach.term())
             .put("index", reach.index())

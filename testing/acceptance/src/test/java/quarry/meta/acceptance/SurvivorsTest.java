@@ -46,8 +46,10 @@ class SurvivorsTest {
       String survivor = lost.awaitLeader().id();
       String voterData = nodes.node(survivor).dataDir();
       String listenerData = nodes.node("listener-1").dataDir();
+      String history;
       try (QuarryClient client = QuarryClient.builder(nodes.addresses()).build()) {
         client.createBucket("photos");
+        history = client.admin().status(nodes.node(survivor).address()).getHistoryId();
         client.admin().addStorageClass("TAPE");
         client.put("photos", PutOp.of("early", 1, "e").storageClass("TAPE"));
         client.put("photos", PutOp.of("removed", 2, "e"));
@@ -62,6 +64,9 @@ class SurvivorsTest {
       }
       lost.processes().forEach(ChildProcess::kill);
 
+      assertThat(history).hasSize(16);
+      assertThat(Stream.of(listenerData, voterData).map(data -> reach(data).get("historyId").asText()))
+          .containsOnly(history);
       String newest =
           Stream.of(listenerData, voterData)
               .max(

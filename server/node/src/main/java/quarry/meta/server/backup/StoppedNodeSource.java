@@ -1,5 +1,6 @@
 package quarry.meta.server.backup;
 
+import quarry.meta.consensus.HashChain;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   /**
    * How far a folder goes. Of two, the newer has the higher term, or else the higher index.
    *
+   * @param historyId 0 if the log has none. Terms and indexes compare only within one history
    * @param committedIndex entries after this one may never have been acknowledged
    * @param changesInDoubt how many changes to buckets and objects those entries make
    * @param lastWriteMs the time of the last write, or 0 if there was none
@@ -53,6 +55,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
    */
   public record Reach(
       String clusterId,
+      long historyId,
       String nodeId,
       long term,
       long index,
@@ -68,6 +71,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   private Totals totals;
   private Settings settings;
   private long replayedChanges;
+  private long historyId;
 
   /**
    * @param scratchParent where a temporary folder may be made, as large as the node's log
@@ -89,7 +93,9 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
       StorePosition storedAt = StorePosition.decode(stored.get(StorePosition.key()));
       totals = storedAt.totals();
       settings = Settings.read(stored);
-      reach = replay(folder, StateMetadata.parseFrom(storedAt.stateMetadata()).getPosition());
+      StateMetadata stateMetadata = StateMetadata.parseFrom(storedAt.stateMetadata());
+      historyId = stateMetadata.getMembership().getHistory().getId();
+      reach = replay(folder, stateMetadata.getPosition());
     } catch (StoreException e) {
       close();
       throw DiskStore.asIoException(e);
@@ -125,6 +131,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
     // A store holds only committed entries, and so does a listener's log.
     return new Reach(
         folder.clusterId(),
+        historyId,
         folder.nodeId(),
         reached.getTerm(),
         reached.getIndex(),
@@ -143,6 +150,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
         settings = settings.apply(payload.extension().settings());
         replayedChanges += payload.effects().size();
       }
+      case MEMBERSHIP -> historyId = HashChain.membershipOf(entry).getHistory().getId();
       case UNRECOGNIZED ->
           throw new IllegalStateException(
               "entry " + entry.getIndex() + " is of a kind that only a newer release can read");
