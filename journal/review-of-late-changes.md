@@ -58,17 +58,20 @@ Both are as strict. The model's `record` bound is the most rewrites of a configu
 The product's rules pass all three. The test of a sole voter's old disk now configures the newcomer too. Its assertions are the same,
 and the founder is alone when they are made.
 
+## Left open, and since closed
+
+| Point | Now | Test |
+|---|---|---|
+| Nothing refused a second process of one voter | [Two guards](roll-call.md#two-processes-of-one-voter) do | `AddressesTest`, `PeerNetworkTest` |
+| A `node.json` that listened on `0.0.0.0` without `advertise` got that address logged | A voter takes its entry in `voters`, as its peers did in 0.1.0. Any other node is refused | `NodeConfigTest` |
+| A peer's revocation list under the old authority replaced the stored one, and the node could not start once that authority was retired | A stored list that says as much is kept | `AuthorityChangeTest` |
+
 ## Left open
 
 - `SmallDiskTest` failed one of three runs on a loaded machine, in the case where only voters have small disks. New keys were refused at 29.0 MB, and it
   requires 33.5. The cause was not isolated. A merge that lasts over a second would do it: its output is then charged on top of the room reserved for it.
-- Nothing refuses a second process of one voter on another machine. The leader now follows a voter to any address, so it would hear both by turns.
 - The rule for a slow leader does not ask who is short of space. A short voter that is much the fastest could get the lead again and again, and refuse
   new keys for 2 s each time.
-- A hand-written `node.json` that listens on `0.0.0.0` and lacks `advertise` gets that address logged, and copied to the other voters' files.
-  `init` always writes `advertise`.
-- A node that stores a revocation list under the old authority's signature, after it was given the new `revoked.txt`, cannot start once that authority is
-  retired. It takes a node that hears of a revocation only then. Copying the file again mends it.
 
 ## Not read
 

@@ -24,15 +24,18 @@ followed the tree from that earlier entry. Now its log restarts at the rows, as 
 being read, so a late page could arrive between the two, and another page's frame would be freed. It now looks once.
 No test can force that moment.
 
+## Left open, and since closed
+
+| Point | Now | Test |
+|---|---|---|
+| A listener at level 2 from another history raised any listener that it reached | A listener's notice takes effect with its first feed or chunk, which it sends only to a node that follows it. So the notice still precedes the data | `PeerNetworkTest` |
+| A conversion that met a damaged table deleted the old store | What is left of it goes to `damaged/conversion` | `ListenerCopyTest` |
+| Runs that a crash or a full disk cut short stayed until the conversion ended | Each attempt first deletes them | `CrashTest` |
+| A reply's callback that threw would have hung the loop's other reads | `LoopRead` reports it and goes on. `AioQueue` reaches callbacks only through that | `LoopReaderTest` |
+
 ## Left open
 
-- A listener at level 2 from another history still raises a *listener* of a level-1 cluster that it reaches. That one then
-  refuses voters of 0.1.0 until they are upgraded or it is emptied. No answer is wrong.
-- A node of 0.1.0 ignores a cursor's hash. In a mixed cluster that test therefore depends on who answers.
-- A conversion that meets a damaged table deletes the old store, and does not move it to `damaged/`.
-- A run that a crash or a full disk cuts short stays until the conversion ends: up to eight for each attempt.
-- `LoopReader` and `AioQueue` rely on a reply's callback never throwing. If one did, that loop's reads would hang. We found
-  none that does.
+A node of 0.1.0 ignores a cursor's hash, so in a mixed cluster that test depends on who answers. Refusing old nodes would stop the stream until one is upgraded.
 
 ## Schedules that held
 

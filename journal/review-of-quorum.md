@@ -10,10 +10,10 @@ Each needs a cluster that once had a single voter or has outgrown its witnesses,
 |---|---|---|---|
 | 1 | A founder is removed. The others record `votersAdded`, and the founder is added again with its first, read-only configuration. Its old disk, one of three, elects itself and commits | Once a cluster has outgrown its witnesses, every newcomer must record that count | `GrowthTest`, and `FOUNDER_RETURNS` in the model |
 | 2 | A sole voter sends a promotion, and dies before its own sync. The newcomer is dropped, but runs on. Two others are added, and the founder's disk is emptied. The dropped member's log also says "one added", so the founder's `votersAdded: 1` does not refuse it, and the two elect a leader | A new leader that finds a named joining member makes the next promotion skip a number | `GrowthTest` |
-| 3 | Of two voters, one is removed and never hears of it. The other adds a third, is removed, and is started on an empty folder. The two elect a leader. The guarantees allowed this, since no other disk was harmed | The guarantees now ask for `votersAdded` there. No rule can do it: the two look like a cluster of two that has lost a disk | `GrowthTest`, for the advice |
+| 3 | Of two voters, one is removed and never hears of it. The other adds a third, is removed, and is started on an empty folder. The two elect a leader. The guarantees allowed this, since no other disk was harmed | At first only advice, since the two look like a cluster of two that has lost a disk. Now [an announcement](roll-call.md#half-of-the-voters-lost) tells them apart | `GrowthTest`, and `HALF_REMOVES` in the model |
 | 4 | A voter's disk hangs, but it answers heartbeats. No promotion happens, so `voter replace` waits for the voter that it is to replace, and does not say so | The leader waits 10 s, and then counts the witnesses that it has | `MembershipTest` |
 
-The tests of 1, 2 and 4 were seen to fail without their fixes, and that of 3 without the count.
+The tests of 1, 2 and 4, and the search for 3, were seen to fail without their fixes.
 
 Neither rig was likely to find them. The model allowed no election while a cluster grew, so its founder never left. It now has a
 `handover` bound: it finds 1 in 474,503 states, and passes 5,325,254 with the fixes. It cannot reach 2, which needs an unsynced write
@@ -70,9 +70,10 @@ After the fixes, every search in `QuorumModelTest` and 3,000 further seeds pass.
 | `MembershipTest`, `ReplicationRulesTest`, `LoneVoter`, `UpgradeTest` | As strict |
 | `Progress` | As strict. It drops only a node whose removal has committed, and needs all voters verified at once |
 
-## Left open
+## Left open, and since closed
 
-- The model rolls a disk back only to a prefix of its present log, never to a branch that it has since dropped.
-- At level 1, a voter that no leader has ever named leaves the roll at the first step of its removal. That takes a cluster whose first
-  election used `--trust-disk`.
-- Nothing refuses a second process of one voter on another machine.
+| Point | Now |
+|---|---|
+| The model rolled a disk back only to a prefix of its present log | `old_branch` brings back a log that the node has given up. Three searches with it pass |
+| At level 1, a voter that no leader had named left the roll at the first step of its removal | It stays. [Seed 565494](simulator.md#a-million-seeds-with-all-the-harm-that-the-docs-allow) was this |
+| Nothing refused a second process of one voter | [Two guards](roll-call.md#two-processes-of-one-voter) do |

@@ -21,17 +21,24 @@ The tests of 1 to 5 were seen to fail without their fixes.
 No. A signed list takes effect on whichever node gets it, from a peer or from its folder, so the leader's refusal would
 not undo it. The only safe place to refuse is before the authority signs. Finding 4 was the gap in that.
 
+## Left open, and since closed
+
+| Point | Now | Test |
+|---|---|---|
+| A write that the leader had taken in could commit after its author's revocation had returned | The revocation is checked again when the write is decided | `SettingsTest` |
+| An S3 write with `If-Match: *` took up to five bounded writes, each with 5 s of its own | The rounds share 5 s | `S3IfMatchTest`, `ForwarderTest` |
+| `backup --data-dir` did not name the history | It does, and the runbook compares only within one | `SurvivorsTest` |
+| Any writer could fill the session table, and so evict others' sessions | A full table evicts from the credential that holds most. A quota for each was rejected on paper: a fleet that shares one credential may need the whole table | `WriteSessionsTest` |
+
 ## Left open
+
+Nothing that a node can see decides the first two.
 
 - A new leader with two disagreeing clocks and an old last entry has no evidence for either, and takes the earlier. A follower that
   runs slow or stands still likewise leads the log while there are only two. `status` reports both. A jump of 5 to 12 s in both of the
   leader's clocks looks the same as the follower's step back.
-- The end of an overlap is set by the leader's own wall clock, and not by the log's time.
-- A write that the leader has taken in, such as a queued batch, can commit after its author's revocation has returned.
-- An S3 write with `If-Match: *` takes up to five bounded writes, so a caller that hangs up must wait longer than 5 s.
-- `backup --data-dir` does not name the history, so it cannot warn that two survivors are of different ones. Damage within a log's
-  last unconfirmed sync looks like a torn tail, and is reported only if a later segment shows the gap.
-- Any writer can fill the session table and so evict others' sessions. Only a write that is in doubt at that moment suffers.
+- To `backup --data-dir`, damage within a log's last unconfirmed sync looks like a torn tail. It is reported only if a later segment shows the gap.
+- The end of an overlap is set by the leader's own wall clock, and not by the log's time. A leader that is over a minute off hands over, which bounds the error.
 
 ## Schedules that held
 

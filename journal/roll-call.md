@@ -25,6 +25,7 @@ requested removal as a bad disk, handed every start a perfect `node.json`, and n
 | A joining member is on the roll once it is named | `RollCall.roll` | A fork, growing from two to three |
 | Any member may campaign, and no leader drops itself | `MembershipRules` | A power cut that strands the cluster |
 | A promotion counts its witnesses, and the cluster outgrows them only once configurations record it | `MembershipRules.promote` | A fork, growing from one to three, or three to five |
+| An even number of voters announces a change first, and a roll call then needs more than half to have kept their data | `MembershipRules.announce`, `RollCall` | A fork, when the half that made the change is emptied |
 | A superseded start is never named again, and only a verified id outlives its process | `MembershipRules.name`, `VoterRecord` | A fork, with a moved folder |
 
 **Why a roll call is safe.** Its processes were all alive at one instant, between pre-vote and vote. If the roll covers
@@ -52,6 +53,46 @@ which is no majority. A count that vetoes any roll call under an older membershi
 names, a count that is out of date never makes the cluster wait.
 
 A [later review](review-of-quorum.md) found two gaps in this guard: a witness that leaves and returns, and a promotion that never commits.
+
+## Half of the voters lost
+
+A roll call is refused when most voters have visibly lost their data. With an even number that left a gap. Of two voters, A removes B alone, since it is a majority of
+what remains. Later A is removed and emptied. B sees one disk of two lost, and the two elect a leader. Only a current `node.json` on A stopped that.
+The review had concluded that no rule could, since B cannot tell. But B can be made to know beforehand.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever half are lost | The model strands the cluster in 199 states: an uncommitted removal makes one lost disk of three look like one of two. It stays as `ALWAYS_REFUSES_HALF_LOST` |
+| End a removal only once a majority of the old voters have its first step | Rejected on paper. If the leaving one of two dies just then, no voter can ever be added. It also leaves promotions open |
+| Commit an announcement under the old voters, and refuse at half only under it | Built |
+
+A candidate without the announcement meets more than half that stored it. They refuse its log, or are lost and so are most. A candidate with it is held to half. The voters of
+an announcement are always the committed ones, so the stricter test never stops a cluster that keeps the assumptions.
+
+A new leader does not withdraw an announcement, since the change may lie on a disk that it has not heard. So one that was abandoned stays until the next change.
+The costs are one more entry for such a change, and that two voters stop if one loses its disk at that time.
+
+| Bounds, with disks emptied at will | Without the rule | With it |
+|---|---|---|
+| Two voters, one removed | Forks | 2,741 states |
+| Two voters, one added | Forks | 45,233 |
+| Four voters, one removed | Forks | 363,593 |
+
+The simulator and the model now empty removed voters whatever their configurations say.
+
+## Two processes of one voter
+
+Each copy of a folder draws its own start id, so two processes would be named in turn. That is one harmed disk for good, and with `--trust-disk` or a sole voter it is a fork.
+
+| Option | Verdict |
+|---|---|
+| The leader refuses to name a start while it hears another | Rejected on paper. It covers neither votes nor read checks |
+| Admit the newcomer, and shut it out if the first is still heard | Rejected on paper. A trusted copy counts at once |
+| Every node admits one process of a voter, until that has been silent for two keepalive ticks | Built, in `VoterProcesses` |
+| A voter without a start mark first calls its own known addresses | Built, in `OwnAddressProbe`. It covers a sole voter, and copies of all voters |
+
+A killed process closes its connections, so its successor waits for nothing. After a power cut the wait is at most 2 s, which the machine's start outlasts.
+Safety within the assumptions rests on neither guard, and the simulator has neither. A first process that nobody hears cannot be told from a dead one.
 
 ## What remains an assumption
 

@@ -59,14 +59,18 @@ reached by 13,967 seeds.
 
 ## A million seeds with all the harm that the docs allow
 
-At `60f5d74`, seeds 0 to 999,999 covered 27 billion events and 66 simulated days. No seed lost a write or gave a wrong answer. **Four never
-recovered after healing, and none of them is fixed.** Each comes with a change of voters. These readings are of the last states only.
+At `60f5d74`, seeds 0 to 999,999 covered 27 billion events and 66 simulated days. No seed lost a write or gave a wrong answer. Four never
+recovered after healing. They replay at `10b2d12`.
 
-| Seed | What is stuck |
-|---|---|
-| 565494 | Three voters, one of them lost, and nothing committed. The voter with the longest log suspects its own disk, since its configuration names a voter that the log does not. The others cannot win against that log |
-| 186411 | Two voters with empty logs, and a third that is unverified. The roll call waits for one of the empty two, although it is up and answering |
-| 233574 | Four voters wait for a fifth, which is up. Its older log has it waiting for two voters that have been removed |
-| 704038 | There is a leader, and writes succeed. It sends no entries to one voter, which had been added at a new address. The simulator lacks the node's way of following a moved peer, so this may be the simulator's fault |
+| Seeds | Cause | Fix |
+|---|---|---|
+| 186411, 233574, 704038 | A voter was removed, and added again at a new address within one term. The leader's new link counted its messages from zero, so a late answer on the old link passed for the newest. The leader logged that answer's address, where nobody listened | A new link's serials go on from the old one's, and earlier answers are dropped |
+| 565494 | At level 1 a removal first makes the voter a joining member. This one had never been named, so it left the roll, while every configuration still listed it. After a power cut the only log that could win was refused as an old copy | That step gives it a start id that no process has |
 
-In the first three the cluster stops, and `status` names a step for the operator; whether that step ends the wait was not tried.
+The last states had misled us. Two of the first three looked like faults of the roll call and `votersAdded`, since only a roll call needs the
+voter that nobody could reach. The third looked like the simulator's fault. Printing each membership as it was logged showed the address going back and forth.
+
+A real node would have found the voter again when it called, by its `AddressBook`. The simulator still has none: with it, these seeds would have passed, and the
+fault would have stayed. The same late answer could also have had a dead start named again.
+
+Each cause has a scripted test that fails without its fix, in `ReplicationRulesTest` and `RollCallTest`. The model has neither serials nor level 1, so it could find neither.

@@ -52,7 +52,8 @@ final class BackupText {
                     ? ""
                     : ", last written at " + Instant.ofEpochMilli(reach.lastWriteMs())));
     if (reach.historyId() != 0) {
-      lines.add("Its history is %s. Compare only survivors of one history.".formatted(historyOf(reach)));
+      lines.add(
+          "Its history is %s. Compare only survivors of one history.".formatted(historyOf(reach)));
     }
     lines.add(
         "May be missing: any write acknowledged after index %d. Compare the other survivors."

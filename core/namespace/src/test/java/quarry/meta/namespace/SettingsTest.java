@@ -1,12 +1,11 @@
 package quarry.meta.namespace;
 
-import quarry.meta.protocol.wire.Request;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,7 @@ import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 class SettingsTest {
   private final TestNode node = TestNode.with("k");
@@ -52,7 +52,8 @@ class SettingsTest {
     node.pipeline.submit(
         new PendingWrite(now -> now.with(Settings.REVOKED + "gone", ByteString.EMPTY), _ -> {}));
     for (String keyId : List.of("gone", "valid")) {
-      Request put = Requests.request(Requests.put("k", keyId)).toBuilder().setCallerKeyId(keyId).build();
+      Request put =
+          Requests.request(Requests.put("k", keyId)).toBuilder().setCallerKeyId(keyId).build();
       node.pipeline.submit(new PendingWrite(put, reply -> outcomes.add(reply.getError())));
     }
     node.settle();

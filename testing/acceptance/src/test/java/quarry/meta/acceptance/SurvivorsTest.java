@@ -65,7 +65,8 @@ class SurvivorsTest {
       lost.processes().forEach(ChildProcess::kill);
 
       assertThat(history).hasSize(16);
-      assertThat(Stream.of(listenerData, voterData).map(data -> reach(data).get("historyId").asText()))
+      assertThat(
+              Stream.of(listenerData, voterData).map(data -> reach(data).get("historyId").asText()))
           .containsOnly(history);
       String newest =
           Stream.of(listenerData, voterData)

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.namespace.state.Settings;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.Effect;
@@ -8,6 +7,7 @@ import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.namespace.state.LoggedOutcome;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;

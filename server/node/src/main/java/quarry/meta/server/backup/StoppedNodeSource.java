@@ -1,6 +1,5 @@
 package quarry.meta.server.backup;
 
-import quarry.meta.consensus.HashChain;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import quarry.meta.backup.BackupSource;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;

@@ -82,7 +82,8 @@ class StoppedNodeSourceTest {
     try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
       assertThat(survivor.reach())
           .isEqualTo(
-              new StoppedNodeSource.Reach("c", 0, "node", 1, 40, STORED_INDEX, 60, 40_000, List.of()));
+              new StoppedNodeSource.Reach(
+                  "c", 0, "node", 1, 40, STORED_INDEX, 60, 40_000, List.of()));
       assertBackedUp(survivor, 40);
     }
     assertThat(files()).isEqualTo(before);
