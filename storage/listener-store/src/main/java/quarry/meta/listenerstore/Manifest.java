@@ -112,7 +112,8 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
       out.varint(level.size());
       for (RunSummary run : level) {
         out.fixed64(run.id()).fixed64(run.checksum()).u8(run.isBase() ? 1 : 0);
-        out.varint(run.indexAt()).varint(run.hashAt()).varint(run.rootAt()).varint(run.pages());
+        out.varint(run.indexAt()).varint(run.filterAt()).varint(run.hashAt());
+        out.varint(run.rootAt()).varint(run.pages());
         out.varint(run.deletes()).varint(Integer.toUnsignedLong(run.weight()));
       }
     }
@@ -136,9 +137,11 @@ record Manifest(List<List<RunSummary>> levels, boolean complete) {
             (int) in.varint(),
             (int) in.varint(),
             (int) in.varint(),
+            (int) in.varint(),
             (int) in.varint());
     if (run.indexAt() < 1
-        || run.hashAt() <= run.indexAt()
+        || run.filterAt() <= run.indexAt()
+        || run.hashAt() < run.filterAt()
         || run.rootAt() < run.hashAt()
         || run.pages() <= run.rootAt()
         || run.pages() > MAX_PAGES) {

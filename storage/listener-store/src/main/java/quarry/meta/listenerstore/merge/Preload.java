@@ -53,7 +53,7 @@ public final class Preload {
     pool.pagesRead().add(count);
     for (int i = 0; i < count; i++) {
       part.run.check(part.from + i, buffer, i * PageFormat.SIZE);
-      pool.put(part.run.table(), part.from + i, buffer, i * PageFormat.SIZE, false);
+      pool.put(part.run.table(), part.from + i, buffer, i * PageFormat.SIZE, PagePool.Rank.SPARE);
     }
     return true;
   }

@@ -1,5 +1,8 @@
 package quarry.meta.listenerstore.page;
 
+import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -29,23 +32,36 @@ public final class PagePool implements AutoCloseable {
   /** The stamp of a frame that is free or being filled. Every filling gets a new one. */
   private static final long NO_STAMP = 0;
 
-  /** Each use buys a page one more turn of the clock, up to this many. */
-  private static final int MAX_USES = 3;
-
   private static final ValueLayout.OfInt LITTLE_INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final int NONE = -1;
+  private static final int NONE = Replacement.NONE;
   private static final VarHandle WORD = JAVA_LONG.varHandle();
+
+  /** What a page may displace when the pool is full. */
+  public enum Rank {
+    /** Nothing. */
+    SPARE,
+
+    /** Another page that has been used only once, until it proves itself. */
+    FETCHED,
+
+    /** Any page that has not been used lately. */
+    HOT
+  }
 
   /** Where one file's pages were last put. A frame's tag tells whether it still holds that page. */
   public static final class Table {
     private static final int NUMBER_BITS = 24;
+    private static final long NUMBER_MASK = (1 << NUMBER_BITS) - 1;
     private static final AtomicLong SERIALS = new AtomicLong();
 
     private final long firstTag = SERIALS.incrementAndGet() << NUMBER_BITS;
 
-    /** One more than each page's frame. */
+    /** One more than each page's frame. Cleared at eviction, so a miss need not visit a frame. */
     private int[] frames;
+
+    /** Guarded by the pool. */
+    private boolean dropped;
 
     public Table(int pages) {
       frames = new int[pages];
@@ -69,10 +85,8 @@ public final class PagePool implements AutoCloseable {
   private final MemorySegment memory;
   private final int capacity;
 
-  /** Races lose a use or two, which does no harm. */
-  private final byte[] uses;
-
-  private final AtomicLong stamps = new AtomicLong();
+  private final Replacement replacement;
+  private final IntPredicate evict = this::evict;
   private final LongAdder pagesRead = new LongAdder();
 
   // Guarded by this. Frames from `touched` on have never been used, and so take no memory. A free
@@ -80,12 +94,15 @@ public final class PagePool implements AutoCloseable {
   private int touched;
   private int firstFree = NONE;
   private volatile int usedFrames;
-  private int hand;
+  private long stamps;
+
+  /** The tables that may have pages here, by their first tags. */
+  private final Map<Long, Table> tables = new HashMap<>();
 
   public PagePool(long bytes) {
     this.capacity = Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
     this.memory = LazyMemory.reserve(capacity * FRAME_BYTES);
-    this.uses = new byte[capacity];
+    this.replacement = new Replacement(capacity);
   }
 
   public long capacityBytes() {
@@ -139,13 +156,17 @@ public final class PagePool implements AutoCloseable {
     return true;
   }
 
-  /**
-   * Keeps a page whose checksum has been checked.
-   *
-   * @param evict whether it may take the place of another
-   */
-  public void put(Table table, int number, byte[] bytes, int offset, boolean evict) {
-    int frame = (evict || hasRoom()) && !holds(table, number) ? claim(evict) : NONE;
+  /** Keeps a page whose checksum has been checked. */
+  public void put(Table table, int number, byte[] bytes, int offset, Rank rank) {
+    if ((rank == Rank.SPARE && !hasRoom()) || holds(table, number)) {
+      return;
+    }
+    int frame;
+    long stamp;
+    synchronized (this) {
+      frame = table.dropped ? NONE : claim(table, number, rank);
+      stamp = ++stamps;
+    }
     if (frame == NONE) {
       return;
     }
@@ -153,13 +174,16 @@ public final class PagePool implements AutoCloseable {
     VarHandle.releaseFence();
     WORD.setOpaque(memory, at + TAG, table.tag(number));
     MemorySegment.copy(bytes, offset, memory, JAVA_BYTE, at + CONTENT, PageFormat.SIZE);
-    uses[frame] = 0;
-    WORD.setRelease(memory, at + STAMP, stamps.incrementAndGet());
+    WORD.setRelease(memory, at + STAMP, stamp);
     table.frames[number] = frame + 1;
   }
 
   /** Frees the frames of a file that nobody will read again. */
   public void drop(Table table) {
+    synchronized (this) {
+      table.dropped = true;
+      tables.remove(table.firstTag);
+    }
     for (int number = 0; number < table.frames.length; number++) {
       if (holds(table, number)) {
         free(table, number);
@@ -207,8 +231,8 @@ public final class PagePool implements AutoCloseable {
 
   private void countUse(int frame) {
     // Looking is a wait for memory, and while the pool has room nobody needs the count.
-    if (!hasRoom() && uses[frame] < MAX_USES) {
-      uses[frame]++;
+    if (!hasRoom()) {
+      replacement.countUse(frame);
     }
   }
 
@@ -224,10 +248,18 @@ public final class PagePool implements AutoCloseable {
   }
 
   /** Returns a frame with no stamp that nobody else will take, or {@link #NONE}. */
-  private synchronized int claim(boolean evict) {
-    if (!hasRoom()) {
-      return evict ? evict() : NONE;
+  private int claim(Table table, int number, Rank rank) {
+    boolean isFull = !hasRoom();
+    int frame = !isFull ? takeFree() : rank == Rank.SPARE ? NONE : replacement.choose(evict);
+    if (frame != NONE) {
+      tables.putIfAbsent(table.firstTag, table);
+      replacement.admit(
+          frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(table.tag(number)));
     }
+    return frame;
+  }
+
+  private int takeFree() {
     usedFrames = usedFrames + 1;
     if (firstFree == NONE) {
       return touched++;
@@ -237,17 +269,21 @@ public final class PagePool implements AutoCloseable {
     return frame;
   }
 
-  private int evict() {
-    for (long tries = (MAX_USES + 1L) * capacity; tries > 0; tries--) {
-      int frame = hand;
-      hand = hand + 1 == capacity ? 0 : hand + 1;
-      if (uses[frame] > 0) {
-        uses[frame]--;
-      } else if ((long) WORD.getAcquire(memory, frame * FRAME_BYTES + STAMP) != NO_STAMP) {
-        WORD.setVolatile(memory, frame * FRAME_BYTES + STAMP, NO_STAMP);
-        return frame;
-      }
+  /** Returns false if the frame is being filled. */
+  private boolean evict(int frame) {
+    long at = frame * FRAME_BYTES;
+    if ((long) WORD.getAcquire(memory, at + STAMP) == NO_STAMP) {
+      return false;
     }
-    return NONE;
+    WORD.setVolatile(memory, at + STAMP, NO_STAMP);
+    long tag = (long) WORD.getOpaque(memory, at + TAG);
+    int number = (int) (tag & Table.NUMBER_MASK);
+    Table owner = tables.get(tag - number);
+    // Only a hint: a table that is still being written may be replacing its array.
+    int[] frames = owner == null ? null : owner.frames;
+    if (frames != null && number < frames.length && frames[number] == frame + 1) {
+      frames[number] = 0;
+    }
+    return true;
   }
 }

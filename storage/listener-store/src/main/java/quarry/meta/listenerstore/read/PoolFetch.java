@@ -125,6 +125,11 @@ final class PoolFetch implements Fetch, RunPages {
   }
 
   @Override
+  public long poolBytes() {
+    return pool.capacityBytes();
+  }
+
+  @Override
   public SparePages spare() {
     return fetcher.spare;
   }
@@ -182,7 +187,7 @@ final class PoolFetch implements Fetch, RunPages {
           MemorySegment.copy(
               bytes, JAVA_BYTE, (long) i * PageFormat.SIZE, page, 0, PageFormat.SIZE);
           run.check(first + i, page, 0);
-          pool.put(run.table(), first + i, page, 0, true);
+          pool.put(run.table(), first + i, page, 0, PagePool.Rank.FETCHED);
           if (waits >= WAITS_BEFORE_KEEPING) {
             kept.put(run.table().tag(first + i), Arrays.copyOf(page, PageFormat.SIZE));
           }

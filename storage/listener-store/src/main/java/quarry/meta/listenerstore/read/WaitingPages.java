@@ -57,7 +57,7 @@ public final class WaitingPages implements RunPages {
       run.readPages(number, 1, into.bytes);
       pool.pagesRead().increment();
       run.check(number, into.bytes, 0);
-      pool.put(run.table(), number, into.bytes, 0, true);
+      pool.put(run.table(), number, into.bytes, 0, PagePool.Rank.FETCHED);
     }
     return true;
   }
@@ -70,6 +70,11 @@ public final class WaitingPages implements RunPages {
   @Override
   public boolean holds(Run run, int number) {
     return pool.holds(run.table(), number);
+  }
+
+  @Override
+  public long poolBytes() {
+    return pool.capacityBytes();
   }
 
   @Override

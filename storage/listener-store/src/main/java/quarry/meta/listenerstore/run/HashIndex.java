@@ -57,6 +57,11 @@ final class HashIndex {
     return bytes;
   }
 
+  /** Returns the same keys' {@link KeyFilter}. */
+  byte[] buildFilter() {
+    return KeyFilter.build(hashes, count);
+  }
+
   static int pageOf(long hash, int pages) {
     return (int) (((hash >>> 44) * pages) >>> 20);
   }

@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.run;
 
+import quarry.meta.listenerstore.page.PageFormat;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,15 +14,20 @@ import quarry.meta.namespace.codec.Keys;
 public final class Level implements Layer {
   public static final Level EMPTY = new Level(List.of());
 
+  /** With more than a quarter of the pool, filters would push out the indexes and each other. */
+  private static final int POOL_PER_FILTER_BYTE = 4;
+
   private final List<Run> runs;
   private final SortedKeys ends;
   private final long[] weightBefore;
   private final long bytes;
+  private final long filterBytes;
 
   public Level(List<Run> runs) {
     this.runs = List.copyOf(runs);
     this.ends = new SortedKeys(runs.stream().map(Run::end).toList());
     this.bytes = runs.stream().mapToLong(run -> run.summary().bytes()).sum();
+    this.filterBytes = runs.stream().mapToLong(Run::filterPages).sum() * PageFormat.SIZE;
     this.weightBefore = new long[runs.size() + 1];
     for (int i = 0; i < runs.size(); i++) {
       weightBefore[i + 1] = weightBefore[i] + runs.get(i).summary().weight();
@@ -60,7 +66,12 @@ public final class Level implements Layer {
   @Override
   public byte @Nullable [] get(byte[] key, long hash, RunPages pages) {
     Run run = runOf(key);
-    return run == null ? null : run.get(key, hash, pages);
+    return run == null ? null : run.get(key, hash, pages, filtersFit(pages));
+  }
+
+  /** Whether its filters would stay in the pool, and so are worth fetching. */
+  boolean filtersFit(RunPages pages) {
+    return filterBytes <= pages.poolBytes() / POOL_PER_FILTER_BYTE;
   }
 
   /** Returns the only run that could hold a key. */

@@ -109,10 +109,10 @@ public final class Lookups {
         toIndex[unknown++] = i;
       }
     }
-    searchIndexes(unknown);
+    searchIndexes(level, unknown);
   }
 
-  private void searchIndexes(int count) {
+  private void searchIndexes(Level level, int count) {
     int inside = 0;
     for (int n = 0; n < count; n++) {
       int i = toIndex[n];
@@ -131,6 +131,7 @@ public final class Lookups {
         toRows[located++] = i;
       }
     }
+    located = dropAbsent(level, located);
     prefetchPages(toRows, located);
     for (int n = 0; n < located; n++) {
       int i = toRows[n];
@@ -139,6 +140,31 @@ public final class Lookups {
         pages[i].resumeAt(keys[i], runOf(i), numbers[i]);
       }
     }
+  }
+
+  /** Of the keys whose pages are not in memory, drops those that a filter rules out. */
+  private int dropAbsent(Level level, int count) {
+    int kept = 0;
+    int uncached = 0;
+    for (int n = 0; n < count; n++) {
+      int i = toRows[n];
+      Run run = runOf(i);
+      if (run.filterPages() == 0 || pages[i].holds(run, numbers[i])) {
+        toRows[kept++] = i;
+      } else {
+        toIndex[uncached++] = i;
+        int offset = KeyFilter.offsetOf(hashes[i], run.filterPages());
+        prefetch.add(run.table(), run.filterPageOf(hashes[i]), offset);
+      }
+    }
+    prefetch.lines(1);
+    for (int n = 0; n < uncached; n++) {
+      int i = toIndex[n];
+      if (!runOf(i).rulesOut(hashes[i], pages[i], level.filtersFit(pages[i]))) {
+        toRows[kept++] = i;
+      }
+    }
+    return kept;
   }
 
   private void prefetchPages(int[] positions, int count) {

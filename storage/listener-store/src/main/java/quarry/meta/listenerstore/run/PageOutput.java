@@ -51,7 +51,7 @@ final class PageOutput {
       if (pages == table.size()) {
         table.resize(2 * pages + 1);
       }
-      pool.put(table, pages, buffer, buffered, isHot);
+      pool.put(table, pages, buffer, buffered, isHot ? PagePool.Rank.HOT : PagePool.Rank.SPARE);
     }
     pages++;
     buffered += PageFormat.SIZE;

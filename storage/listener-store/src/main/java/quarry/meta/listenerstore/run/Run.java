@@ -34,7 +34,7 @@ public final class Run {
     this.file = file;
     this.table = table;
     this.root = readRoot();
-    if (root.size() != summary.hashAt() - summary.indexAt() + 1) {
+    if (root.size() != summary.filterAt() - summary.indexAt() + 1) {
       throw StoreFailures.damaged(summary.name() + " has a root that does not fit its index");
     }
   }
@@ -109,14 +109,16 @@ public final class Run {
   }
 
   /** See {@link Layer#get}. */
-  byte @Nullable [] get(byte[] key, long hash, RunPages pages) {
+  byte @Nullable [] get(byte[] key, long hash, RunPages pages, boolean fetchFilter) {
     int guess = guessPage(hash, pages);
     byte[] value = guess < 0 ? null : find(guess, key, pages);
     if (value != null || guess == HashIndex.ABSENT || pages.isIncomplete()) {
       return value;
     }
     long entry = locate(key, pages);
-    return entry == NOWHERE ? null : find((int) entry, key, pages);
+    return entry == NOWHERE || (!pages.holds(this, (int) entry) && rulesOut(hash, pages, fetchFilter))
+        ? null
+        : find((int) entry, key, pages);
   }
 
   /**
@@ -230,6 +232,33 @@ public final class Run {
       }
     }
     return NO_GUESS;
+  }
+
+  int filterPages() {
+    return summary.hashAt() - summary.filterAt();
+  }
+
+  /** For a run that has a filter. */
+  int filterPageOf(long hash) {
+    return summary.filterAt() + KeyFilter.pageOf(hash, filterPages());
+  }
+
+  /**
+   * Whether its filter, if any, says that a key is absent.
+   *
+   * @param fetch whether to ask for a page of the filter that is not in memory
+   */
+  boolean rulesOut(long hash, RunPages pages, boolean fetch) {
+    Page page = pages.spare().scratch;
+    while (filterPages() > 0 && (fetch || pages.holds(this, filterPageOf(hash)))) {
+      try {
+        return pages.open(this, filterPageOf(hash), page)
+            && KeyFilter.rulesOut(page, hash, filterPages());
+      } catch (Page.EvictedException _) {
+        Thread.onSpinWait();
+      }
+    }
+    return false;
   }
 
   /** As {@link #get}, in one page. */

@@ -25,5 +25,7 @@ public interface RunPages {
 
   boolean isIncomplete();
 
+  long poolBytes();
+
   SparePages spare();
 }

@@ -10,6 +10,7 @@ import quarry.meta.listenerstore.page.PageFormat;
  * pages of rows, each followed by its overflow pages
  * index pages    for each page of rows: a key that parts it from the last, its number, and the
  *                {@link Entries#weight} of the rows before it
+ * filter pages   its {@link KeyFilter}, in the base
  * hash pages     its {@link HashIndex}, if any
  * root pages     the first key of each index page, then the lowest key above the run
  * </pre>
@@ -22,6 +23,7 @@ public record RunSummary(
     long checksum,
     boolean isBase,
     int indexAt,
+    int filterAt,
     int hashAt,
     int rootAt,
     int pages,

@@ -96,17 +96,17 @@ public final class RunWriter {
     endPage();
     int indexAt = out.pages();
     List<IndexEntry> root = writeIndex(index);
-    int hashAt = out.pages();
-    byte[] hashPages = hashes.build();
-    for (int at = 0; at < hashPages.length; at += PageFormat.SIZE) {
-      System.arraycopy(hashPages, at, out.buffer, out.offset(), PageFormat.SIZE);
-      out.emit(!isBase);
+    int filterAt = out.pages();
+    if (isBase) {
+      writePages(hashes.buildFilter());
     }
+    int hashAt = out.pages();
+    writePages(hashes.build());
     int rootAt = out.pages();
     root.add(new IndexEntry(Keys.after(lastKey()), 0, 0));
     writeIndex(root);
     return new RunSummary(
-        out.id, out.finish(), isBase, indexAt, hashAt, rootAt, out.pages(), deletes, weight);
+        out.id, out.finish(), isBase, indexAt, filterAt, hashAt, rootAt, out.pages(), deletes, weight);
   }
 
   public byte[] lastKey() {
@@ -145,6 +145,13 @@ public final class RunWriter {
       System.arraycopy(values, at, out.buffer, start, count);
       Arrays.fill(out.buffer, start + count, start + PageFormat.OVERFLOW_BYTES, (byte) 0);
       out.emit(false);
+    }
+  }
+
+  private void writePages(byte[] pages) throws IOException {
+    for (int at = 0; at < pages.length; at += PageFormat.SIZE) {
+      System.arraycopy(pages, at, out.buffer, out.offset(), PageFormat.SIZE);
+      out.emit(!isBase);
     }
   }
 
