@@ -1,5 +1,13 @@
 package quarry.meta.listenerstore;
 
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Records;
+import com.google.protobuf.ByteString;
+import java.util.function.IntFunction;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +25,7 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.StoreView;
 
-/** Counts the pages that stats read, where the pool holds a twentieth of the store. */
+/** Counts the pages that reads take, where the pool holds a twentieth of the store. */
 class SmallPoolTest {
   private static final int KEYS = 50_000;
   private static final int STATS = 2_000;
@@ -31,13 +39,13 @@ class SmallPoolTest {
     return ("key-" + (10_000_000 + number)).getBytes(UTF_8);
   }
 
-  private StoreView load() {
+  private StoreView load(int keys, IntFunction<byte[]> values) {
     MemoryFolder folder = new MemoryFolder();
     RunStore.create(folder);
     try (RunStore store = RunStore.open(folder, pool, StoreLimits.DEFAULT, random::nextLong)) {
       store.write(
-          IntStream.range(0, KEYS)
-              .mapToObj(i -> new Row(key(2 * i), new byte[150], Prior.ABSENT))
+          IntStream.range(0, keys)
+              .mapToObj(i -> new Row(key(2 * i), values.apply(i), Prior.ABSENT))
               .toList());
     }
     return RunStore.open(folder, pool, StoreLimits.DEFAULT, random::nextLong).view();
@@ -45,10 +53,49 @@ class SmallPoolTest {
 
   @Test
   void absentKeysSeldomReadTheDiskAndPresentOnesAreAllFound() {
-    StoreView view = load();
+    StoreView view = load(KEYS, _ -> new byte[150]);
 
     check(key -> loop.getAll(view, new byte[][] {key})[0]);
     check(key -> loop.<byte @Nullable []>read(view, rows -> rows.get(key)));
+  }
+
+  @Test
+  void aListOfLargeRecordsReadsTheirTailsOnlyBehindALongEtag() {
+    IntFunction<byte[]> records =
+        i ->
+            Records.encode(
+                ObjectRecord.newBuilder()
+                    .setEtag("tag " + i + "x".repeat(i % 500 == 0 ? 100 : i % 40))
+                    .setBody(ByteString.copyFrom(new byte[4096]))
+                    .build(),
+                i,
+                i);
+    StoreView view = load(1500, records);
+    long before = pool.pagesRead().sum();
+
+    List<ByteString> listed = loop.read(view, SmallPoolTest::heads);
+
+    assertThat(listed)
+        .isEqualTo(
+            IntStream.range(0, 1500).mapToObj(records).map(all -> head(all, all.length)).toList());
+    assertThat(pool.pagesRead().sum() - before).isLessThan(100);
+  }
+
+  private static List<ByteString> heads(StoreView rows) {
+    List<ByteString> heads = new ArrayList<>();
+    try (StoreCursor cursor = rows.cursor(key(0), key(2 * KEYS))) {
+      cursor.wantOnlyHeads();
+      while (cursor.next()) {
+        heads.add(head(cursor.valueBuffer(), cursor.valueLength()));
+      }
+    }
+    return heads;
+  }
+
+  private static ByteString head(byte[] stored, int length) {
+    ByteWriter out = new ByteWriter(0);
+    Records.writeFields(stored, length, false, out);
+    return out.finish();
   }
 
   private void check(Function<byte[], byte @Nullable []> stat) {

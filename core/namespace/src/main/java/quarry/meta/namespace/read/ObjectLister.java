@@ -116,6 +116,9 @@ final class ObjectLister {
     int before = count;
     boolean more;
     try (StoreCursor cursor = rows.cursor(from, to)) {
+      if (!request.getFullRecords()) {
+        cursor.wantOnlyHeads();
+      }
       more = cursor.next();
       while (more && last == null && count - before < entries) {
         more = addAndMove(cursor, out, scratch.lastKey);

@@ -24,6 +24,12 @@ public interface StoreCursor extends AutoCloseable {
 
   int valueLength();
 
+  /**
+   * For a range of objects, before the first move: lets each later value end anywhere after its
+   * head, which is all that a record that is not full needs. See {@code Records.holdsHead}.
+   */
+  default void wantOnlyHeads() {}
+
   default byte[] copyKey() {
     return Arrays.copyOf(keyBuffer(), keyLength());
   }

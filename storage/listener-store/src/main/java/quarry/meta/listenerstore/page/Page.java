@@ -234,8 +234,14 @@ public final class Page {
     return (int) INT.get(bytes, valueAt);
   }
 
+  /** Of the part after the head. */
   public int overflowLength() {
     return (int) INT.get(bytes, valueAt + Integer.BYTES);
+  }
+
+  /** Copies the first bytes of an overflowing value, which lie in the page. */
+  public void copyHead(byte[] into) {
+    System.arraycopy(bytes, valueAt + 2 * Integer.BYTES, into, 0, PageFormat.HEAD_BYTES);
   }
 
   /**

@@ -56,7 +56,6 @@ public final class PageBuilder {
   /** With room for a row that turns out not to fit. */
   private final byte[] bodies = new byte[2 * SIZE];
 
-  private final byte[] reference = new byte[2 * Integer.BYTES];
   private int rows;
   private int used;
   private boolean hasModelValue;
@@ -93,15 +92,16 @@ public final class PageBuilder {
     return keep(writeValue(value, valueLength, at));
   }
 
-  /** As {@link #add}, for a value that lies in the overflow pages after this one. */
+  /** As {@link #add}, for a value whose tail lies at an offset in the pages after this one. */
   public boolean addOverflow(
-      byte[] key, int keyLength, int shared, Prior prior, int offset, int length) {
+      byte[] key, int keyLength, int shared, Prior prior, byte[] value, int valueLength, int offset) {
     int at = writeKey(key, keyLength, shared, prior);
     setForm(FORM_OVERFLOW);
-    INT.set(reference, 0, offset);
-    INT.set(reference, Integer.BYTES, length);
-    System.arraycopy(reference, 0, bodies, at, reference.length);
-    return keep(at + reference.length);
+    INT.set(bodies, at, offset);
+    INT.set(bodies, at + Integer.BYTES, valueLength - PageFormat.HEAD_BYTES);
+    at += 2 * Integer.BYTES;
+    System.arraycopy(value, 0, bodies, at, PageFormat.HEAD_BYTES);
+    return keep(at + PageFormat.HEAD_BYTES);
   }
 
   /** Writes the page, all but its checksum, and starts the next. */

@@ -21,7 +21,8 @@ import java.util.zip.CRC32C;
  *                  that many bytes, each of which holds two digits if it is hexadecimal
  * a value          forms 0 to 4: that many words, each as a mask of the bytes that differ from the
  *                  model's and then those bytes; then the bytes in between
- *                  form 5: its offset (4) and length (4) in the overflow pages. Form 6: a delete
+ *                  form 5: the offset (4) and length (4) of its tail in the overflow pages, and its
+ *                  head (64). Form 6: a delete
  * </pre>
  *
  * <p>The words are a value's first, second, last and last but one. The top 19 bits of the slots
@@ -36,6 +37,9 @@ public final class PageFormat {
 
   /** Longer values would leave much of a page empty, so they go to overflow pages. */
   public static final int MAX_INLINE_BYTES = 1024;
+
+  /** What such a value keeps in its row: all that a listing shows, unless its etag is very long. */
+  public static final int HEAD_BYTES = 64;
 
   /** Of an overflow page, after its checksum. */
   public static final int OVERFLOW_BYTES = SIZE - CHECKSUM_BYTES;

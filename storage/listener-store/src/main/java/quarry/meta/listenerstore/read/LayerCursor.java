@@ -22,6 +22,7 @@ final class LayerCursor implements StoreCursor {
   private final Runnable onClose;
   private boolean started;
   private boolean closed;
+  private boolean onlyHeads;
 
   LayerCursor(
       List<Layer> layers, byte[] from, byte[] to, RunPages pages, int deadRows, Runnable onClose) {
@@ -74,6 +75,11 @@ final class LayerCursor implements StoreCursor {
   }
 
   @Override
+  public void wantOnlyHeads() {
+    onlyHeads = true;
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       closed = true;
@@ -85,7 +91,7 @@ final class LayerCursor implements StoreCursor {
   private boolean settle(boolean found) {
     for (long dead = 1; found && !pages.isIncomplete() && merged.entry().isBelow(to); dead++) {
       if (!merged.entry().isDelete) {
-        return merged.entry().loadValue();
+        return onlyHeads ? merged.entry().loadHead() : merged.entry().loadValue();
       }
       if (dead % deadRows != 0 || dead < searchCost()) {
         found = merged.next();

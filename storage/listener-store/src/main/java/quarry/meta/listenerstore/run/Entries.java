@@ -39,6 +39,11 @@ public abstract class Entries implements AutoCloseable {
   /** For a put. */
   public abstract boolean loadValue();
 
+  /** As {@link #loadValue}, but an object's record may end anywhere after its head. */
+  public boolean loadHead() {
+    return loadValue();
+  }
+
   @Override
   public void close() {}
 

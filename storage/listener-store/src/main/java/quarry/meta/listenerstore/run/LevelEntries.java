@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.run;
 
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.listenerstore.page.PageFormat;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -94,7 +96,18 @@ final class LevelEntries extends Entries {
     valueLength = current.overflowLength(number, page);
     overflow = overflow.length >= valueLength ? overflow : new byte[valueLength];
     value = overflow;
-    return current.readOverflow(number, page.overflowOffset(), value, valueLength, pages);
+    return current.readOverflow(number, page, value, pages);
+  }
+
+  @Override
+  public boolean loadHead() {
+    if (!page.overflows(row)) {
+      return loadValue();
+    }
+    value = page.value;
+    valueLength = PageFormat.HEAD_BYTES;
+    page.copyHead(value);
+    return Records.holdsHead(value, valueLength) || loadValue();
   }
 
   @Override

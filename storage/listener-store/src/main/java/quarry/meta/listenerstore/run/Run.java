@@ -175,18 +175,25 @@ public final class Run {
         : List.of();
   }
 
-  /** Copies a value from the overflow pages after a page. Returns false if left incomplete. */
-  boolean readOverflow(int page, int offset, byte[] into, int length, RunPages pages) {
+  /**
+   * Copies the overflowing value that was last read from page {@code home}. Returns false if left
+   * incomplete.
+   */
+  boolean readOverflow(int home, Page page, byte[] into, RunPages pages) {
+    int offset = page.overflowOffset();
+    int length = page.overflowLength();
+    page.copyHead(into);
+    // This may be the same object as the page, so nothing more is read from that.
     Page part = pages.spare().scratch;
-    int last = page + 1 + (offset + length - 1) / PageFormat.OVERFLOW_BYTES;
+    int last = home + 1 + (offset + length - 1) / PageFormat.OVERFLOW_BYTES;
     for (int done = 0; done < length; ) {
-      int number = page + 1 + (offset + done) / PageFormat.OVERFLOW_BYTES;
+      int number = home + 1 + (offset + done) / PageFormat.OVERFLOW_BYTES;
       int start = (offset + done) % PageFormat.OVERFLOW_BYTES;
       if (!pages.read(this, number, last - number + 1, part)) {
         return false;
       }
       int count = Math.min(length - done, PageFormat.OVERFLOW_BYTES - start);
-      System.arraycopy(part.bytes, PageFormat.CHECKSUM_BYTES + start, into, done, count);
+      System.arraycopy(part.bytes, PageFormat.CHECKSUM_BYTES + start, into, PageFormat.HEAD_BYTES + done, count);
       done += count;
     }
     return true;
@@ -197,7 +204,7 @@ public final class Run {
     Objects.checkIndex(number + page.overflowPages(), summary.indexAt());
     int room = page.overflowPages() * PageFormat.OVERFLOW_BYTES;
     Objects.checkFromIndexSize(page.overflowOffset(), page.overflowLength(), room);
-    return page.overflowLength();
+    return PageFormat.HEAD_BYTES + page.overflowLength();
   }
 
   /** For a key below {@link #end}. Returns -1 if it is below the run. */
@@ -285,7 +292,7 @@ public final class Run {
     }
     if (page.overflows(row)) {
       byte[] value = new byte[overflowLength(number, page)];
-      return readOverflow(number, page.overflowOffset(), value, value.length, pages) ? value : null;
+      return readOverflow(number, page, value, pages) ? value : null;
     }
     return Arrays.copyOf(page.value, page.readValue(row));
   }

@@ -123,9 +123,9 @@ public final class RunWriter {
     if (valueLength <= PageFormat.MAX_INLINE_BYTES) {
       return builder.add(key, keyLength, shared, prior, value, valueLength);
     }
-    boolean fits = builder.addOverflow(key, keyLength, shared, prior, overflow.size(), valueLength);
+    boolean fits = builder.addOverflow(key, keyLength, shared, prior, value, valueLength, overflow.size());
     if (fits) {
-      overflow.raw(value, 0, valueLength);
+      overflow.raw(value, PageFormat.HEAD_BYTES, valueLength - PageFormat.HEAD_BYTES);
     }
     return fits;
   }
