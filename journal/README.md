@@ -43,6 +43,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 |---|---|---|
 | [log-on-disk](log-on-disk.md) | Append-only segments that tell a torn write from damage | Yes |
 | [listener-store](listener-store.md) | Listeners get their own store of sorted runs, read through one pool of pages | Yes |
+| [time-slices](time-slices.md) | Threads that a read waits for get short time slices | Yes |
 | [conversion](conversion.md) | A listener copies a voter's files, and converts them itself | Yes |
 | [catch-up](catch-up.md) | Spool the log first, so that one checkpoint is always enough | Yes |
 | [disk-reserve](disk-reserve.md) | How much disk stays free, and who can stop new keys | Yes |

@@ -85,7 +85,8 @@ void measure(Shape shape, Path path) {
   try (PagePool pool = new PagePool(stored / 8);
       RunStore store = RunStore.open(folder, pool, StoreLimits.DEFAULT, random::nextLong)) {
     System.out.printf(
-        " %.2f %.2f%n", pages(pool, stats(store, pool, keys)), pages(pool, lists(store, pool, keys)));
+        " %.2f %.2f%n",
+        pages(pool, stats(store, pool, keys)), pages(pool, lists(store, pool, keys)));
   }
 }
 
@@ -142,7 +143,10 @@ boolean load(PoolFetcher fetcher, Fetch fetch) {
 }
 
 byte[][] sample(List<byte[]> keys) {
-  return random.ints(READS, 0, keys.size()).mapToObj(i -> keys.get(i).clone()).toArray(byte[][]::new);
+  return random
+      .ints(READS, 0, keys.size())
+      .mapToObj(i -> keys.get(i).clone())
+      .toArray(byte[][]::new);
 }
 
 /** Of this thread's CPU time. */

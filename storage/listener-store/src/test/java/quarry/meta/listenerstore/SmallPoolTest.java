@@ -1,19 +1,15 @@
 package quarry.meta.listenerstore;
 
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.namespace.store.StoreCursor;
-import quarry.meta.namespace.codec.ByteWriter;
-import quarry.meta.namespace.codec.Records;
-import com.google.protobuf.ByteString;
-import java.util.function.IntFunction;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +17,13 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.Row.Prior;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /** Counts the pages that reads take, where the pool holds a twentieth of the store. */
 class SmallPoolTest {

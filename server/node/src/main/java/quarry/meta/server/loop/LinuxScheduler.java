@@ -21,6 +21,21 @@ final class LinuxScheduler {
   /** The size of the C library's {@code cpu_set_t}, for 1,024 cores. */
   private static final long CORE_SET_BYTES = 128;
 
+  /** The C library has had {@code sched_setattr} only since 2025. */
+  private static final long SYS_SCHED_SETATTR =
+      switch (System.getProperty("os.arch")) {
+        case "amd64" -> 314;
+        case "aarch64" -> 274;
+        default -> -1;
+      };
+
+  // struct sched_attr, from linux/sched/types.h.
+  private static final int ATTR_BYTES = 48;
+  private static final long ATTR_FLAGS = 8;
+  private static final long ATTR_NICE = 16;
+  private static final long ATTR_RUNTIME = 24;
+  private static final long SCHED_FLAG_KEEP_POLICY = 8;
+
   private static final FunctionDescriptor AFFINITY =
       FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
 
@@ -28,6 +43,13 @@ final class LinuxScheduler {
   private final MethodHandle setAffinity = libc("sched_setaffinity", AFFINITY);
   private final MethodHandle setPriority =
       libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private final MethodHandle getPriority =
+      libc("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+  private final MethodHandle syscall =
+      libc(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
   private final int ownNiceness;
 
   LinuxScheduler() throws Throwable {
@@ -37,6 +59,21 @@ final class LinuxScheduler {
   /** Puts a thread this many steps of niceness behind the one that made this object. */
   void lowerPriority(int thread, int steps) throws Throwable {
     int _ = (int) setPriority.invokeExact(PRIO_PROCESS, thread, ownNiceness + steps);
+  }
+
+  /**
+   * Sets how long a thread runs at a time; zero is the system's default. Linux before 6.12 ignores
+   * it.
+   */
+  void setSlice(int thread, long nanos) throws Throwable {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTR_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTR_BYTES);
+      attributes.set(JAVA_LONG, ATTR_FLAGS, SCHED_FLAG_KEEP_POLICY);
+      attributes.set(JAVA_INT, ATTR_NICE, (int) getPriority.invokeExact(PRIO_PROCESS, thread));
+      attributes.set(JAVA_LONG, ATTR_RUNTIME, nanos);
+      long _ = (long) syscall.invokeExact(SYS_SCHED_SETATTR, (long) thread, attributes, 0L);
+    }
   }
 
   /** Returns the cores that the calling thread may use; none if the system has too many to say. */
@@ -56,8 +93,8 @@ final class LinuxScheduler {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle libc(String name, FunctionDescriptor type) {
+  private static MethodHandle libc(String name, FunctionDescriptor type, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
 }

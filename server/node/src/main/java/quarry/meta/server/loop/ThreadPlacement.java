@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,20 @@ public final class ThreadPlacement {
           new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
+
+  private record Slice(int micros, List<String> namePrefixes) {}
+
+  /**
+   * A thread that wakes takes the core at once from one with a longer slice. Otherwise it waits out
+   * the other's, which is 3 ms by default, at each of a read's several hops. Shares of the
+   * processor stay as they are. See journal/time-slices.md.
+   */
+  private static final List<Slice> SLICES =
+      List.of(
+          // Every request waits for these, and each has little to do at a time.
+          new Slice(100, List.of("core", "VM Thread", "GC Thread")),
+          new Slice(200, List.of("apply", "log-writer")),
+          new Slice(600, List.of(REQUEST_LOOPS, "decide", "encode")));
 
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -98,6 +113,8 @@ public final class ThreadPlacement {
     if (priority != null) {
       scheduler.lowerPriority(thread, priority.niceness);
     }
+    // Set for every thread, since a new one inherits its starter's.
+    scheduler.setSlice(thread, sliceNanosOf(name));
     BitSet cores = scheduler.ownCores();
     if (loopsToPin > 1 && loopsToPin == cores.cardinality()) {
       // Any other thread is set free, since one that a loop has started inherits its core.
@@ -110,6 +127,14 @@ public final class ThreadPlacement {
         .filter(priority -> priority.namePrefixes.stream().anyMatch(name::startsWith))
         .findFirst()
         .orElse(null);
+  }
+
+  private static long sliceNanosOf(String name) {
+    return SLICES.stream()
+        .filter(slice -> slice.namePrefixes.stream().anyMatch(name::startsWith))
+        .mapToLong(slice -> TimeUnit.MICROSECONDS.toNanos(slice.micros))
+        .findFirst()
+        .orElse(0);
   }
 
   private BitSet nextOf(BitSet cores) {

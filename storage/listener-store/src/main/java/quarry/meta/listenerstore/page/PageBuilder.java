@@ -94,7 +94,13 @@ public final class PageBuilder {
 
   /** As {@link #add}, for a value whose tail lies at an offset in the pages after this one. */
   public boolean addOverflow(
-      byte[] key, int keyLength, int shared, Prior prior, byte[] value, int valueLength, int offset) {
+      byte[] key,
+      int keyLength,
+      int shared,
+      Prior prior,
+      byte[] value,
+      int valueLength,
+      int offset) {
     int at = writeKey(key, keyLength, shared, prior);
     setForm(FORM_OVERFLOW);
     INT.set(bodies, at, offset);

@@ -1,8 +1,5 @@
 package quarry.meta.listenerstore.page;
 
-import java.util.function.IntPredicate;
-import java.util.Map;
-import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -11,9 +8,12 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import quarry.meta.listenerstore.io.LazyMemory;
 
 /**

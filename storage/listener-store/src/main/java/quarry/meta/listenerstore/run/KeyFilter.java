@@ -4,11 +4,13 @@ import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
 
 /**
- * Pages that say that a run of the base lacks a key, so that a stat of it needs no read of the disk.
- * They take a seventh of the memory of the {@link HashIndex}, for a pool that has no room for that.
+ * Pages that say that a run of the base lacks a key, so that a stat of it needs no read of the
+ * disk. They take a seventh of the memory of the {@link HashIndex}, for a pool that has no room for
+ * that.
  *
- * <p>It is a Bloom filter in blocks of four words, and a key sets one bit in each word of one block.
- * Only the top 48 bits of a hash count. The first block's place in each page holds the checksum.
+ * <p>It is a Bloom filter in blocks of four words, and a key sets one bit in each word of one
+ * block. Only the top 48 bits of a hash count. The first block's place in each page holds the
+ * checksum.
  */
 final class KeyFilter {
   /** About one absent key in sixteen passes. More bits would save less than their memory does. */
@@ -29,7 +31,8 @@ final class KeyFilter {
       int start = pageOf(hashes[i], pages) * PageFormat.SIZE + offsetOf(hashes[i], pages);
       for (int word = 0; word < WORDS; word++) {
         int at = start + word * Long.BYTES;
-        PageFormat.LONG.set(bytes, at, (long) PageFormat.LONG.get(bytes, at) | bit(hashes[i], word));
+        PageFormat.LONG.set(
+            bytes, at, (long) PageFormat.LONG.get(bytes, at) | bit(hashes[i], word));
       }
     }
     return bytes;

@@ -1,6 +1,5 @@
 package quarry.meta.listenerstore.run;
 
-import quarry.meta.listenerstore.page.PageFormat;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.namespace.codec.Keys;
 
 /** Ascending runs that share no key range. Immutable. */

@@ -1,12 +1,12 @@
 package quarry.meta.listenerstore.run;
 
-import quarry.meta.namespace.codec.Records;
-import quarry.meta.listenerstore.page.PageFormat;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.Page;
+import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
 
 /** Walks a level, a page at a time. */
 final class LevelEntries extends Entries {

@@ -116,7 +116,8 @@ public final class Run {
       return value;
     }
     long entry = locate(key, pages);
-    return entry == NOWHERE || (!pages.holds(this, (int) entry) && rulesOut(hash, pages, fetchFilter))
+    return entry == NOWHERE
+            || (!pages.holds(this, (int) entry) && rulesOut(hash, pages, fetchFilter))
         ? null
         : find((int) entry, key, pages);
   }
@@ -193,7 +194,8 @@ public final class Run {
         return false;
       }
       int count = Math.min(length - done, PageFormat.OVERFLOW_BYTES - start);
-      System.arraycopy(part.bytes, PageFormat.CHECKSUM_BYTES + start, into, PageFormat.HEAD_BYTES + done, count);
+      System.arraycopy(
+          part.bytes, PageFormat.CHECKSUM_BYTES + start, into, PageFormat.HEAD_BYTES + done, count);
       done += count;
     }
     return true;

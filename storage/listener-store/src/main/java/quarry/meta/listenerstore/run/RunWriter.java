@@ -106,7 +106,16 @@ public final class RunWriter {
     root.add(new IndexEntry(Keys.after(lastKey()), 0, 0));
     writeIndex(root);
     return new RunSummary(
-        out.id, out.finish(), isBase, indexAt, filterAt, hashAt, rootAt, out.pages(), deletes, weight);
+        out.id,
+        out.finish(),
+        isBase,
+        indexAt,
+        filterAt,
+        hashAt,
+        rootAt,
+        out.pages(),
+        deletes,
+        weight);
   }
 
   public byte[] lastKey() {
@@ -123,7 +132,8 @@ public final class RunWriter {
     if (valueLength <= PageFormat.MAX_INLINE_BYTES) {
       return builder.add(key, keyLength, shared, prior, value, valueLength);
     }
-    boolean fits = builder.addOverflow(key, keyLength, shared, prior, value, valueLength, overflow.size());
+    boolean fits =
+        builder.addOverflow(key, keyLength, shared, prior, value, valueLength, overflow.size());
     if (fits) {
       overflow.raw(value, PageFormat.HEAD_BYTES, valueLength - PageFormat.HEAD_BYTES);
     }

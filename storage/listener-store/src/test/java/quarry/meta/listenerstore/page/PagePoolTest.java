@@ -1,10 +1,10 @@
 package quarry.meta.listenerstore.page;
 
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PagePoolTest {
