@@ -10,8 +10,10 @@ import picocli.CommandLine.Command;
       LedgerviewRunCommand.class,
       LedgerviewStatusCommand.class,
       LedgerviewUsageCommand.class,
+      LedgerviewBillCommand.class,
       LedgerviewExportCommand.class,
       LedgerviewVerifyCommand.class,
-      LedgerviewRebuildCommand.class
+      LedgerviewRebuildCommand.class,
+      LedgerviewAdoptCommand.class
     })
 public final class LedgerviewCommand {}

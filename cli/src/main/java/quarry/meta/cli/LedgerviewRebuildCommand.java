@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ScanProgress;
@@ -37,6 +38,10 @@ final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
 
   @Override
   int run() throws IOException, InterruptedException {
+    if (view.equals(PeriodUsage.VIEW)) {
+      throw new IllegalArgumentException(
+          "closed periods are never rebuilt; `ledgerview verify --archive` recomputes them");
+    }
     Generation old = state().newest();
     String definition = viewOptions.definitionOf(view);
     if (definition == null && old != null) {

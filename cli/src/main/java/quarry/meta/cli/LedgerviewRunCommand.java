@@ -10,6 +10,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.launcher.PeriodLengthConverter;
+import quarry.meta.ledgerview.billing.MeterOptions;
+import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.host.MirrorMetrics;
 import quarry.meta.ledgerview.host.MirrorThreads;
@@ -36,11 +39,22 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   @Option(names = "--inventory", description = "Also keep `objects`, with one row per object.")
   private boolean inventory;
 
+  @Option(
+      names = "--billing-period",
+      paramLabel = "DURATION",
+      converter = PeriodLengthConverter.class,
+      description = PeriodLengthConverter.DESCRIPTION)
+  private @Nullable PeriodLength billingPeriod;
+
   @Mixin private MetricsOptions metricsOptions;
 
   @Override
   int run() throws IOException, ExecutionException {
     List<View> views = viewOptions.toRun(inventory);
+    if (billingPeriod != null && !billingPeriod.fitsMonths()) {
+      LOG.warn(
+          "This billing period does not divide a day, so `ledgerview bill` will refuse months");
+    }
     Dialect dialect = database();
     MirrorMetrics metrics = new MirrorMetrics(views);
     try (StopSignal _ = new StopSignal(Thread.currentThread()::interrupt);
@@ -48,7 +62,7 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
         ClientSource source = awaitCluster();
         Database database = new Database(dialect)) {
       LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
-      MirrorThreads.run(views, source, database, metrics);
+      MirrorThreads.run(views, new MeterOptions(billingPeriod, null), source, database, metrics);
     } catch (InterruptedException e) {
       LOG.info("Stopped");
     }

@@ -1,14 +1,19 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.OpenPeriod;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.protocol.Texts;
 
@@ -16,15 +21,45 @@ import quarry.meta.protocol.Texts;
 @Command(name = "status", description = "Show each view's index, lag and rebuild progress.")
 final class LedgerviewStatusCommand extends LedgerviewSubcommand {
 
-  record Status(String clusterId, List<ViewStatus> views) {}
+  private static final String FIRST_LEVEL_NOTE =
+      "\nUntil `quarry-meta upgrade`, a period closes only at the first write after its end.";
+
+  record Status(String clusterId, List<ViewStatus> views, @Nullable Billing billing) {}
+
+  /** The open period, and the log's time as far as the meter has read. */
+  record Billing(long periodMs, long startMs, long timeMs, boolean complete) {
+    static @Nullable Billing of(@Nullable MeterState meter) {
+      OpenPeriod open = meter == null ? null : meter.open();
+      return meter == null || open == null
+          ? null
+          : new Billing(meter.length().millis(), open.startMs(), open.timeMs(), open.complete());
+    }
+
+    String describe() {
+      return "\nBilling periods last %,d s. The open one%s began at %s, and is measured up to %s."
+          .formatted(
+              periodMs / 1000,
+              complete ? "" : " is incomplete; it",
+              Instant.ofEpochMilli(startMs),
+              Instant.ofEpochMilli(timeMs));
+    }
+  }
 
   @Override
   int run() throws IOException {
     List<ViewStatus> views = new ArrayList<>();
     String clusterId;
+    Billing billing;
+    boolean isFirstLevel = false;
     try (DatabaseSnapshot snapshot = readDatabase()) {
       clusterId = snapshot.clusterId();
       snapshot.states().forEach((name, s) -> views.add(ViewStatus.of(name, s, s.readAtMs())));
+      billing = Billing.of(snapshot.meter());
+      ViewState meter = snapshot.meterProgress();
+      if (meter != null) {
+        views.add(ViewStatus.of(PeriodUsage.VIEW, meter, meter.readAtMs()));
+        isFirstLevel = meter.published() != null && meter.published().history().id() == 0;
+      }
     }
     if (views.stream().anyMatch(view -> view.lagEntries() == null)) {
       askForLag(clusterId, views);
@@ -44,7 +79,14 @@ final class LedgerviewStatusCommand extends LedgerviewSubcommand {
         problems.append('\n').append(v.view()).append(": ").append(Texts.escape(v.problem()));
       }
     }
-    print(new Status(clusterId, views), table.toString() + problems);
+    print(
+        new Status(clusterId, views, billing),
+        table
+            + problems.toString()
+            + (billing == null ? "" : billing.describe())
+            + (isFirstLevel ? FIRST_LEVEL_NOTE : "")
+            + "\nThe database mirrors cluster "
+            + clusterId);
     return ExitCode.OK;
   }
 

@@ -21,6 +21,10 @@ final class Output {
     return JsonNodeFactory.instance.objectNode();
   }
 
+  boolean isJson() {
+    return json;
+  }
+
   PrintWriter out() {
     return spec.commandLine().getOut();
   }

@@ -48,6 +48,9 @@ final class FakeCluster implements Source {
     }
   }
 
+  /** 2027-01-01T00:00:00Z. */
+  static final long START_MS = 1_798_761_600_000L;
+
   private static final int PAGE_ITEMS = 7;
   private static final List<String> BUCKETS = List.of("logs", "logs-2", "logs.3", "zoo");
   private static final List<String> SEGMENTS = List.of("a", "a\0b", "😀", "Ａ", "=x'\"", "");
@@ -64,6 +67,17 @@ final class FakeCluster implements Source {
   private final List<Runnable> undelivered = new ArrayList<>();
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
   private long compactedIndex;
+
+  /** What the clients wrote, for a model to work from. */
+  final List<BillModel.Written> writes = new CopyOnWriteArrayList<>();
+
+  /** The time of the next entry, and how far each entry moves it on. */
+  long clockMs = START_MS;
+
+  long entryGapMs = 130;
+
+  /** The longest billing period that a test uses, if it uses several. */
+  volatile long otherLengthMs;
 
   /** 0 as at format level 1. */
   long historyId;
@@ -105,7 +119,9 @@ final class FakeCluster implements Source {
   /** Appends one entry. */
   void write(Op... ops) {
     NavigableMap<ByteString, Item> objects = new TreeMap<>(objectsAt(head()));
-    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(head() + 1);
+    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(head() + 1).setTimeMs(clockMs);
+    writes.add(new BillModel.Written(entry.getIndex(), clockMs, List.of(ops)));
+    clockMs += entryGapMs;
     for (Op op : ops) {
       ByteString key = ByteString.copyFromUtf8(op.key);
       ByteString position = ScanPosition.of(op.bucket, key);
@@ -222,11 +238,19 @@ final class FakeCluster implements Source {
       return Replies.error(ErrorCode.WRONG_CLUSTER, "another log");
     }
     long last = Math.min(applied, after + 1 + random.nextInt(PAGE_ITEMS));
+    return Replies.ok(applied, changePage(after, last));
+  }
+
+  ChangePage changePage(long after, long last) {
     ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last).setCursor(cursor(last));
-    log.subList((int) after + 1, (int) last + 1).stream()
-        .filter(entry -> entry.getChangesCount() > 0)
-        .forEach(page::addEntries);
-    return Replies.ok(applied, page.build());
+    for (ChangeEntry entry : log.subList((int) after + 1, (int) last + 1)) {
+      if (entry.getChangesCount() > 0) {
+        page.addEntries(entry);
+      } else {
+        page.addTimeEntries(entry);
+      }
+    }
+    return page.build();
   }
 
   private ScanPage page(long index, Scan range) {

@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 
 /**
  * Kills the mirror at every step of every write transaction of a view's whole life. Each run of the
@@ -21,6 +24,12 @@ class KillTest extends OnEachEngine {
       """
       SELECT view_name, state, CASE WHEN scanned_objects > 0 THEN 'mid-scan' ELSE '' END
       FROM ledgerview_generations
+      """;
+
+  private static final String STAGED =
+      """
+      SELECT CASE closed WHEN 1 THEN 'closed' WHEN 0 THEN 'staged' ELSE 'half staged' END
+      FROM ledgerview_period_rows LEFT JOIN ledgerview_periods USING (period)
       """;
 
   /** Not an Exception, so that the mirror cannot react to it. */
@@ -58,6 +67,35 @@ class KillTest extends OnEachEngine {
     assertThat(statesAtDeath)
         .contains("objects|building|mid-scan", "prefix_usage|building|mid-scan");
     assertThat(rig.query("SELECT DISTINCT generation FROM view_progress")).containsExactly("2");
+  }
+
+  /** Each life is one step longer than the last, until one has moved the meter's index. */
+  @Test
+  void periodsStayExactThroughADeathAtEveryStepOfClosingThem() throws Exception {
+    cluster.entryGapMs = 300;
+    cluster.writeRandom(12);
+    for (long index = 0, life = 0; index < cluster.head(); life++) {
+      long[] stepsLeft = {life};
+      process = rig.start(List.of()).withMeter(new PeriodLength(1000), null);
+      process.hook =
+          (step, _) -> {
+            if (stepsLeft[0]-- == 0) {
+              deaths.add(step);
+              throw new Killed();
+            }
+          };
+      assertThatThrownBy(() -> rig.pollUnchecked(1000, process)).isInstanceOf(Killed.class);
+      assertThat(process.failures).isEmpty();
+      process.close();
+      statesAtDeath.addAll(rig.query(STAGED));
+      long reached = rig.step().getOrDefault(PeriodUsage.VIEW, 0L);
+      life = reached > index ? -1 : life;
+      index = reached;
+    }
+
+    assertThat(deaths).contains("commit", "committed", "executeBatch", "executeUpdate");
+    assertThat(statesAtDeath).containsExactly("closed", "half staged", "staged");
+    assertThat(rig.query("SELECT complete FROM billing_periods")).containsExactly("1", "1", "1");
   }
 
   private Map<String, Long> stepUntilCommit() throws SQLException {

@@ -7,10 +7,16 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
-import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.billing.LogArchive;
+import quarry.meta.ledgerview.billing.MeterEvents;
+import quarry.meta.ledgerview.billing.MeterMirror;
+import quarry.meta.ledgerview.billing.MeterOptions;
+import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -21,7 +27,7 @@ import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
 
 /** One run of the mirror, stepped by the test, with a hook at every step of every transaction. */
-final class MirrorProcess implements MirrorEvents, AutoCloseable {
+final class MirrorProcess implements MeterEvents, AutoCloseable {
   /** Batches of a few rows, so that every scan and backlog takes several transactions. */
   static final Pacing SMALL_BATCHES = new Pacing(20, 100, 4);
 
@@ -40,9 +46,14 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
   int fenced;
   int builds;
 
+  final List<String> warnings = new ArrayList<>();
+
   private final Database database;
+  private final Source source;
+  private @Nullable MeterMirror meter;
 
   MirrorProcess(String url, Source source, List<View> views) {
+    this.source = source;
     database = new Database(hooked(Dialect.class, Dialect.of(url)));
     for (View view : views) {
       mirrors.add(
@@ -54,6 +65,31 @@ final class MirrorProcess implements MirrorEvents, AutoCloseable {
               () -> Instant.now().plus(clockError),
               this));
     }
+  }
+
+  /** Has it keep {@code usage_periods} too. */
+  MirrorProcess withMeter(@Nullable PeriodLength length, @Nullable LogArchive archive) {
+    meter =
+        new MeterMirror(
+            new SourceReader(source),
+            database.periods(),
+            new MeterOptions(length, archive, SMALL_BATCHES),
+            InstantSource.system(),
+            this);
+    return this;
+  }
+
+  /** The meter gets several turns, since it writes only a few rows in each. */
+  void poll(long nowMs) {
+    mirrors.forEach(mirror -> mirror.poll(nowMs));
+    for (int turn = 0; meter != null && turn < 3; turn++) {
+      meter.poll(nowMs);
+    }
+  }
+
+  @Override
+  public void warned(String message) {
+    warnings.add(message);
   }
 
   @Override

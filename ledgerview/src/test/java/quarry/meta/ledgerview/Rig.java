@@ -18,6 +18,7 @@ import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -41,8 +42,8 @@ final class Rig implements AutoCloseable {
   private static final long STEP_MS = 50;
   private static final int MAX_STEPS = 3000;
 
-  final Random random = new Random(1);
-  final FakeCluster cluster = new FakeCluster("cluster-a", random);
+  final Random random;
+  final FakeCluster cluster;
   final String url;
   final SqlReader reader;
 
@@ -56,7 +57,13 @@ final class Rig implements AutoCloseable {
   private long nowMs;
 
   Rig(Engine engine, Path folder) throws SQLException {
+    this(engine, folder, 1);
+  }
+
+  Rig(Engine engine, Path folder, long seed) throws SQLException {
     this.engine = engine;
+    random = new Random(seed);
+    cluster = new FakeCluster("cluster-a", random);
     url = engine.create(folder);
     try (Database database = new Database(dialect())) {
       database.store(VIEWS.getFirst().table()).load(cluster.clusterId());
@@ -93,7 +100,7 @@ final class Rig implements AutoCloseable {
     nowMs += STEP_MS;
     cluster.deliver();
     for (MirrorProcess process : running) {
-      process.mirrors.forEach(mirror -> mirror.poll(nowMs));
+      process.poll(nowMs);
     }
     return restored ? reader.check() : reader.checkAdvancing();
   }
@@ -122,6 +129,22 @@ final class Rig implements AutoCloseable {
     }
     var failures = processes.getLast().failures.stream().map(Object::toString).distinct();
     fail("the views did not reach " + cluster.head() + ": " + failures.toList());
+  }
+
+  /** Steps until the meter is at the head. */
+  void settlePeriods(MirrorProcess... running) throws Exception {
+    for (int i = 0; i < MAX_STEPS; i++) {
+      if (step(running).getOrDefault(PeriodUsage.VIEW, -1L) == cluster.head()) {
+        return;
+      }
+    }
+    fail("the meter did not reach " + cluster.head() + ": " + running[0].failures);
+  }
+
+  /** For a story that the model cannot follow, such as one whose time goes back. */
+  void stopCheckingPeriods() throws Exception {
+    stopConcurrentReader();
+    reader.periods = null;
   }
 
   List<String> query(String sql) throws SQLException {
@@ -158,7 +181,7 @@ final class Rig implements AutoCloseable {
   void pollUnchecked(int steps, MirrorProcess process) {
     for (int i = 0; i < steps; i++) {
       nowMs += STEP_MS;
-      process.mirrors.forEach(mirror -> mirror.poll(nowMs));
+      process.poll(nowMs);
     }
   }
 

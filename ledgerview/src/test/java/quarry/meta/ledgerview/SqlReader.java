@@ -12,15 +12,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A billing job: reads the documented tables with plain SQL, and checks them against a replay. */
 final class SqlReader implements AutoCloseable {
   private final Connection connection;
   private final FakeCluster cluster;
   private final Map<String, Long> highest = new HashMap<>();
+  @Nullable PeriodChecker periods;
 
   SqlReader(String url, FakeCluster cluster) throws SQLException {
     this.cluster = cluster;
+    periods = new PeriodChecker(cluster);
     connection = DriverManager.getConnection(url);
     if (url.startsWith("jdbc:postgresql")) {
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -45,14 +48,23 @@ final class SqlReader implements AutoCloseable {
 
   /** Checks every view in one transaction, and returns their indexes. */
   Map<String, Long> check() throws SQLException {
+    return check(true);
+  }
+
+  private Map<String, Long> check(boolean mayGoBack) throws SQLException {
     Map<String, Long> indexes = new HashMap<>();
     for (String line : query("SELECT view_name, applied_index, definition FROM view_progress")) {
       List<String> cells = List.of(line.split("\\|", -1));
       String view = cells.getFirst();
       long index = Long.parseLong(cells.get(1));
-      assertThat(query("SELECT * FROM " + view))
-          .as("%s at index %d", view, index)
-          .isEqualTo(Replay.rows(view, cells.get(2), cluster.objectsAt(index).values()));
+      if (!view.equals("usage_periods")) {
+        assertThat(query("SELECT * FROM " + view))
+            .as("%s at index %d", view, index)
+            .isEqualTo(Replay.rows(view, cells.get(2), cluster.objectsAt(index).values()));
+      } else if (periods != null) {
+        long lengthMs = Long.parseLong(cells.get(2).replace("period_ms=", ""));
+        periods.check(this, index, lengthMs, mayGoBack);
+      }
       indexes.put(view, index);
     }
     endTransaction();
@@ -65,7 +77,7 @@ final class SqlReader implements AutoCloseable {
 
   /** Also checks that no view has vanished or gone back since the last call. */
   Map<String, Long> checkAdvancing() throws SQLException {
-    Map<String, Long> indexes = check();
+    Map<String, Long> indexes = check(false);
     highest.forEach((view, index) -> assertThat(indexes.get(view)).isGreaterThanOrEqualTo(index));
     highest.putAll(indexes);
     return indexes;

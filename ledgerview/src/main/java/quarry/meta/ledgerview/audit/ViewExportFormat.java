@@ -49,7 +49,6 @@ public enum ViewExportFormat {
   };
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final String NEEDS_APOSTROPHE = "=+-@'\t\r\n";
 
   /** Returns the number of rows. */
   abstract long write(Table table, RowCursor rows, Writer out) throws IOException;
@@ -68,10 +67,6 @@ public enum ViewExportFormat {
   }
 
   private static String csvCell(Object cell) {
-    if (!(cell instanceof String text)) {
-      return cell.toString();
-    }
-    boolean guarded = !text.isEmpty() && NEEDS_APOSTROPHE.indexOf(text.charAt(0)) >= 0;
-    return (guarded ? "\"'" : "\"") + text.replace("\"", "\"\"") + '"';
+    return cell instanceof String text ? Csv.text(text) : cell.toString();
   }
 }

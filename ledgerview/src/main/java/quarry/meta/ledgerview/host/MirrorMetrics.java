@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 
 /** A running mirror's Prometheus metrics, each labelled by view. Thread-safe. */
@@ -36,12 +39,22 @@ public final class MirrorMetrics {
           .classicUpperBounds(.025, .05, .075, .1, .15, .25, .5, 1, 2.5, 10, 60)
           .register(registry);
 
+  private final Counter closedPeriods =
+      Counter.builder()
+          .name(PREFIX + "closed_periods")
+          .help("Billing periods that this mirror has closed")
+          .labelNames("view", "complete")
+          .register(registry);
+
   /** Each view shows as not following from the start, so that an alert can fire on that. */
   public MirrorMetrics(List<View> views) {
     for (View view : views) {
-      String name = view.table().name();
-      loaded(name, ViewState.EMPTY);
-      List.of(changes, failures, builds).forEach(counter -> counter.initLabelValues(name));
+      add(view.table().name());
+      if (view instanceof BucketUsage) {
+        add(PeriodUsage.VIEW);
+        closedPeriods.initLabelValues(PeriodUsage.VIEW, "true");
+        closedPeriods.initLabelValues(PeriodUsage.VIEW, "false");
+      }
     }
     gauge("applied_index", "The index that the view equals", ViewStatus::index);
     gauge("lag_entries", "Entries behind the source", s -> orNaN(s.lagEntries()));
@@ -53,6 +66,11 @@ public final class MirrorMetrics {
         "build_expected_objects",
         "About how many objects the build will scan",
         s -> s.build() == null ? 0 : s.build().expectedObjects());
+  }
+
+  private void add(String view) {
+    loaded(view, ViewState.EMPTY);
+    List.of(changes, failures, builds).forEach(counter -> counter.initLabelValues(view));
   }
 
   /** Serves {@code /metrics} until the result is closed. */
@@ -71,6 +89,10 @@ public final class MirrorMetrics {
   void committed(String view, int changeCount, long lagMs) {
     changes.labelValues(view).inc(changeCount);
     commitLag.labelValues(view).observe(lagMs / 1e3);
+  }
+
+  void closed(ClosedPeriod period) {
+    closedPeriods.labelValues(PeriodUsage.VIEW, Boolean.toString(period.complete())).inc();
   }
 
   void failed(String view) {

@@ -5,10 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import quarry.meta.ledgerview.billing.MeterMirror;
+import quarry.meta.ledgerview.billing.MeterOptions;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
@@ -17,9 +22,10 @@ import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 
-/** Runs each view's mirror on a thread of its own. */
+/** Runs each view's mirror on a thread of its own, and with {@code bucket_usage} the meter's. */
 public final class MirrorThreads {
   @FunctionalInterface
   private interface Loop {
@@ -32,7 +38,12 @@ public final class MirrorThreads {
    * Returns only by throwing: when the caller is interrupted, or a mirror cannot go on. All the
    * threads have ended by then.
    */
-  public static void run(List<View> views, Source source, Database database, MirrorMetrics metrics)
+  public static void run(
+      List<View> views,
+      MeterOptions billing,
+      Source source,
+      Database database,
+      MirrorMetrics metrics)
       throws InterruptedException, ExecutionException {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
@@ -48,9 +59,18 @@ public final class MirrorThreads {
                 Pacing.of(view.table()),
                 InstantSource.system(),
                 new ViewReporter(view.table().name(), metrics));
-        running.add(
-            CompletableFuture.runAsync(
-                () -> untilInterrupted(() -> drive(mirror, replies)), threads));
+        running.add(start(mirror::poll, replies, threads));
+      }
+      if (views.stream().anyMatch(BucketUsage.class::isInstance)) {
+        Semaphore replies = new Semaphore(0);
+        MeterMirror mirror =
+            new MeterMirror(
+                new SourceReader(shared, replies::release),
+                database.periods(),
+                billing,
+                InstantSource.system(),
+                new ViewReporter(PeriodUsage.VIEW, metrics));
+        running.add(start(mirror::poll, replies, threads));
       }
       threads.execute(() -> untilInterrupted(new ChecksumAudit(database, views)::repeat));
       try {
@@ -66,10 +86,15 @@ public final class MirrorThreads {
     }
   }
 
-  private static void drive(ViewMirror mirror, Semaphore replies) throws InterruptedException {
+  private static CompletableFuture<?> start(
+      LongUnaryOperator poll, Semaphore replies, Executor threads) {
+    return CompletableFuture.runAsync(() -> untilInterrupted(() -> drive(poll, replies)), threads);
+  }
+
+  private static void drive(LongUnaryOperator poll, Semaphore replies) throws InterruptedException {
     while (true) {
       replies.drainPermits();
-      long dueMs = mirror.poll(nowMs());
+      long dueMs = poll.applyAsLong(nowMs());
       boolean _ = replies.tryAcquire(dueMs - nowMs(), TimeUnit.MILLISECONDS);
     }
   }

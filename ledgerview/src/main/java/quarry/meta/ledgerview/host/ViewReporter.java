@@ -4,13 +4,14 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.MeterEvents;
 import quarry.meta.ledgerview.mirror.Generation;
-import quarry.meta.ledgerview.mirror.MirrorEvents;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.DatabaseException;
 
 /** Turns one view's events into log lines and metrics. */
-final class ViewReporter implements MirrorEvents {
+final class ViewReporter implements MeterEvents {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
 
   /** A lasting problem is retried several times a second, but logged only this often. */
@@ -54,6 +55,16 @@ final class ViewReporter implements MirrorEvents {
   public void buildStarted(String reason) {
     LOG.info("Building {} from a snapshot, because {}", view, reason);
     metrics.buildStarted(view);
+  }
+
+  @Override
+  public void closed(ClosedPeriod period) {
+    metrics.closed(period);
+  }
+
+  @Override
+  public void warned(String message) {
+    LOG.warn("{}: {}", view, message);
   }
 
   @Override

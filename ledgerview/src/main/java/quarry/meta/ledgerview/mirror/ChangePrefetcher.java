@@ -2,8 +2,10 @@ package quarry.meta.ledgerview.mirror;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ChangePages;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
@@ -14,7 +16,7 @@ import quarry.meta.protocol.wire.ChangePage;
  * later pages should begin, and asks for several at once. It skips what two pages share, and fills
  * any gap between them with another request.
  */
-final class ChangePrefetcher {
+public final class ChangePrefetcher {
   private static final int MAX_IN_FLIGHT = 8;
 
   private record Fetch(long afterIndex, SourceReader.Call<ChangePage> call) {}
@@ -37,7 +39,7 @@ final class ChangePrefetcher {
   /** How many entries a full page is expected to hold at least; 0 while pages are not full. */
   private long stride;
 
-  ChangePrefetcher(SourceReader source, long afterIndex, History history) {
+  public ChangePrefetcher(SourceReader source, long afterIndex, History history) {
     this.source = source;
     this.fetchedIndex = afterIndex;
     this.fetchedHash = history.hash();
@@ -48,7 +50,7 @@ final class ChangePrefetcher {
   }
 
   /** Asks for the next page unless it has been asked for, and in a backlog for later ones too. */
-  void fetch() {
+  public void fetch() {
     if (!isFetching()) {
       SourceReader.Call<ChangePage> call =
           resumed
@@ -63,7 +65,7 @@ final class ChangePrefetcher {
   }
 
   /** Whether a page that follows on without a gap has been asked for. */
-  boolean isFetching() {
+  public boolean isFetching() {
     return !inFlight.isEmpty() && inFlight.getFirst().afterIndex <= fetchedIndex;
   }
 
@@ -72,15 +74,16 @@ final class ChangePrefetcher {
    *
    * @throws quarry.meta.client.QuarryException if the fetch failed; it may be made again
    */
-  boolean receive() {
+  public boolean receive() {
     if (!isFetching() || !inFlight.getFirst().call.isDone() || !entries.isEmpty()) {
       return false;
     }
     Fetch done = inFlight.removeFirst();
     SourceReader.Answer<ChangePage> answer = done.call.get();
     ChangePage page = answer.body();
-    checkOrder(done.afterIndex, page);
-    page.getEntriesList().stream().filter(e -> e.getIndex() > fetchedIndex).forEach(entries::add);
+    List<ChangeEntry> all = ChangePages.allEntries(page);
+    checkOrder(done.afterIndex, all, page.getLastIndex());
+    all.stream().filter(e -> e.getIndex() > fetchedIndex).forEach(entries::add);
     resumed = true;
     historyId = historyId != 0 ? historyId : page.getCursor().getHistoryId();
     if (page.getLastIndex() > fetchedIndex
@@ -90,13 +93,13 @@ final class ChangePrefetcher {
     }
     sourceIndex = Math.max(answer.index(), fetchedIndex);
     // A little short, since an overlap costs less than a gap.
-    long span = page.getLastIndex() - startOf(page, done.afterIndex);
+    long span = page.getLastIndex() - startOf(all, done.afterIndex);
     stride = page.getLastIndex() < answer.index() ? span - span / 8 : 0;
     return true;
   }
 
   /** Removes the next entry, if one is here and its index is at most {@code limit}. */
-  @Nullable ChangeEntry next(long limit) {
+  public @Nullable ChangeEntry next(long limit) {
     ChangeEntry entry = entries.peek();
     if (entry == null || entry.getIndex() > limit) {
       return null;
@@ -119,35 +122,33 @@ final class ChangePrefetcher {
   }
 
   /** What is known of the history at an index that {@link #consumedIndex} has just returned. */
-  History historyAt(long index) {
+  public History historyAt(long index) {
     return new History(
         historyId, index == fetchedIndex ? fetchedHash : index == takenIndex ? takenHash : 0);
   }
 
-  long fetchedIndex() {
+  public long fetchedIndex() {
     return fetchedIndex;
   }
 
   /** The applied index of the replica that last answered. */
-  long sourceIndex() {
+  public long sourceIndex() {
     return sourceIndex;
   }
 
   /** The index that a page follows. One that views share may begin before the cursor. */
-  private static long startOf(ChangePage page, long afterIndex) {
-    return page.getEntriesCount() == 0
-        ? afterIndex
-        : Math.min(afterIndex, page.getEntries(0).getIndex() - 1);
+  private static long startOf(List<ChangeEntry> page, long afterIndex) {
+    return page.isEmpty() ? afterIndex : Math.min(afterIndex, page.getFirst().getIndex() - 1);
   }
 
-  private static void checkOrder(long afterIndex, ChangePage page) {
+  private static void checkOrder(long afterIndex, List<ChangeEntry> page, long lastIndex) {
     long previous = startOf(page, afterIndex);
     boolean ordered = true;
-    for (ChangeEntry entry : page.getEntriesList()) {
+    for (ChangeEntry entry : page) {
       ordered &= entry.getIndex() > previous;
       previous = entry.getIndex();
     }
-    if (!ordered || page.getLastIndex() < Math.max(previous, afterIndex)) {
+    if (!ordered || lastIndex < Math.max(previous, afterIndex)) {
       throw new IllegalStateException("the changes after " + afterIndex + " are out of order");
     }
   }

@@ -117,8 +117,7 @@ final class GenerationUpdater {
       if (nowMs < nextFetchMs) {
         return nextFetchMs;
       }
-      // On a beat that all views keep, so that they can share the request.
-      nextFetchMs = (Math.floorDiv(nowMs, pacing.fetchIntervalMs()) + 1) * pacing.fetchIntervalMs();
+      nextFetchMs = pacing.nextFetchMs(nowMs);
       log.fetch();
     }
     return Long.MAX_VALUE;

@@ -13,8 +13,16 @@ import quarry.meta.ledgerview.view.Table;
  */
 public record Pacing(long fetchIntervalMs, long batchMs, int batchRows) {
 
+  public static final long FETCH_INTERVAL_MS = 20;
+
   /** Totals gain from long batches, in which changes to one row merge. An inventory's do not. */
   public static Pacing of(Table table) {
-    return new Pacing(20, 1000, table.kind() == Table.Kind.TOTALS ? 100_000 : 10_000);
+    return new Pacing(
+        FETCH_INTERVAL_MS, 1000, table.kind() == Table.Kind.TOTALS ? 100_000 : 10_000);
+  }
+
+  /** When to fetch next: on a beat that all views keep, so that they can share the request. */
+  public long nextFetchMs(long nowMs) {
+    return (Math.floorDiv(nowMs, fetchIntervalMs) + 1) * fetchIntervalMs;
   }
 }

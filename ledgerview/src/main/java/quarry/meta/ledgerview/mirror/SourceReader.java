@@ -101,6 +101,11 @@ public final class SourceReader {
     return !splits(1).get().body().getLimited();
   }
 
+  /** Blocks for the id of the cluster's history, which is 0 at format level 1. */
+  public long historyId() {
+    return splits(1).get().body().getCursor().getHistoryId();
+  }
+
   /** Blocks for an index that covers every write acknowledged before this call. */
   public long freshIndex() {
     Request.Builder request = Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance());

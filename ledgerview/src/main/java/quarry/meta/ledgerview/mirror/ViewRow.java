@@ -46,7 +46,8 @@ public record ViewRow(List<Object> key, List<Object> values) {
     return number.bitLength() < Long.SIZE ? (Object) number.longValue() : number;
   }
 
-  private static BigInteger widen(Object cell) {
+  /** The number in a cell that {@link #narrow} made. */
+  public static BigInteger widen(Object cell) {
     return cell instanceof BigInteger big ? big : BigInteger.valueOf((Long) cell);
   }
 

@@ -7,6 +7,9 @@ import quarry.meta.protocol.wire.ErrorCode;
 public final class WrongDatabaseException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
+  private static final String ADVICE =
+      "Use another database or other seeds, or after a restore run `ledgerview adopt`";
+
   public WrongDatabaseException(String message) {
     super(message);
   }
@@ -15,8 +18,8 @@ public final class WrongDatabaseException extends IllegalStateException {
   public static void checkHistory(String view, QuarryException failure) {
     if (failure.code() == ErrorCode.WRONG_CLUSTER || failure.code() == ErrorCode.CURSOR_AHEAD) {
       throw new WrongDatabaseException(
-          "%s was made from another history of the cluster, so use a new database: %s"
-              .formatted(view, failure.getMessage()));
+          "%s was made from another history of the cluster (%s). %s"
+              .formatted(view, failure.getMessage(), ADVICE));
     }
   }
 
@@ -24,8 +27,8 @@ public final class WrongDatabaseException extends IllegalStateException {
   public static void checkCluster(String place, String mirrored, String offered) {
     if (!mirrored.equals(offered)) {
       throw new WrongDatabaseException(
-          "%s: the database mirrors cluster %s, not %s; use another database or other seeds"
-              .formatted(place, mirrored, offered));
+          "%s: the database mirrors cluster %s, not %s. %s"
+              .formatted(place, mirrored, offered, ADVICE));
     }
   }
 }

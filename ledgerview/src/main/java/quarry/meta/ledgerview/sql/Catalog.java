@@ -88,6 +88,17 @@ final class Catalog {
         view);
   }
 
+  /** Retires the view's rows, which are of another log, and starts a build from this one. */
+  void adopt(long historyId) throws SQLException {
+    List<StoredGeneration> generations = generations(true);
+    if (!generations.isEmpty()) {
+      sql.update("UPDATE ledgerview_generations SET state = 'retired' WHERE view_name = ?", view);
+      startBuild(generations.getLast().generation().definition());
+      sql.update(
+          "UPDATE ledgerview_generations SET history_id = ? WHERE view_name = ?", historyId, view);
+    }
+  }
+
   boolean hasHad(String definition) throws SQLException {
     String query = "SELECT 1 FROM ledgerview_definitions WHERE view_name = ? AND definition = ?";
     return !sql.query(query, _ -> true, view, definition).isEmpty();

@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.Table;
 
@@ -29,6 +30,49 @@ public final class Database implements AutoCloseable {
     WriterConnection shared = table.kind() == Table.Kind.PER_OBJECT ? inventory : main;
     WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : shared;
     return new SqlViewStore(own, shared, main, table.name(), new RowTable(table, dialect));
+  }
+
+  public PeriodStore periods() {
+    WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : main;
+    return new SqlPeriodStore(own, main, dialect);
+  }
+
+  /** The cluster that the database mirrors, even in the middle of an {@link #adopt}. */
+  public String clusterId() {
+    try (DatabaseLink link = dialect.connectReader()) {
+      link.begin();
+      return new Schema(new Sql(link.jdbc(), dialect)).clusterId();
+    } catch (SQLException e) {
+      throw new DatabaseException(dialect, e);
+    }
+  }
+
+  /**
+   * Turns the database to another cluster or history, such as a restored one. Closed periods stay
+   * as they are, and every view is emptied to be built again. It may be repeated after a crash.
+   */
+  public void adopt(String clusterId, long historyId) {
+    WriterConnection.Update adopt =
+        sql -> {
+          Schema schema = new Schema(sql);
+          if (!schema.exists()) {
+            return;
+          }
+          schema.clusterId();
+          schema.migrate();
+          schema.setCluster(clusterId);
+          String views = "SELECT DISTINCT view_name FROM ledgerview_generations";
+          for (String view : sql.query(views, row -> row.getString(1))) {
+            new Catalog(sql, view).adopt(historyId);
+          }
+          SqlPeriodStore.adopt(sql, historyId);
+        };
+    // The main file comes last, since it is the one that tells whether the work is done.
+    Dialect apart = dialect.inventory();
+    if (apart != null && apart.mayExist()) {
+      inventory.update(adopt);
+    }
+    main.update(adopt);
   }
 
   /**

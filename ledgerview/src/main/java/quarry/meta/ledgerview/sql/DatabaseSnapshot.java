@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -31,6 +33,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private final Map<String, ViewState> states = new TreeMap<>();
   private final Map<String, Sql> homes = new HashMap<>();
   private String clusterId = "";
+  private @Nullable PeriodTables periods;
+  private @Nullable ViewState meterProgress;
+  private @Nullable MeterState meter;
 
   private DatabaseSnapshot(Dialect database) {
     this.database = database;
@@ -60,6 +65,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
       Schema schema = new Schema(sql);
       if (links.size() == 1) {
         clusterId = schema.clusterId();
+        if (schema.hasBilling()) {
+          addBilling(sql);
+        }
       } else if (schema.exists()) {
         schema.checkCluster(clusterId);
       } else {
@@ -68,6 +76,15 @@ public final class DatabaseSnapshot implements AutoCloseable {
       addViews(sql, schema.hasAdditions());
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
+    }
+  }
+
+  private void addBilling(Sql sql) throws SQLException {
+    periods = new PeriodTables(sql);
+    MeterRow row = MeterRow.read(sql);
+    if (row != null) {
+      meterProgress = row.view(sql.nowMs());
+      meter = row.state();
     }
   }
 
@@ -102,6 +119,25 @@ public final class DatabaseSnapshot implements AutoCloseable {
   /** Every view's state, in order of name. */
   public Map<String, ViewState> states() {
     return states;
+  }
+
+  /** How far {@code usage_periods} has got; null if no mirror has ever kept it. */
+  public @Nullable ViewState meterProgress() {
+    return meterProgress;
+  }
+
+  /** Null likewise. */
+  public @Nullable MeterState meter() {
+    return meter;
+  }
+
+  /** The closed periods. They can be read until the snapshot is closed. */
+  public PeriodTables periods() {
+    if (periods == null) {
+      throw new IllegalStateException(
+          database + " has no billing periods yet; `ledgerview run` starts to measure them");
+    }
+    return periods;
   }
 
   public boolean isPublished(String view) {

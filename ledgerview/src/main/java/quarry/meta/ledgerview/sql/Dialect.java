@@ -39,8 +39,11 @@ public interface Dialect {
   /** Whether {@link Column.Type#ANY_TEXT} is stored as bytes. */
   boolean storesAnyTextAsBytes();
 
-  /** What follows the columns in {@code CREATE TABLE}. */
-  String tableOptions();
+  /** What follows the columns in {@code CREATE TABLE}, for rows that are updated or are not. */
+  String tableOptions(boolean updated);
+
+  /** Statements that redefine an SQL view, and keep its grants and the views made from it. */
+  List<String> replaceView(String name, String query);
 
   /** An expression that adds two {@link Column.Type#SUM} values exactly, at any size. */
   String exactSum(String left, String right);

@@ -64,8 +64,13 @@ final class PostgresDialect implements Dialect {
 
   /** Spare room lets an update stay on its page and leave the index alone. */
   @Override
-  public String tableOptions() {
-    return "WITH (fillfactor = 80)";
+  public String tableOptions(boolean updated) {
+    return updated ? "WITH (fillfactor = 80)" : "";
+  }
+
+  @Override
+  public List<String> replaceView(String name, String query) {
+    return List.of("CREATE OR REPLACE VIEW " + name + " AS " + query);
   }
 
   @Override

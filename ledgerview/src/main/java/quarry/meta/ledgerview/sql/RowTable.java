@@ -86,7 +86,7 @@ final class RowTable {
                     table.columns(),
                     column -> quote(column) + " " + dialect.typeName(column.type()) + " NOT NULL"),
                 names(table.key()),
-                dialect.tableOptions()));
+                dialect.tableOptions(true)));
     sql.update(
         """
         CREATE VIEW "%1$s" AS SELECT %2$s FROM %3$s

@@ -89,6 +89,24 @@ final class Schema {
       create(ADDITIONS);
       create(sql.dialect().functions());
     }
+    if (!hasBilling()) {
+      create(BillingSchema.STATEMENTS);
+      create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
+    }
+  }
+
+  boolean hasBilling() throws SQLException {
+    return sql.tables().contains(BillingSchema.METER);
+  }
+
+  boolean isFirstFormat() throws SQLException {
+    return !sql.query("SELECT 1 FROM ledgerview_meta WHERE format = ?", _ -> true, FIRST_FORMAT)
+        .isEmpty();
+  }
+
+  /** Gives the database to a cluster, whose history has no place in format 1. */
+  void setCluster(String clusterId) throws SQLException {
+    sql.update("UPDATE ledgerview_meta SET format = ?, cluster_id = ?", FORMAT, clusterId);
   }
 
   void raiseFormat() throws SQLException {
@@ -125,6 +143,8 @@ final class Schema {
           statement
               .replace("{number}", dialect.typeName(Column.Type.NUMBER))
               .replace("{text}", dialect.typeName(Column.Type.TEXT))
+              .replace("{sum}", dialect.typeName(Column.Type.SUM))
+              .replace("{appended}", dialect.tableOptions(false))
               .replace("{bytes}", dialect.bytesTypeName()));
     }
   }

@@ -137,8 +137,13 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public String tableOptions() {
+  public String tableOptions(boolean updated) {
     return "WITHOUT ROWID";
+  }
+
+  @Override
+  public List<String> replaceView(String name, String query) {
+    return List.of("DROP VIEW " + name, "CREATE VIEW " + name + " AS " + query);
   }
 
   /** SQLite's own addition turns to floating point on overflow. */

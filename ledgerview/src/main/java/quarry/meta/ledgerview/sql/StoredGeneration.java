@@ -32,11 +32,7 @@ record StoredGeneration(
                 ScanProgress.decodeUnread(position),
                 row.getLong("scanned_objects"),
                 row.getLong("expected_objects"));
-    Freshness freshness =
-        new Freshness(
-            row.getLong("source_index"),
-            row.getLong("current_at_ms"),
-            row.getLong("committed_at_ms"));
+    Freshness freshness = freshness(row);
     boolean sealed = hasAdditions && row.getLong("sealed_at_ms") == freshness.committedAtMs();
     History history =
         new History(
@@ -55,5 +51,10 @@ record StoredGeneration(
         sealed && row.getObject("checksum") != null ? row.getLong("checksum") : null,
         hasAdditions && row.getLong("damaged") != 0,
         hasAdditions ? row.getString("problem") : null);
+  }
+
+  static Freshness freshness(ResultSet row) throws SQLException {
+    return new Freshness(
+        row.getLong("source_index"), row.getLong("current_at_ms"), row.getLong("committed_at_ms"));
   }
 }

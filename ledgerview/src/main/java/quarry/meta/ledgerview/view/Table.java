@@ -2,10 +2,14 @@ package quarry.meta.ledgerview.view;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The shape of a view. Make one with {@link #totals} or {@link #perObject}. */
 public record Table(String name, Kind kind, List<Column> key, List<Column> values) {
+  private static final Set<String> RESERVED =
+      Set.of("view_progress", "usage_periods", "repeated_usage_periods", "billing_periods");
+
   /** How emitted rows become stored rows. */
   public enum Kind {
     TOTALS,
@@ -14,7 +18,7 @@ public record Table(String name, Kind kind, List<Column> key, List<Column> value
 
   public Table {
     Column.checkName(name);
-    if (name.equals("view_progress") || name.startsWith("ledgerview_")) {
+    if (RESERVED.contains(name) || name.startsWith("ledgerview_")) {
       throw new IllegalArgumentException("the name " + name + " is reserved");
     }
     if (key.isEmpty() || values.isEmpty()) {

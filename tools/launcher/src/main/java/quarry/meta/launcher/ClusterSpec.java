@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.server.NodeConfig;
 
 /**
@@ -22,6 +23,7 @@ public final class ClusterSpec {
   @Nullable Integer defaultBasePort;
   boolean ledgerview = true;
   boolean inventory;
+  @Nullable PeriodLength billingPeriod;
   boolean small;
   List<String> hosts = List.of();
   Function<String, List<String>> jvmFlags = _ -> List.of();
@@ -96,6 +98,11 @@ public final class ClusterSpec {
   /** Whether Ledgerview also keeps a row for each object. */
   public ClusterSpec inventory(boolean kept) {
     inventory = kept;
+    return this;
+  }
+
+  public ClusterSpec billingPeriod(@Nullable PeriodLength length) {
+    billingPeriod = length;
     return this;
   }
 

@@ -169,20 +169,22 @@ public final class LocalCluster implements AutoCloseable {
       spawn(id, Commands.build(cores, profile, nodeFlags(spec, node), "node", "--config", config));
     }
     if (spec.ledgerview) {
+      String profile = spec.small ? "small" : "ledgerview";
       spawn(
           LEDGERVIEW,
-          Commands.build(
-              spec.cores.ledgerview(),
-              spec.small ? "small" : "ledgerview",
-              List.of(),
-              "ledgerview",
-              "run",
-              "--seeds",
-              String.join(",", addresses(shape.voters())),
-              "--database",
-              folder.ledgerviewDatabase().toString(),
-              "--inventory=" + spec.inventory));
+          Commands.build(spec.cores.ledgerview(), profile, List.of(), mirrorArguments(spec)));
     }
+  }
+
+  private String[] mirrorArguments(ClusterSpec spec) {
+    List<String> arguments = new ArrayList<>(List.of("ledgerview", "run"));
+    arguments.addAll(List.of("--seeds", String.join(",", addresses(shape.voters()))));
+    arguments.addAll(List.of("--database", folder.ledgerviewDatabase().toString()));
+    arguments.add("--inventory=" + spec.inventory);
+    if (spec.billingPeriod != null) {
+      arguments.addAll(List.of("--billing-period", spec.billingPeriod.millis() / 1000 + "s"));
+    }
+    return arguments.toArray(String[]::new);
   }
 
   /** Nodes claim their heaps at once, so together they get at most a quarter of the machine. */

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import quarry.meta.ledgerview.billing.PeriodLength;
 
 /** {@code quarry-meta up}. */
 @Command(
@@ -50,6 +51,13 @@ public final class UpCommand implements Callable<Integer> {
   @Nullable Long logRetention;
 
   @Option(
+      names = "--billing-period",
+      paramLabel = "DURATION",
+      converter = PeriodLengthConverter.class,
+      description = PeriodLengthConverter.DESCRIPTION)
+  @Nullable PeriodLength billingPeriod;
+
+  @Option(
       names = "--host",
       split = ",",
       paramLabel = "NAME",
@@ -85,6 +93,7 @@ public final class UpCommand implements Callable<Integer> {
             .basePort(basePort)
             .defaultBasePort(DEFAULT_BASE_PORT)
             .logRetention(logRetention)
+            .billingPeriod(billingPeriod)
             .hosts(hosts)
             .progress(step -> out.println("  " + step))
             .jvmFlags(jvmFlags)

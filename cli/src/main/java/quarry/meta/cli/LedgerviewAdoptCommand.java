@@ -1,0 +1,42 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import quarry.meta.ledgerview.host.Adoption;
+import quarry.meta.ledgerview.host.ClientSource;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.sql.Database;
+
+/** Hands a database on to a restored cluster. No mirror does that by itself. */
+@Command(
+    name = "adopt",
+    description = {
+      "Turn the database to a restored cluster, keeping its closed billing periods.",
+      "Every view is emptied, for the next `ledgerview run` to build. Stop the mirrors first."
+    })
+final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "CLUSTER_ID",
+      description = "The cluster that the database mirrors now, as `ledgerview status` shows it.")
+  private String from;
+
+  record Adopted(String clusterId, boolean changed) {}
+
+  @Override
+  int run() throws IOException {
+    try (ClientSource source = connect();
+        Database database = new Database(database())) {
+      boolean changed = Adoption.adopt(database, from, new SourceReader(source));
+      print(
+          new Adopted(source.clusterId(), changed),
+          changed
+              ? "The database now mirrors cluster %s; start `ledgerview run`"
+                  .formatted(source.clusterId())
+              : "The database mirrors this cluster already; nothing changed");
+    }
+    return ExitCode.OK;
+  }
+}

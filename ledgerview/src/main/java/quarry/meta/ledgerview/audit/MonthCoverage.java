@@ -1,0 +1,110 @@
+package quarry.meta.ledgerview.audit;
+
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.OpenPeriod;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.StoredPeriod;
+
+/**
+ * The closed periods that a month's bill is made from, and what is wrong with them.
+ *
+ * @param periods in order of time, with no overlap
+ * @param openFromMs where the part of the month begins that is not closed yet; its end if none
+ * @param flaws each reason why the closed part is not exact
+ */
+public record MonthCoverage(
+    YearMonth month, List<StoredPeriod> periods, long openFromMs, List<String> flaws) {
+
+  public static MonthCoverage read(DatabaseSnapshot snapshot, YearMonth month) {
+    long fromMs = startMs(month);
+    long toMs = startMs(month.plusMonths(1));
+    List<StoredPeriod> stored = snapshot.periods().between(fromMs, toMs);
+    MeterState meter = snapshot.meter();
+    OpenPeriod open = meter == null ? null : meter.open();
+    long openFromMs = open == null ? fromMs : Math.clamp(open.startMs(), fromMs, toMs);
+    List<StoredPeriod> chosen =
+        withoutOverlap(
+            stored.stream()
+                .filter(p -> p.period().startMs() >= fromMs && p.period().endMs() <= openFromMs));
+
+    List<String> flaws = new ArrayList<>();
+    name(flaws, "incomplete", chosen, p -> !p.period().complete());
+    name(flaws, "closed early by a wrong clock", chosen, StoredPeriod::closedEarly);
+    name(
+        flaws,
+        "partly in another month, and left out",
+        stored,
+        p -> p.period().startMs() < fromMs || p.period().endMs() > toMs);
+    long uncoveredMs = openFromMs - Math.max(fromMs, logStartMs(chosen, open, toMs));
+    for (StoredPeriod each : chosen) {
+      uncoveredMs -= each.period().endMs() - each.period().startMs();
+    }
+    if (uncoveredMs > 0) {
+      flaws.add("no period covers %,d s of the month".formatted(uncoveredMs / 1000));
+    }
+    return new MonthCoverage(month, chosen, openFromMs, flaws);
+  }
+
+  public static long startMs(YearMonth month) {
+    return month.atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+  }
+
+  public long monthMs() {
+    return startMs(month.plusMonths(1)) - startMs(month);
+  }
+
+  public boolean isOpen() {
+    return openFromMs < startMs(month.plusMonths(1));
+  }
+
+  /** After the log's time was set back, some time has two periods. The better measured one wins. */
+  private static List<StoredPeriod> withoutOverlap(Stream<StoredPeriod> candidates) {
+    NavigableMap<Long, StoredPeriod> byStart = new TreeMap<>();
+    candidates
+        .sorted(
+            Comparator.comparing((StoredPeriod p) -> !p.period().complete() || p.closedEarly())
+                .thenComparingLong(p -> p.period().missingMs()))
+        .forEachOrdered(
+            each -> {
+              Map.Entry<Long, StoredPeriod> before = byStart.lowerEntry(each.period().endMs());
+              if (before == null || before.getValue().period().endMs() <= each.period().startMs()) {
+                byStart.put(each.period().startMs(), each);
+              }
+            });
+    return List.copyOf(byStart.values());
+  }
+
+  /** If the log began in this month, a time before which nothing was stored. */
+  private static long logStartMs(List<StoredPeriod> chosen, @Nullable OpenPeriod open, long toMs) {
+    if (!chosen.isEmpty()) {
+      ClosedPeriod first = chosen.getFirst().period();
+      return first.firstIndex() == 1 && first.complete() ? first.startMs() : Long.MIN_VALUE;
+    }
+    boolean isFirst = open != null && open.firstIndex() == 1 && open.complete();
+    return open != null && isFirst && open.startMs() < toMs ? open.startMs() : Long.MIN_VALUE;
+  }
+
+  private static void name(
+      List<String> flaws, String flaw, List<StoredPeriod> periods, Predicate<StoredPeriod> has) {
+    List<StoredPeriod> flawed = periods.stream().filter(has).toList();
+    if (flawed.size() == 1) {
+      flaws.add("the period from %s is %s".formatted(flawed.getFirst().period().span(), flaw));
+    } else if (!flawed.isEmpty()) {
+      flaws.add(
+          "%,d periods are %s, the first from %s"
+              .formatted(flawed.size(), flaw, flawed.getFirst().period().span()));
+    }
+  }
+}

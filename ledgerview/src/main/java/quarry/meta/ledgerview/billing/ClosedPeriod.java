@@ -1,0 +1,28 @@
+package quarry.meta.ledgerview.billing;
+
+import java.time.Instant;
+
+/**
+ * A period that the log's time has passed. It covers the entries from {@code firstIndex} to {@code
+ * lastIndex}, of which there may be none. The entry after those closed it.
+ *
+ * @param number counts periods in the order of their closing, from 1
+ * @param missingMs the part of it for which nothing was counted
+ * @param complete whether its sums are exact
+ * @param historyId of the log that the indexes belong to; 0 at format level 1
+ */
+public record ClosedPeriod(
+    long number,
+    long startMs,
+    long endMs,
+    long firstIndex,
+    long lastIndex,
+    long missingMs,
+    boolean complete,
+    long historyId) {
+
+  /** Its start and end, for people. */
+  public String span() {
+    return Instant.ofEpochMilli(startMs) + " to " + Instant.ofEpochMilli(endMs);
+  }
+}

@@ -1,0 +1,119 @@
+package quarry.meta.ledgerview.billing;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+
+/**
+ * Turns the log's entries into closed periods. An object counts from the time of the entry that
+ * wrote it until that of the entry that replaced or deleted it. Time is counted only where every
+ * entry is known: nothing is estimated. For one thread.
+ */
+final class Meter {
+  private final Accounts accounts;
+  private final PeriodLength length;
+  private MeterState.Phase phase;
+  private @Nullable OpenPeriod open;
+  private long nextNumber;
+
+  /** Below the open period's time while a part of that period passes for a second time. */
+  private long lastEntryMs;
+
+  /** With another length than before, the open period ends at the next multiple of the new one. */
+  Meter(PeriodStore.Stored stored, PeriodLength length) {
+    this.accounts = new Accounts(stored.pages());
+    this.length = length;
+    this.phase = stored.state().phase();
+    this.open = stored.state().open();
+    this.nextNumber = stored.closedPeriods() + 1;
+    this.lastEntryMs = open == null ? Long.MIN_VALUE : open.timeMs();
+  }
+
+  MeterState state() {
+    return new MeterState(length, phase, open);
+  }
+
+  Map<Integer, ByteString> takeChangedPages() {
+    return accounts.takeChangedPages();
+  }
+
+  /** Goes on from a later index, having missed the entries up to there. */
+  void resume(UsageAtIndex usage) {
+    accounts.replaceHoldings(usage.rows(), open == null ? 0 : open.measuredMs());
+    open = state().lost().open();
+    phase = MeterState.Phase.RESUMED;
+  }
+
+  /** Whether the entries that it missed may have ended periods, as only the next can tell. */
+  boolean awaitsTime() {
+    return open != null && !isMeasuring();
+  }
+
+  /** Closes the open period if the entry is past its end. Call it until it returns null. */
+  @Nullable PeriodUsage closeBefore(ChangeEntry entry, long historyId) {
+    if (open == null || entry.getTimeMs() < length.endOf(open.timeMs())) {
+      return null;
+    }
+    OpenPeriod ended = advanced(open, length.endOf(open.timeMs()));
+    ClosedPeriod period =
+        new ClosedPeriod(
+            nextNumber++,
+            ended.startMs(),
+            ended.timeMs(),
+            // A first index beyond this one was that of a cluster that has since been restored.
+            Math.min(ended.firstIndex(), entry.getIndex()),
+            entry.getIndex() - 1,
+            ended.missingMs(),
+            ended.complete(),
+            historyId);
+    List<ViewRow> rows = accounts.rows(ended.measuredMs(), ended.complete());
+    // What vanished during a gap may have lasted into any period of it.
+    accounts.restart(isMeasuring());
+    open = new OpenPeriod(period.endMs(), entry.getIndex(), period.endMs(), 0, isMeasuring());
+    return new PeriodUsage(period, rows);
+  }
+
+  /** Whether the entry's time is before the last one's, as only {@code reset-time} makes it. */
+  boolean setsTimeBack(ChangeEntry entry) {
+    return entry.getTimeMs() < lastEntryMs;
+  }
+
+  /** The entry must close no period. */
+  void apply(ChangeEntry entry) {
+    OpenPeriod period = periodAt(entry);
+    for (Change change : entry.getChangesList()) {
+      accounts.apply(change, period.measuredMs());
+    }
+    open = period;
+    phase = MeterState.Phase.MEASURING;
+    lastEntryMs = entry.getTimeMs();
+  }
+
+  private OpenPeriod periodAt(ChangeEntry entry) {
+    long timeMs = entry.getTimeMs();
+    long startMs = length.startOf(timeMs);
+    if (open == null && isMeasuring()) {
+      // The log's first entry: nothing was stored before it.
+      return new OpenPeriod(startMs, 1, timeMs, 0, true);
+    }
+    if (open == null || timeMs < open.startMs()) {
+      // Whatever was open lay wholly in the future, and will be measured when it comes.
+      accounts.restart(true);
+      return new OpenPeriod(startMs, entry.getIndex(), timeMs, timeMs - startMs, false);
+    }
+    // No millisecond counts twice: after a step back, time stands still until the log catches up.
+    return timeMs < open.timeMs() ? open.incomplete() : advanced(open, timeMs);
+  }
+
+  private OpenPeriod advanced(OpenPeriod period, long timeMs) {
+    return isMeasuring() ? period.measuredUntil(timeMs) : period.missingUntil(timeMs);
+  }
+
+  private boolean isMeasuring() {
+    return phase == MeterState.Phase.MEASURING;
+  }
+}

@@ -1,0 +1,178 @@
+package quarry.meta.ledgerview.billing;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Keeps {@code usage_periods} in step with the log. The store is the only truth: after any doubt
+ * the mirror drops what it holds and loads the meter again, as after a crash. Of two mirrors, the
+ * one whose write is refused stands by until the other falls silent. For one thread.
+ */
+public final class MeterMirror {
+  private static final long LOOK_INTERVAL_MS = 500;
+  private static final long RETRY_MS = 100;
+
+  /** A mirror that is at work writes every second or so. */
+  private static final long TAKE_OVER_AFTER_MS = 2500;
+
+  /**
+   * Each goes to some listener. A gap cannot be undone, so the meter asks more than a view does.
+   */
+  private static final int COMPACTED_REPLIES_BEFORE_GAP = 20;
+
+  /** An archive may be 5 s behind the log, so entries that it lacks may still be on their way. */
+  private static final long ARCHIVE_PATIENCE_MS = 10_000;
+
+  private final SourceReader source;
+  private final PeriodStore store;
+  private final MeterOptions options;
+  private final InstantSource wallClock;
+  private final MeterEvents events;
+
+  private @Nullable MeterUpdater updater;
+  private long nextLookMs = Long.MIN_VALUE;
+  private long retryAtMs = Long.MIN_VALUE;
+  private long storeClockOffsetMs;
+
+  private boolean standsBy;
+  private PeriodStore.@Nullable Version seen;
+  private long seenSinceMs;
+
+  // Of the index at which the log last had no more entries.
+  private long stuckIndex;
+  private long stuckSinceMs;
+  private int compactedReplies;
+
+  /** The wall clock serves only to report lag. */
+  public MeterMirror(
+      SourceReader source,
+      PeriodStore store,
+      MeterOptions options,
+      InstantSource wallClock,
+      MeterEvents events) {
+    this.source = source;
+    this.store = store;
+    this.options = options;
+    this.wallClock = wallClock;
+    this.events = events;
+  }
+
+  /** As {@link ViewMirror#poll}. It also blocks in the archive. */
+  public long poll(long nowMs) {
+    try {
+      if (nowMs >= nextLookMs) {
+        nextLookMs = nowMs + LOOK_INTERVAL_MS;
+        look(nowMs);
+      }
+      return Math.min(nextLookMs, updater == null ? Long.MAX_VALUE : drive(updater, nowMs));
+    } catch (MeterUpdater.Fenced e) {
+      events.fenced();
+      standsBy = true;
+      seen = null;
+    } catch (WrongDatabaseException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      events.failed(e);
+      recordProblem(e);
+    }
+    updater = null;
+    return nextLookMs;
+  }
+
+  private void look(long nowMs) {
+    PeriodStore.Progress progress = store.progress(source.clusterId());
+    storeClockOffsetMs = progress.view().readAtMs() - wallClock.millis();
+    events.loaded(progress.view());
+    if (!progress.version().equals(seen)) {
+      seen = progress.version();
+      seenSinceMs = nowMs;
+    }
+    if (updater == null && (!standsBy || nowMs - seenSinceMs >= TAKE_OVER_AFTER_MS)) {
+      PeriodStore.Stored stored = store.load();
+      if (stored.damaged()) {
+        events.warned("the stored meter is damaged, so the open period is incomplete");
+      }
+      updater = new MeterUpdater(source, store, stored, options, events);
+      standsBy = false;
+      compactedReplies = 0;
+    }
+  }
+
+  private long drive(MeterUpdater driven, long nowMs) throws MeterUpdater.Fenced {
+    if (nowMs < retryAtMs) {
+      return retryAtMs;
+    }
+    try {
+      if (driven.state().phase() != MeterState.Phase.LOST) {
+        return driven.advance(nowMs, storeClockMs());
+      }
+      resume(driven, store.bucketUsage(driven.feed().index()));
+    } catch (QuarryException e) {
+      WrongDatabaseException.checkHistory(PeriodUsage.VIEW, e);
+      driven.flush(storeClockMs());
+      boolean compacted = e.code() == ErrorCode.CURSOR_COMPACTED;
+      // A new meter only tries whether the log still begins at its first entry.
+      if (!compacted || driven.state().open() != null) {
+        events.failed(e);
+      }
+      if (compacted) {
+        onCompacted(driven, nowMs);
+      }
+    }
+    retryAtMs = nowMs + RETRY_MS;
+    return retryAtMs;
+  }
+
+  /** An archive that cannot be read throws, so the meter waits for it and gives up nothing. */
+  private void onCompacted(MeterUpdater driven, long nowMs) {
+    MeterFeed feed = driven.feed();
+    if (compactedReplies == 0 || stuckIndex != feed.index()) {
+      stuckIndex = feed.index();
+      stuckSinceMs = nowMs;
+      compactedReplies = 0;
+    }
+    compactedReplies++;
+    LogArchive archive = options.archive();
+    if ((archive != null && feed.readFrom(archive))
+        || compactedReplies < COMPACTED_REPLIES_BEFORE_GAP) {
+      return;
+    }
+    UsageAtIndex usage = archive == null ? null : archive.usageAfterGap(stuckIndex, feed.history());
+    if (usage == null && (archive == null || nowMs - stuckSinceMs >= ARCHIVE_PATIENCE_MS)) {
+      usage = store.bucketUsage(stuckIndex + 1);
+    }
+    resume(driven, usage);
+  }
+
+  private void resume(MeterUpdater driven, @Nullable UsageAtIndex usage) {
+    if (usage == null) {
+      return;
+    }
+    OpenPeriod open = driven.state().open();
+    events.warned(
+        open == null
+            ? "measuring begins after index %d, so the first period is incomplete"
+                .formatted(usage.index())
+            : "nothing is measured from %s until after index %d, so those periods are incomplete"
+                .formatted(Instant.ofEpochMilli(open.timeMs()), usage.index()));
+    driven.resume(usage);
+  }
+
+  private long storeClockMs() {
+    return wallClock.millis() + storeClockOffsetMs;
+  }
+
+  private void recordProblem(RuntimeException problem) {
+    try {
+      store.setProblem(Texts.escape(String.valueOf(problem.getMessage())));
+    } catch (RuntimeException alsoDown) {
+      problem.addSuppressed(alsoDown);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package quarry.meta.ledgerview.billing;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
+import quarry.meta.ledgerview.mirror.ViewState;
+
+/**
+ * The meter and the periods that it has closed. Each call is one transaction, and may block. One
+ * that throws may or may not have taken effect. Other mirrors may use the same data between any
+ * two.
+ *
+ * <p>A period's rows are staged in parts, which no reader sees, so that no transaction holds the
+ * database for long. The next commit closes all staged periods together with the move of the index.
+ */
+public interface PeriodStore {
+  /** Every write compares this, and counts {@code writes} up by one. */
+  record Version(long writes, long index) {}
+
+  /** What a mirror that stands by looks at. The view is unbuilt until the meter's first commit. */
+  record Progress(Version version, ViewState view) {}
+
+  /**
+   * The meter at its last commit.
+   *
+   * @param pages of its accounts, by number
+   * @param closedPeriods the highest number of any closed period
+   * @param damaged whether it failed its checksum, and is therefore lost
+   */
+  record Stored(
+      Version version,
+      History history,
+      MeterState state,
+      Map<Integer, ByteString> pages,
+      long closedPeriods,
+      boolean damaged) {}
+
+  /** Some of a period's rows. The part that reaches their end completes the period's staging. */
+  record Part(PeriodUsage usage, int from, int to) {}
+
+  /**
+   * A move of the meter.
+   *
+   * @param progress its new index, with the history and freshness
+   * @param pages those that changed
+   * @param setBackToMs present if the entry at that index set the log's time back
+   */
+  record Commit(
+      Generation progress,
+      MeterState state,
+      Map<Integer, ByteString> pages,
+      OptionalLong setBackToMs) {}
+
+  /**
+   * Creates what is missing.
+   *
+   * @throws WrongDatabaseException if the data is another cluster's, or in an unknown format
+   */
+  Progress progress(String clusterId);
+
+  /** Also discards whatever is staged, which counts as a write. */
+  Stored load();
+
+  /** Returns false, with nothing changed, unless the store is at that version. */
+  boolean stage(Version expected, List<Part> parts);
+
+  /** Likewise. Every staged period must be whole. */
+  boolean commit(Version expected, Commit commit);
+
+  /** The published rows of {@code bucket_usage}, if their index is at least this one. */
+  @Nullable UsageAtIndex bucketUsage(long minIndex);
+
+  /** Records why the meter does not advance, until its next commit. */
+  void setProblem(String problem);
+}

@@ -1,0 +1,69 @@
+package quarry.meta.ledgerview.sql;
+
+import java.util.List;
+import quarry.meta.ledgerview.billing.PeriodUsage;
+
+/** The tables of billing periods, in the form that {@link Schema} creates. Part of format 2. */
+final class BillingSchema {
+  static final String METER = "ledgerview_meter";
+
+  private static final String PERIOD_ROWS =
+      """
+      CREATE VIEW %s AS
+      SELECT start_ms, end_ms, bucket, storage_class, byte_ms, complete, missing_ms,
+        first_index, last_index, cluster_id, p.period
+      FROM ledgerview_periods p JOIN ledgerview_period_rows r ON r.period = p.period
+      WHERE closed = 1 AND repeated = %d
+      """;
+
+  static final List<String> STATEMENTS =
+      List.of(
+          """
+          CREATE TABLE ledgerview_meter (
+            one {number} PRIMARY KEY, writes {number} NOT NULL DEFAULT 0,
+            applied_index {number} NOT NULL DEFAULT 0, history_id {number} NOT NULL DEFAULT 0,
+            log_hash {number} NOT NULL DEFAULT 0, source_index {number} NOT NULL DEFAULT 0,
+            current_at_ms {number} NOT NULL DEFAULT 0, committed_at_ms {number}, problem {text},
+            period_ms {number} NOT NULL, phase {text} NOT NULL, start_ms {number},
+            first_index {number}, time_ms {number}, missing_ms {number}, complete {number},
+            checksum {number} NOT NULL DEFAULT 0)
+          """,
+          """
+          CREATE TABLE ledgerview_meter_pages (page {number} PRIMARY KEY, accounts {bytes} NOT NULL)
+          """,
+          """
+          CREATE TABLE ledgerview_periods (
+            period {number} PRIMARY KEY, start_ms {number} NOT NULL, end_ms {number} NOT NULL,
+            first_index {number} NOT NULL, last_index {number} NOT NULL,
+            missing_ms {number} NOT NULL, complete {number} NOT NULL, cluster_id {text} NOT NULL,
+            history_id {number} NOT NULL, checksum {number} NOT NULL, repeated {number} NOT NULL,
+            closed {number} NOT NULL DEFAULT 0, closed_early {number} NOT NULL DEFAULT 0)
+          """,
+          "CREATE INDEX ledgerview_periods_by_end ON ledgerview_periods (end_ms)",
+          """
+          CREATE TABLE ledgerview_period_rows (
+            period {number} NOT NULL, bucket {text} NOT NULL, storage_class {text} NOT NULL,
+            byte_ms {sum} NOT NULL, PRIMARY KEY (period, bucket, storage_class)) {appended}
+          """,
+          PERIOD_ROWS.formatted(PeriodUsage.VIEW, 0),
+          PERIOD_ROWS.formatted("repeated_usage_periods", 1),
+          """
+          CREATE VIEW billing_periods AS
+          SELECT period, start_ms, end_ms, complete, missing_ms, first_index, last_index,
+            cluster_id, repeated, closed_early
+          FROM ledgerview_periods WHERE closed = 1
+          """);
+
+  static final String PROGRESS =
+      """
+      SELECT view_name, applied_index, source_index, current_at_ms, committed_at_ms,
+        generation, definition
+      FROM ledgerview_generations WHERE state = 'published'
+      UNION ALL
+      SELECT 'usage_periods', applied_index, source_index, current_at_ms, committed_at_ms,
+        one, 'period_ms=' || period_ms
+      FROM ledgerview_meter WHERE committed_at_ms IS NOT NULL
+      """;
+
+  private BillingSchema() {}
+}

@@ -1,0 +1,132 @@
+package quarry.meta.ledgerview.sql;
+
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.view.Column;
+
+/**
+ * The periods and their rows. No statement here changes or deletes what {@code usage_periods}
+ * shows. Writers must hold the lock on {@link MeterRow}.
+ */
+public final class PeriodTables {
+  private final Sql sql;
+
+  PeriodTables(Sql sql) {
+    this.sql = sql;
+  }
+
+  /** The closed periods that overlap a span of time, in the order of their closing. */
+  public List<StoredPeriod> between(long fromMs, long toMs) {
+    return read(
+        "SELECT * FROM ledgerview_periods"
+            + " WHERE closed = 1 AND end_ms > ? AND start_ms < ? ORDER BY period",
+        StoredPeriod::read,
+        fromMs,
+        toMs);
+  }
+
+  /** A period's rows in key order, unchecked. */
+  public List<ViewRow> rows(ClosedPeriod period) {
+    Cells cells = new Cells(sql.dialect());
+    return read(
+        "SELECT bucket, storage_class, byte_ms FROM ledgerview_period_rows"
+            + " WHERE period = ? ORDER BY bucket, storage_class",
+        row -> cells.read(row, PeriodUsage.ROWS),
+        period.number());
+  }
+
+  private <T> List<T> read(String query, Sql.RowReader<T> reader, Object... parameters) {
+    try {
+      return sql.query(query, reader, parameters);
+    } catch (SQLException e) {
+      throw new DatabaseException(sql.dialect(), e);
+    }
+  }
+
+  @Nullable ClosedPeriod lastClosed() throws SQLException {
+    String query = "SELECT * FROM ledgerview_periods WHERE closed = 1 ORDER BY period DESC LIMIT 1";
+    return sql.query(query, StoredPeriod::read).stream()
+        .map(StoredPeriod::period)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Deletes what is staged, and returns whether anything was. */
+  boolean discardStaged() throws SQLException {
+    long last = lastClosedNumber();
+    return sql.update("DELETE FROM ledgerview_periods WHERE period > ?", last)
+            + sql.update("DELETE FROM ledgerview_period_rows WHERE period > ?", last)
+        > 0;
+  }
+
+  void stageRows(long number, List<ViewRow> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<Column> columns = PeriodUsage.ROWS.columns();
+    String insert = "INSERT INTO ledgerview_period_rows " + sql.dialect().batchRows(columns);
+    try (PreparedStatement statement = sql.connection().prepareStatement(insert)) {
+      RowBatch batch = sql.dialect().batch(statement, number, columns);
+      for (ViewRow row : rows) {
+        batch.add(row.cells());
+      }
+      batch.execute();
+    }
+  }
+
+  /** A period that overlaps one of {@code usage_periods} is a repeat, and is kept out of that. */
+  void stagePeriod(ClosedPeriod period, long checksum) throws SQLException {
+    boolean repeated =
+        sql
+            .query(
+                "SELECT start_ms FROM ledgerview_periods"
+                    + " WHERE end_ms > ? AND repeated = 0 ORDER BY end_ms LIMIT 1",
+                row -> row.getLong(1),
+                period.startMs())
+            .stream()
+            .anyMatch(startMs -> startMs < period.endMs());
+    sql.update(
+        """
+        INSERT INTO ledgerview_periods (period, start_ms, end_ms, first_index, last_index,
+          missing_ms, complete, history_id, checksum, repeated, cluster_id)
+        SELECT ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, cluster_id FROM ledgerview_meta
+        """,
+        period.number(),
+        period.startMs(),
+        period.endMs(),
+        period.firstIndex(),
+        period.lastIndex(),
+        period.missingMs(),
+        period.complete() ? 1 : 0,
+        period.historyId(),
+        checksum,
+        repeated ? 1 : 0);
+  }
+
+  void closeStaged() throws SQLException {
+    sql.update("UPDATE ledgerview_periods SET closed = 1 WHERE period > ?", lastClosedNumber());
+  }
+
+  /**
+   * Marks the periods that end after the true time, and those that the same entry closed: that
+   * entry's time was wrong, so they may not have been over either.
+   */
+  void markClosedEarly(long trueTimeMs) throws SQLException {
+    sql.update(
+        """
+        UPDATE ledgerview_periods SET closed_early = 1 WHERE (history_id, last_index) IN
+          (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?)
+        """,
+        trueTimeMs);
+  }
+
+  private long lastClosedNumber() throws SQLException {
+    ClosedPeriod last = lastClosed();
+    return last == null ? 0 : last.number();
+  }
+}

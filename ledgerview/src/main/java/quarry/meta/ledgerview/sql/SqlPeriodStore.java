@@ -1,0 +1,193 @@
+package quarry.meta.ledgerview.sql;
+
+import com.google.protobuf.ByteString;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.OpenPeriod;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.billing.PeriodStore;
+import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.billing.UsageAtIndex;
+import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
+import quarry.meta.ledgerview.mirror.RowCursor;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.Table;
+
+/** The meter and its periods in an SQL database. For one thread. */
+final class SqlPeriodStore implements PeriodStore {
+  private static final Table BUCKET_USAGE = new BucketUsage().table();
+
+  private final WriterConnection own;
+  private final WriterConnection shared;
+  private final Dialect dialect;
+  private final MeterPages pages = new MeterPages();
+
+  /** Views load through {@code shared} too, so that nobody races to create the tables. */
+  SqlPeriodStore(WriterConnection own, WriterConnection shared, Dialect dialect) {
+    this.own = own;
+    this.shared = shared;
+    this.dialect = dialect;
+  }
+
+  @Override
+  public Progress progress(String clusterId) {
+    return shared.transact(
+        sql -> {
+          new Schema(sql).claim(clusterId);
+          MeterRow row = MeterRow.read(sql);
+          row = row != null ? row : create(sql);
+          return new Progress(row.version(), row.view(sql.nowMs()));
+        });
+  }
+
+  /**
+   * A new database is measured from the log's first entry, if that can still be read. One of
+   * release 0.1.0 starts where its {@code bucket_usage} stands.
+   */
+  private static MeterRow create(Sql sql) throws SQLException {
+    MeterState.Phase phase =
+        new Schema(sql).isFirstFormat() ? MeterState.Phase.LOST : MeterState.Phase.MEASURING;
+    sql.update(
+        "INSERT INTO ledgerview_meter (one, period_ms, phase) VALUES (1, ?, ?)",
+        PeriodLength.DAY.millis(),
+        phase.name());
+    // Beside closed periods, a row that was missing is damage, and stays without its checksum.
+    if (new PeriodTables(sql).lastClosed() == null) {
+      new MeterPages().clear(sql);
+      MeterRow.write(sql, 0, History.UNKNOWN, new MeterState(PeriodLength.DAY, phase, null), 0);
+    }
+    return MeterRow.lock(sql);
+  }
+
+  @Override
+  public Stored load() {
+    return own.transact(sql -> load(sql, pages));
+  }
+
+  private static Stored load(Sql sql, MeterPages pages) throws SQLException {
+    MeterRow row = MeterRow.lock(sql);
+    PeriodTables periods = new PeriodTables(sql);
+    ClosedPeriod last = periods.lastClosed();
+    Map<Integer, ByteString> accounts = pages.read(sql);
+    boolean damaged = !row.isWhole(pages.checksum());
+    if (damaged) {
+      pages.clear(sql);
+      MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, after(last));
+      // Its own index cannot be trusted, but it must not go back into a closed period.
+      boolean sameLog = last != null && last.historyId() == row.history().id();
+      long index = last != null && sameLog ? last.lastIndex() + 1 : 0;
+      MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
+      sql.update("UPDATE ledgerview_meter SET committed_at_ms = NULL");
+    }
+    if (periods.discardStaged() || damaged) {
+      sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
+      row = MeterRow.lock(sql);
+    }
+    return new Stored(
+        row.version(),
+        row.history(),
+        row.state(),
+        damaged ? Map.of() : accounts,
+        last == null ? 0 : last.number(),
+        damaged);
+  }
+
+  /** The period that follows a closed one, with nothing measured in it. */
+  private static @Nullable OpenPeriod after(@Nullable ClosedPeriod last) {
+    return last == null
+        ? null
+        : new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, false);
+  }
+
+  /** Turns the meter to another log. It keeps what it has measured of the open period. */
+  static void adopt(Sql sql, long historyId) throws SQLException {
+    if (MeterRow.read(sql) != null) {
+      MeterPages pages = new MeterPages();
+      Stored stored = load(sql, pages);
+      MeterRow.write(sql, 0, new History(historyId, 0), stored.state().lost(), pages.checksum());
+      sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
+    }
+  }
+
+  @Override
+  public boolean stage(Version expected, List<Part> parts) {
+    // Worked out before the transaction, which other views may be waiting for.
+    Map<ClosedPeriod, Long> finished = new LinkedHashMap<>();
+    parts.stream()
+        .filter(part -> part.to() == part.usage().rows().size())
+        .forEach(
+            part -> finished.put(part.usage().period(), StoredPeriod.checksumOf(part.usage())));
+    return own.transact(
+        sql -> {
+          if (!MeterRow.claim(sql, expected)) {
+            return false;
+          }
+          PeriodTables periods = new PeriodTables(sql);
+          for (Part part : parts) {
+            PeriodUsage usage = part.usage();
+            periods.stageRows(
+                usage.period().number(), usage.rows().subList(part.from(), part.to()));
+          }
+          for (Map.Entry<ClosedPeriod, Long> period : finished.entrySet()) {
+            periods.stagePeriod(period.getKey(), period.getValue());
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public boolean commit(Version expected, Commit commit) {
+    Generation progress = commit.progress();
+    return own.transact(
+        sql -> {
+          if (!MeterRow.claim(sql, expected)) {
+            return false;
+          }
+          pages.write(sql, commit.pages());
+          MeterRow.write(
+              sql, progress.index(), progress.history(), commit.state(), pages.checksum());
+          sql.update(
+              "UPDATE ledgerview_meter"
+                  + " SET source_index = ?, current_at_ms = ?, committed_at_ms = ?, problem = NULL",
+              progress.freshness().sourceIndex(),
+              progress.freshness().currentAtMs(),
+              progress.freshness().committedAtMs());
+          PeriodTables periods = new PeriodTables(sql);
+          periods.closeStaged();
+          if (commit.setBackToMs().isPresent()) {
+            periods.markClosedEarly(commit.setBackToMs().getAsLong());
+          }
+          return true;
+        });
+  }
+
+  /** Throws if the rows fail their checksum. The mirror of that view then rebuilds it. */
+  @Override
+  public @Nullable UsageAtIndex bucketUsage(long minIndex) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect)) {
+      String view = BUCKET_USAGE.name();
+      if (!snapshot.isPublished(view) || snapshot.published(view).index() < minIndex) {
+        return null;
+      }
+      Generation published = snapshot.published(view);
+      RowCursor rows = snapshot.rows(BUCKET_USAGE);
+      return new UsageAtIndex(
+          published.index(),
+          published.history(),
+          Stream.generate(rows::next).takeWhile(Objects::nonNull).toList());
+    }
+  }
+
+  @Override
+  public void setProblem(String problem) {
+    own.update(sql -> sql.update("UPDATE ledgerview_meter SET problem = ?", problem));
+  }
+}

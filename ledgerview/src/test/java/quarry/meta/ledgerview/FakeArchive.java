@@ -1,0 +1,56 @@
+package quarry.meta.ledgerview;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.LogArchive;
+import quarry.meta.ledgerview.billing.UsageAtIndex;
+import quarry.meta.ledgerview.mirror.History;
+import quarry.meta.ledgerview.mirror.RowChanges;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+
+/** An archive of a fake cluster's log, with at most one gap. */
+final class FakeArchive implements LogArchive {
+  private final FakeCluster cluster;
+
+  // The entries after the first index and up to the second are lost.
+  long gapFrom;
+  long gapTo;
+
+  /** It has nothing after this. */
+  long endIndex = Long.MAX_VALUE;
+
+  boolean unreadable;
+  int pagesRead;
+
+  FakeArchive(FakeCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public @Nullable ChangePage pageAfter(long index, History history) {
+    if (unreadable) {
+      throw new UncheckedIOException(new IOException("the archive's disk is gone"));
+    }
+    long reach = Math.min(index < gapTo ? gapFrom : cluster.head(), endIndex);
+    if (index >= reach) {
+      return null;
+    }
+    pagesRead++;
+    return cluster.changePage(index, Math.min(reach, index + 5));
+  }
+
+  @Override
+  public @Nullable UsageAtIndex usageAfterGap(long index, History history) {
+    if (index < gapFrom || index >= gapTo) {
+      return null;
+    }
+    RowChanges totals = new RowChanges(new BucketUsage());
+    for (ChangeEntry entry : cluster.changePage(0, gapTo).getEntriesList()) {
+      entry.getChangesList().forEach(totals::apply);
+    }
+    return new UsageAtIndex(gapTo, new History(cluster.historyId, 0), totals.drain());
+  }
+}

@@ -1,0 +1,104 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.View;
+
+/**
+ * Two mirrors under every fault at once. After each step, {@link PeriodChecker} compares what an
+ * SQL reader sees with the integrals of the clients' writes.
+ */
+@ParameterizedClass
+@EnumSource(Engine.class)
+@SuppressWarnings("NullAway.Init") // JUnit sets the fields.
+class SeededPeriodsTest {
+  private static final int SEEDS = Integer.getInteger("ledgerview.periodSeeds", 6);
+  private static final int STEPS = 500;
+  private static final List<View> VIEWS = List.of(new BucketUsage());
+
+  @Parameter Engine engine;
+  @TempDir Path folder;
+
+  @Test
+  void periodsEqualTheModelOrSayThatTheyAreIncomplete() throws Exception {
+    Set<String> completeness = new TreeSet<>();
+    for (int seed = 0; seed < SEEDS; seed++) {
+      try (Rig rig = new Rig(engine, folder, seed)) {
+        boolean archived = seed % 2 == 0;
+        play(rig, archived ? new FakeArchive(rig.cluster) : null);
+        List<String> found = rig.query("SELECT DISTINCT complete FROM usage_periods");
+        assertThat(!archived || found.equals(List.of("1"))).as("an archive loses nothing").isTrue();
+        assertThat(rig.query("SELECT byte_ms FROM usage_periods"))
+            .anyMatch(sum -> new BigInteger(sum).bitLength() > Long.SIZE);
+        completeness.addAll(found);
+      } catch (AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    assertThat(completeness).containsExactly("0", "1");
+  }
+
+  private static void play(Rig rig, @Nullable FakeArchive archive) throws Exception {
+    Random random = rig.random;
+    FakeCluster cluster = rig.cluster;
+    cluster.delayed = true;
+    cluster.maxLag = random.nextInt(10);
+    cluster.failures = random.nextDouble(0.1);
+    cluster.freshInstalls = random.nextDouble(0.05);
+    cluster.otherLengthMs = 3000;
+    MirrorProcess[] mirrors = {start(rig, archive), start(rig, archive)};
+    int favoured = 0;
+    for (int step = 0; step < STEPS; step++) {
+      cluster.entryGapMs = random.nextInt(3) * 100;
+      cluster.writeRandom(random.nextInt(2));
+      switch (random.nextInt(150)) {
+        case 0 -> cluster.compact();
+        case 1 -> rig.requestRebuild(VIEWS.getFirst());
+        case 2, 3 -> {
+          mirrors[favoured].close();
+          mirrors[favoured] = start(rig, archive);
+        }
+        case 4 -> favoured = 1 - favoured;
+        case 5 -> cluster.clockMs += random.nextInt(8000);
+        default -> rig.step(mirrors[random.nextInt(8) == 0 ? 1 - favoured : favoured]);
+      }
+    }
+    cluster.maxLag = 0;
+    cluster.failures = 0;
+    cluster.freshInstalls = 0;
+    Stream.of(mirrors).forEach(mirror -> mirror.hook = (_, _) -> {});
+    rig.settlePeriods(mirrors);
+    for (MirrorProcess mirror : mirrors) {
+      assertThat(mirror.failures).allMatch(failure -> failure.toString().contains("injected"));
+    }
+  }
+
+  /** Any step of its transactions may fail, even one that has committed. */
+  private static MirrorProcess start(Rig rig, @Nullable FakeArchive archive) {
+    PeriodLength length = new PeriodLength(1000L * rig.random.nextInt(1, 4));
+    MirrorProcess process = rig.start(VIEWS).withMeter(length, archive);
+    process.hook =
+        (step, _) -> {
+          if (rig.random.nextInt(150) == 0) {
+            throw new SQLException("injected at " + step);
+          }
+        };
+    return process;
+  }
+}
