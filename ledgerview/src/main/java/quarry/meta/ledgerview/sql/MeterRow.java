@@ -34,6 +34,11 @@ record MeterRow(
         .orElse(null);
   }
 
+  static void create(Sql sql, MeterState.Phase phase) throws SQLException {
+    sql.update("INSERT INTO ledgerview_meter (one, period_ms, phase) VALUES (1, 0, '')");
+    write(sql, 0, History.UNKNOWN, new MeterState(PeriodLength.DAY, phase, null), 0);
+  }
+
   static MeterRow lock(Sql sql) throws SQLException {
     return sql
         .query("UPDATE ledgerview_meter SET writes = writes RETURNING *", MeterRow::of)

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
 import java.util.List;
+import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Column;
 
@@ -92,6 +93,10 @@ final class Schema {
     if (!hasBilling()) {
       create(BillingSchema.STATEMENTS);
       create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
+      if (isFirstFormat()) {
+        // Its billing starts where its bucket_usage stands.
+        MeterRow.create(sql, MeterState.Phase.LOST);
+      }
     }
   }
 
@@ -99,7 +104,7 @@ final class Schema {
     return sql.tables().contains(BillingSchema.METER);
   }
 
-  boolean isFirstFormat() throws SQLException {
+  private boolean isFirstFormat() throws SQLException {
     return !sql.query("SELECT 1 FROM ledgerview_meta WHERE format = ?", _ -> true, FIRST_FORMAT)
         .isEmpty();
   }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
-import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
@@ -48,21 +47,14 @@ final class SqlPeriodStore implements PeriodStore {
         });
   }
 
-  /**
-   * A new database is measured from the log's first entry, if that can still be read. One of
-   * release 0.1.0 starts where its {@code bucket_usage} stands.
-   */
+  /** A new database is measured from the log's first entry, if that can still be read. */
   private static MeterRow create(Sql sql) throws SQLException {
-    MeterState.Phase phase =
-        new Schema(sql).isFirstFormat() ? MeterState.Phase.LOST : MeterState.Phase.MEASURING;
-    sql.update(
-        "INSERT INTO ledgerview_meter (one, period_ms, phase) VALUES (1, ?, ?)",
-        PeriodLength.DAY.millis(),
-        phase.name());
-    // Beside closed periods, a row that was missing is damage, and stays without its checksum.
+    MeterRow.create(sql, MeterState.Phase.MEASURING);
     if (new PeriodTables(sql).lastClosed() == null) {
       new MeterPages().clear(sql);
-      MeterRow.write(sql, 0, History.UNKNOWN, new MeterState(PeriodLength.DAY, phase, null), 0);
+    } else {
+      // The row was deleted, which the next load must take for damage.
+      sql.update("UPDATE ledgerview_meter SET checksum = -1");
     }
     return MeterRow.lock(sql);
   }

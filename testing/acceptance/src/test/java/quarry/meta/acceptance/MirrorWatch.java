@@ -18,7 +18,10 @@ final class MirrorWatch {
     return Stream.concat(Stream.of("ledgerview"), Stream.of(arguments)).toArray();
   }
 
-  /** Waits until this many views are built, have reached the index, and are not being rebuilt. */
+  /**
+   * Waits until this many views and {@code usage_periods} are built, have reached the index, and
+   * are not being rebuilt.
+   */
   static void awaitViews(Cli cli, int count, long index, Object... options)
       throws InterruptedException {
     Object[] status = Stream.concat(Stream.of("status", "--json"), Stream.of(options)).toArray();
@@ -26,7 +29,7 @@ final class MirrorWatch {
     while (true) {
       Cli.Run run = cli.run(command(status));
       List<JsonNode> views = run.json().path("views").valueStream().toList();
-      if (views.size() == count && views.stream().allMatch(view -> hasReached(view, index))) {
+      if (views.size() == count + 1 && views.stream().allMatch(view -> hasReached(view, index))) {
         return;
       }
       if (System.nanoTime() > deadline) {
