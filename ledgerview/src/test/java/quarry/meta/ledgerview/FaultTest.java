@@ -24,6 +24,24 @@ import quarry.meta.ledgerview.view.View;
 /** Faults of the database, of the source, and of whoever runs the mirror. */
 class FaultTest extends OnEachEngine {
   @Test
+  void aRequestToRebuildIsNotRefusedBecauseAMirrorHasJustCommitted() throws Exception {
+    MirrorProcess mirror = rig.startBuilt();
+    MirrorProcess command = rig.start(List.of());
+    command.hook =
+        (step, _) -> {
+          if (step.equals("executeUpdate")) {
+            command.hook = (_, _) -> {};
+            rig.traffic(3, mirror);
+          }
+        };
+
+    command.database.startBuild("bucket_usage", "");
+
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT generation FROM view_progress")).contains("2");
+  }
+
+  @Test
   void resumesAfterTheDatabaseGoesAwayAndComesBack() throws Exception {
     MirrorProcess mirror = rig.startBuilt();
     long before = cluster.head();

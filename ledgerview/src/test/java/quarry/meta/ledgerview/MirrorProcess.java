@@ -48,7 +48,7 @@ final class MirrorProcess implements MeterEvents, AutoCloseable {
 
   final List<String> warnings = new ArrayList<>();
 
-  private final Database database;
+  final Database database;
   private final Source source;
   private @Nullable MeterMirror meter;
 

@@ -81,12 +81,12 @@ public final class Database implements AutoCloseable {
    */
   public void startBuild(String view, String definition) {
     boolean inMain = main.transact(sql -> sql.tables().contains(RowTable.nameFor(view)));
-    (inMain ? main : inventory).update(sql -> catalog(sql, view).startBuild(definition));
+    update(inMain ? main : inventory, sql -> new Catalog(sql, view).startBuild(definition));
   }
 
   /** Records that a generation of totals is wrong. Any thread may call it. */
   public void markDamaged(String view, long generation) {
-    main.update(sql -> catalog(sql, view).markDamaged(generation));
+    update(main, sql -> new Catalog(sql, view).markDamaged(generation));
   }
 
   /** Opens a snapshot over connections of its own. Any thread may call it. */
@@ -94,9 +94,12 @@ public final class Database implements AutoCloseable {
     return DatabaseSnapshot.open(dialect);
   }
 
-  private static Catalog catalog(Sql sql, String view) throws SQLException {
-    new Schema(sql).migrate();
-    return new Catalog(sql, view);
+  /**
+   * In two transactions: SQLite does not let one that has read wait for another process's write.
+   */
+  private static void update(WriterConnection connection, WriterConnection.Update update) {
+    connection.update(sql -> new Schema(sql).migrate());
+    connection.update(update);
   }
 
   private WriterConnection newConnection(Dialect place) {

@@ -155,7 +155,8 @@ class LedgerviewFaultTest {
       assertThat(caught.out())
           .contains("bucket_usage {bucket=billed, storage_class=STANDARD}", "Rows that differ: 1.");
 
-      assertThat(ledgerview("rebuild", "bucket_usage").code()).isZero();
+      Cli.Run rebuilt = ledgerview("rebuild", "bucket_usage");
+      assertThat(rebuilt.code()).as(rebuilt.err()).isZero();
       checkUntilCaughtUp();
       Cli.Run passed = ledgerview("verify", "--scratch", dir);
       assertThat(passed.code()).as(passed.out() + passed.err()).isZero();
