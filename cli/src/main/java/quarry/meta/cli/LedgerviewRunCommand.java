@@ -2,8 +2,11 @@ package quarry.meta.cli;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -14,8 +17,10 @@ import quarry.meta.launcher.PeriodLengthConverter;
 import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ClientSource;
+import quarry.meta.ledgerview.host.FolderArchive;
 import quarry.meta.ledgerview.host.MirrorMetrics;
 import quarry.meta.ledgerview.host.MirrorThreads;
+import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
@@ -46,6 +51,12 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       description = PeriodLengthConverter.DESCRIPTION)
   private @Nullable PeriodLength billingPeriod;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description = "Where billing finds entries that have left the log; see `archive`.")
+  private @Nullable Path archiveFolder;
+
   @Mixin private MetricsOptions metricsOptions;
 
   @Override
@@ -55,14 +66,21 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       LOG.warn(
           "This billing period does not divide a day, so `ledgerview bill` will refuse months");
     }
+    if (archiveFolder != null && !Files.isDirectory(archiveFolder)) {
+      LOG.warn("There is no archive in {} yet", archiveFolder);
+    }
     Dialect dialect = database();
     MirrorMetrics metrics = new MirrorMetrics(views);
     try (StopSignal _ = new StopSignal(Thread.currentThread()::interrupt);
         Closeable _ = metricsOptions.serve(metrics::serve);
         ClientSource source = awaitCluster();
+        FolderArchive archive =
+            archiveFolder == null
+                ? null
+                : new FolderArchive(archiveFolder, new SourceReader(source));
         Database database = new Database(dialect)) {
       LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
-      MirrorThreads.run(views, new MeterOptions(billingPeriod, null), source, database, metrics);
+      MirrorThreads.run(views, new MeterOptions(billingPeriod, archive), source, database, metrics);
     } catch (InterruptedException e) {
       LOG.info("Stopped");
     }

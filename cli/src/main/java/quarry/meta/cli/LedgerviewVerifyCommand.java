@@ -6,24 +6,19 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Snapshot;
 import quarry.meta.ledgerview.audit.Verifier;
-import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.SourceReader;
-import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
-import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
-import quarry.meta.protocol.Texts;
 
 /** Checks the database against the cluster, and prints each row that differs. */
 @Command(
@@ -43,14 +38,16 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
       description = "Needs about twice the size of the views. Default: ${DEFAULT-VALUE}.")
   private Path scratch;
 
-  record WrongRow(
-      String view,
-      Map<String, Object> key,
-      @Nullable Map<String, Object> stored,
-      @Nullable Map<String, Object> expected) {}
+  @ArgGroup(exclusive = false)
+  private @Nullable PeriodVerification periods;
 
   @Override
   int run() throws IOException, InterruptedException, ExecutionException {
+    if (periods != null) {
+      try (DatabaseSnapshot snapshot = readDatabase()) {
+        return periods.run(snapshot, this::print) ? ExitCode.OK : ExitCode.FAILED;
+      }
+    }
     try (ClientSource source = connect();
         DatabaseSnapshot snapshot = readDatabase();
         Snapshot pin = source.client().snapshot();
@@ -80,25 +77,7 @@ final class LedgerviewVerifyCommand extends LedgerviewSubcommand {
   }
 
   private void printDifference(Verifier.Difference difference) {
-    Table table = difference.table();
-    ViewRow either = difference.stored() != null ? difference.stored() : difference.expected();
-    WrongRow row =
-        new WrongRow(
-            table.name(),
-            ViewExportFormat.named(table.key(), Objects.requireNonNull(either).key()),
-            values(table, difference.stored()),
-            values(table, difference.expected()));
-    print(
-        row,
-        "%s %s: stored %s, expected %s"
-            .formatted(row.view(), text(row.key()), text(row.stored()), text(row.expected())));
-  }
-
-  private static @Nullable Map<String, Object> values(Table table, @Nullable ViewRow row) {
-    return row == null ? null : ViewExportFormat.named(table.values(), row.values());
-  }
-
-  private static String text(@Nullable Map<String, Object> cells) {
-    return cells == null ? "no row" : Texts.escape(cells.toString());
+    WrongRow row = WrongRow.of(difference.table().name(), difference);
+    print(row, row.describe());
   }
 }

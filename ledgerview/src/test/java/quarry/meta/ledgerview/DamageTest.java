@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
+import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.Database;
@@ -125,10 +126,38 @@ class DamageTest extends OnEachEngine {
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
   }
 
+  @Test
+  void inADatabaseOfFormatOneThePeriodInProgressIsIncomplete() throws Exception {
+    makeFormatOne();
+    MirrorProcess mirror = rig.start().withMeter(new PeriodLength(10_000), null);
+    rig.settlePeriods(mirror);
+    for (int second : new int[] {4, 20}) {
+      cluster.clockMs = FakeCluster.START_MS + second * 1000L;
+      cluster.write();
+    }
+    rig.settlePeriods(mirror);
+
+    assertThat(rig.query("SELECT period, byte_ms, missing_ms, complete FROM usage_periods"))
+        .containsExactly("1|180000|4000|0", "2|300000|0|1");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("1");
+  }
+
   private void makeFormatOne() throws SQLException {
     List<String> statements =
         new ArrayList<>(
-            List.of("UPDATE ledgerview_meta SET format = 1", "DROP TABLE ledgerview_definitions"));
+            rig.dialect()
+                .replaceView(
+                    "view_progress",
+                    "SELECT view_name, applied_index, source_index, current_at_ms, committed_at_ms,"
+                        + " generation, definition FROM ledgerview_generations"
+                        + " WHERE state = 'published'"));
+    statements.add("UPDATE ledgerview_meta SET format = 1");
+    for (String view : List.of("usage_periods", "repeated_usage_periods", "billing_periods")) {
+      statements.add("DROP VIEW " + view);
+    }
+    for (String table : List.of("definitions", "meter", "meter_pages", "periods", "period_rows")) {
+      statements.add("DROP TABLE ledgerview_" + table);
+    }
     for (String column :
         List.of("history_id", "log_hash", "checksum", "sealed_at_ms", "damaged", "problem")) {
       statements.add("ALTER TABLE ledgerview_generations DROP COLUMN " + column);

@@ -23,7 +23,6 @@ final class FakeArchive implements LogArchive {
   long endIndex = Long.MAX_VALUE;
 
   boolean unreadable;
-  int pagesRead;
 
   FakeArchive(FakeCluster cluster) {
     this.cluster = cluster;
@@ -38,12 +37,11 @@ final class FakeArchive implements LogArchive {
     if (index >= reach) {
       return null;
     }
-    pagesRead++;
     return cluster.changePage(index, Math.min(reach, index + 5));
   }
 
   @Override
-  public @Nullable UsageAtIndex usageAfterGap(long index, History history) {
+  public @Nullable UsageAtIndex usageAfterGap(long index) {
     if (index < gapFrom || index >= gapTo) {
       return null;
     }

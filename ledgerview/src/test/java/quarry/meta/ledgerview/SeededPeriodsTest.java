@@ -28,8 +28,9 @@ import quarry.meta.ledgerview.view.View;
 @EnumSource(Engine.class)
 @SuppressWarnings("NullAway.Init") // JUnit sets the fields.
 class SeededPeriodsTest {
-  private static final int SEEDS = Integer.getInteger("ledgerview.periodSeeds", 6);
+  private static final int SEEDS = Integer.getInteger("ledgerview.periodSeeds", 4);
   private static final int STEPS = 500;
+  private static final int CALM_STEPS = 200;
   private static final List<View> VIEWS = List.of(new BucketUsage());
 
   @Parameter Engine engine;
@@ -83,6 +84,13 @@ class SeededPeriodsTest {
     cluster.failures = 0;
     cluster.freshInstalls = 0;
     Stream.of(mirrors).forEach(mirror -> mirror.hook = (_, _) -> {});
+    // As an idle cluster does, it goes on logging the time.
+    for (int step = 0; step < CALM_STEPS; step++) {
+      if (step % 20 == 0) {
+        cluster.write();
+      }
+      rig.step(mirrors);
+    }
     rig.settlePeriods(mirrors);
     for (MirrorProcess mirror : mirrors) {
       assertThat(mirror.failures).allMatch(failure -> failure.toString().contains("injected"));

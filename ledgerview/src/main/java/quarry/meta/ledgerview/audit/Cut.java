@@ -1,7 +1,6 @@
 package quarry.meta.ledgerview.audit;
 
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -77,8 +76,7 @@ public final class Cut {
     if (changes == null) {
       throw new IllegalArgumentException(table.name() + " is not in this cut");
     }
-    Iterator<ViewRow> iterator = changes.iterator();
-    RowPairs pairs = new RowPairs(stored, () -> iterator.hasNext() ? iterator.next() : null);
+    RowPairs pairs = new RowPairs(stored, RowCursor.of(changes.iterator()));
     return () -> {
       for (RowPairs.Pair pair = pairs.next(); pair != null; pair = pairs.next()) {
         ViewRow row = merge(table, pair.left(), pair.right());

@@ -10,8 +10,8 @@ public interface LogArchive {
   @Nullable ChangePage pageAfter(long index, History history);
 
   /**
-   * If it will never hold the entries after this place, the totals at the first later index from
-   * which it goes on. Otherwise null.
+   * For when it lacks the entries after an index: the totals at the first later one from which it
+   * goes on, or null if there is none.
    */
-  @Nullable UsageAtIndex usageAfterGap(long index, History history);
+  @Nullable UsageAtIndex usageAfterGap(long index);
 }

@@ -143,7 +143,7 @@ public final class MeterMirror {
         || compactedReplies < COMPACTED_REPLIES_BEFORE_GAP) {
       return;
     }
-    UsageAtIndex usage = archive == null ? null : archive.usageAfterGap(stuckIndex, feed.history());
+    UsageAtIndex usage = archive == null ? null : archive.usageAfterGap(stuckIndex);
     if (usage == null && (archive == null || nowMs - stuckSinceMs >= ARCHIVE_PATIENCE_MS)) {
       usage = store.bucketUsage(stuckIndex + 1);
     }

@@ -1,0 +1,126 @@
+package quarry.meta.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.YearMonth;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quarry.meta.archive.Archive;
+import quarry.meta.ledgerview.audit.MonthCoverage;
+import quarry.meta.ledgerview.audit.PeriodVerifier;
+import quarry.meta.ledgerview.audit.Verifier;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.StoredPeriod;
+
+/** The part of {@code ledgerview verify} that recomputes closed periods from an archive. */
+final class PeriodVerification {
+  @Option(
+      names = "--archive",
+      required = true,
+      paramLabel = "FOLDER",
+      description =
+          "Instead, recompute the closed periods that this archive holds. No cluster is needed.")
+  private Path folder;
+
+  @Option(
+      names = "--month",
+      paramLabel = "YYYY-MM",
+      converter = MonthConverter.class,
+      description = "With --archive: every closed period of this month.")
+  private @Nullable YearMonth month;
+
+  @Option(
+      names = "--period",
+      paramLabel = "TIME",
+      converter = PastOptions.TimeConverter.class,
+      description =
+          "With --archive: the period that holds this time, such as 2027-01-06T00:00:00Z.")
+  private @Nullable Instant time;
+
+  /** Receives each finding as a record for JSON, and as text. */
+  interface Printer {
+    void print(Object result, String text);
+  }
+
+  record WrongPeriod(long startMs, long endMs, boolean complete, Object problem) {}
+
+  record Report(long periods, long rows, long differences, long damaged, long unchecked) {}
+
+  /** Returns whether the periods that were asked for are all as the archive has them. */
+  boolean run(DatabaseSnapshot snapshot, Printer printer) throws IOException {
+    boolean chosen = month != null || time != null;
+    long periods = 0;
+    long rows = 0;
+    long differences = 0;
+    long damaged = 0;
+    long unchecked = 0;
+    try (PeriodVerifier verifier = new PeriodVerifier(Archive.open(folder))) {
+      for (StoredPeriod stored : choose(snapshot)) {
+        List<ViewRow> own = snapshot.periods().rows(stored.period());
+        PeriodVerifier.Outcome outcome = verifier.verify(stored, own);
+        if (outcome.unchecked() != null) {
+          unchecked++;
+          if (chosen) {
+            report(printer, stored, outcome.unchecked(), "not checked: " + outcome.unchecked());
+          }
+          continue;
+        }
+        periods++;
+        rows += own.size();
+        differences += outcome.differences().size();
+        for (Verifier.Difference difference : outcome.differences()) {
+          WrongRow row = WrongRow.of(PeriodUsage.VIEW, difference);
+          report(printer, stored, row, row.describe());
+        }
+        if (outcome.damage() != null) {
+          damaged++;
+          report(printer, stored, outcome.damage(), outcome.damage());
+        }
+      }
+    }
+    printer.print(
+        new Report(periods, rows, differences, damaged, unchecked),
+        "Recomputed %,d periods with %,d rows. %s.%s"
+            .formatted(
+                periods,
+                rows,
+                differences == 0
+                    ? "No row differs"
+                    : "Rows that differ: %,d".formatted(differences),
+                unchecked == 0
+                    ? ""
+                    : " Periods that the archive does not hold: %,d.".formatted(unchecked)));
+    return periods > 0 && differences == 0 && damaged == 0 && !(chosen && unchecked > 0);
+  }
+
+  private List<StoredPeriod> choose(DatabaseSnapshot snapshot) {
+    long fromMs = Long.MIN_VALUE;
+    long toMs = Long.MAX_VALUE;
+    if (month != null && time != null) {
+      throw new IllegalArgumentException("give either --month or --period");
+    } else if (month != null) {
+      fromMs = MonthCoverage.startMs(month);
+      toMs = MonthCoverage.startMs(month.plusMonths(1));
+    } else if (time != null) {
+      fromMs = time.toEpochMilli();
+      toMs = fromMs + 1;
+    }
+    List<StoredPeriod> periods = snapshot.periods().between(fromMs, toMs);
+    if (periods.isEmpty()) {
+      throw new IllegalStateException("no such period is closed; see `ledgerview status`");
+    }
+    return periods;
+  }
+
+  private static void report(Printer printer, StoredPeriod stored, Object problem, String text) {
+    ClosedPeriod period = stored.period();
+    printer.print(
+        new WrongPeriod(period.startMs(), period.endMs(), period.complete(), problem),
+        "%s%s: %s".formatted(period.span(), period.complete() ? "" : " (incomplete)", text));
+  }
+}

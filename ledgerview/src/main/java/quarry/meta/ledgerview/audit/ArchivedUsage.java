@@ -1,0 +1,161 @@
+package quarry.meta.ledgerview.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ChangeReader;
+import quarry.meta.archive.Gap;
+import quarry.meta.archive.Point;
+import quarry.meta.backup.BackupFile;
+import quarry.meta.client.ChangePages;
+import quarry.meta.ledgerview.mirror.RowChanges;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.ScanPage;
+
+/** Replays an archive's totals by bucket and class. For one thread. */
+public final class ArchivedUsage implements Closeable {
+  /** Objects and bytes, or either of them times milliseconds. */
+  record Amounts(BigInteger objects, BigInteger bytes) {
+    Amounts plus(Amounts other) {
+      return new Amounts(objects.add(other.objects), bytes.add(other.bytes));
+    }
+
+    Amounts times(long factor) {
+      BigInteger by = BigInteger.valueOf(factor);
+      return new Amounts(objects.multiply(by), bytes.multiply(by));
+    }
+  }
+
+  private final Archive archive;
+  private final Map<List<Object>, Amounts> held = new HashMap<>();
+  private final Queue<ChangeEntry> entries = new ArrayDeque<>();
+  private @Nullable ChangeReader reader;
+
+  // Of the last entry that is in the totals.
+  private long index;
+  private long timeMs;
+
+  ArchivedUsage(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** The rows of {@code bucket_usage} at a base. */
+  public static List<ViewRow> at(Archive archive, Point base) throws IOException {
+    RowChanges totals = new RowChanges(new BucketUsage());
+    archive.readBase(
+        base,
+        new BackupFile.Visitor() {
+          @Override
+          public void objects(BucketObjects run) {
+            totals.add(ScanPage.newBuilder().addBuckets(run).build());
+          }
+        });
+    return totals.drain();
+  }
+
+  Map<List<Object>, Amounts> held() {
+    return held;
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  /** Goes to an index, and returns false if the archive does not tell what was stored there. */
+  boolean moveTo(long target) throws IOException {
+    Optional<Point> base = archive.baseFor(target);
+    if (base.isPresent()) {
+      if (reader == null || index > target || index < base.get().index()) {
+        restart(base.get(), at(archive, base.get()));
+      }
+    } else if (reachesFromTheBeginning(target)) {
+      if (reader == null || index > target) {
+        restart(new Point(0, 0, 0), List.of());
+      }
+    } else {
+      return false;
+    }
+    for (ChangeEntry entry; (entry = peek()) != null && entry.getIndex() <= target; ) {
+      take((_, _) -> {});
+    }
+    return true;
+  }
+
+  /** The next entry; null at the archive's end, or at a gap. */
+  @Nullable ChangeEntry peek() throws IOException {
+    for (ChangePage page; entries.isEmpty() && (page = requireNonNull(reader).next()) != null; ) {
+      entries.addAll(ChangePages.allEntries(page));
+    }
+    return entries.peek();
+  }
+
+  /**
+   * Adds the entry that {@link #peek} returned to the totals, and shows each amount that it adds.
+   */
+  void take(BiConsumer<List<Object>, Amounts> onAdded) {
+    ChangeEntry entry = entries.remove();
+    for (Change change : entry.getChangesList()) {
+      if (change.hasBefore()) {
+        add(change.getBucket(), change.getBefore(), -1, onAdded);
+      }
+      if (change.hasAfter()) {
+        add(change.getBucket(), change.getAfter(), 1, onAdded);
+      }
+    }
+    index = entry.getIndex();
+    timeMs = entry.getTimeMs();
+  }
+
+  private void add(
+      String bucket, ObjectRecord record, long sign, BiConsumer<List<Object>, Amounts> onAdded) {
+    List<Object> key = List.of(bucket, StorageClasses.of(record));
+    Amounts added =
+        new Amounts(BigInteger.valueOf(sign), BigInteger.valueOf(sign * record.getSize()));
+    held.merge(key, added, Amounts::plus);
+    onAdded.accept(key, added);
+  }
+
+  /** Before its first entry a cluster is empty, so that needs no base. */
+  private boolean reachesFromTheBeginning(long target) {
+    return archive.start().index() == 0
+        && archive.gapAfter(0).map(Gap::from).orElse(archive.end()).index() >= target;
+  }
+
+  private void restart(Point from, List<ViewRow> usage) throws IOException {
+    close();
+    held.clear();
+    for (ViewRow row : usage) {
+      List<Object> values = row.values();
+      held.put(row.key(), new Amounts(ViewRow.widen(values.get(0)), ViewRow.widen(values.get(1))));
+    }
+    entries.clear();
+    reader = archive.changesAfter(from.index());
+    index = from.index();
+    timeMs = from.timeMs();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ChangeReader _ = reader) {
+      reader = null;
+    }
+  }
+}
