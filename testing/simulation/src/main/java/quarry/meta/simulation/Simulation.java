@@ -115,6 +115,11 @@ public final class Simulation {
       mirrors.heal();
       long index = cluster.checkers().history().lastIndex();
       progress.await("the view catch up", () -> cluster.checkers().views().highestIndex() >= index);
+      // At the first level, a meter that has skipped entries waits for the next write.
+      if (cluster.checkers().history().isAtSecondLevel()) {
+        progress.await(
+            "the meter catch up", () -> cluster.checkers().periods().highestIndex() >= index);
+      }
     }
   }
 }

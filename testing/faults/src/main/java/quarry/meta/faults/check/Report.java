@@ -34,6 +34,7 @@ public final class Report {
             new FreshReads(facts),
             new StaleSessions(facts),
             new ExactViews(facts),
+            new ExactPeriods(facts),
             new LagLimit(facts),
             new RightAnswers(facts),
             new WritesOnce(facts, replay),

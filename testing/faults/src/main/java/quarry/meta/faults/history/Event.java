@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Page.class),
   @JsonSubTypes.Type(Event.Changes.class),
   @JsonSubTypes.Type(Event.View.class),
+  @JsonSubTypes.Type(Event.Periods.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Recovery.class)
 })
@@ -80,6 +81,9 @@ public sealed interface Event {
    */
   record View(Call call, String view, String bucket, String prefix, Map<String, Usage> rows)
       implements Operation {}
+
+  /** The index of {@code usage_periods}, and the run's periods that end after a time, likewise. */
+  record Periods(Call call, long afterMs, List<Period> periods) implements Operation {}
 
   /**
    * A fault that was in force for all of a span of time.

@@ -17,6 +17,7 @@ import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.server.NodeConfig;
 
@@ -75,6 +76,7 @@ public final class Rig implements AutoCloseable {
             .basePort(shape.basePort)
             .small()
             .inventory(shape.large)
+            .billingPeriod(new PeriodLength(1000))
             .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large))
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))

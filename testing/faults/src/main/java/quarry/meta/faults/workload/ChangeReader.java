@@ -41,6 +41,7 @@ record ChangeReader(String clusterId, List<String> buckets) {
           changes.add(
               new Change(
                   entry.getIndex(),
+                  entry.getTimeMs(),
                   change.getBucket(),
                   key,
                   before,

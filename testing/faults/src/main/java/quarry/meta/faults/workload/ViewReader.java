@@ -83,7 +83,7 @@ final class ViewReader implements Actor, AutoCloseable {
     }
   }
 
-  private static Connection connect(String database) throws SQLException {
+  static Connection connect(String database) throws SQLException {
     return DriverManager.getConnection(
         database.startsWith("jdbc:") ? database : "jdbc:sqlite:" + database);
   }

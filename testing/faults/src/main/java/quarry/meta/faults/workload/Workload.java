@@ -38,6 +38,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration WITNESS_PERIOD = Duration.ofMillis(30);
   private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
+  private static final Duration PERIODS_PERIOD = Duration.ofMillis(250);
 
   /** For the clients of the wide bucket, whose requests and answers are much larger. */
   private static final Duration WIDE_WRITE_PERIOD = Duration.ofMillis(80);
@@ -68,6 +69,7 @@ public final class Workload implements AutoCloseable {
   private final ChangeReader changes;
   private final Witness witness;
   private final @Nullable ViewReader views;
+  private final @Nullable PeriodReader periods;
   private int callers;
 
   /** Makes the run's buckets, among them a {@link WideKeyspace} if the run is large. */
@@ -100,6 +102,11 @@ public final class Workload implements AutoCloseable {
         database == null
             ? null
             : new ViewReader(database, target.inventory(), keyspaces, recorder, random.split());
+    // Only from the second level on do periods close on an idle cluster.
+    periods =
+        database == null || !keyspace.isSecondLevel()
+            ? null
+            : new PeriodReader(database, buckets, recorder, witness.cursor());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */
@@ -135,6 +142,9 @@ public final class Workload implements AutoCloseable {
     if (views != null) {
       traffic.start(views, VIEW_PERIOD);
     }
+    if (periods != null) {
+      traffic.start(periods, PERIODS_PERIOD);
+    }
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
@@ -161,6 +171,12 @@ public final class Workload implements AutoCloseable {
         });
     long last = recorder.highestIndex();
     Patience.await(recorder, () -> behind(last));
+    if (periods != null) {
+      Patience.await(
+          recorder,
+          () ->
+              periods.readAll() >= last ? List.of() : List.of("billing is short of index " + last));
+    }
     // Others may be writing, and a view may have got ahead of the witness.
     Patience.await(
         recorder,
@@ -194,7 +210,8 @@ public final class Workload implements AutoCloseable {
     try (client;
         direct;
         json;
-        views) {
+        views;
+        periods) {
       traffic.stop();
       witnesses.stop();
     } catch (InterruptedException e) {

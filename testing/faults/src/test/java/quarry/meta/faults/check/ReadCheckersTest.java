@@ -158,7 +158,8 @@ class ReadCheckersTest {
 
   @Test
   void changesCarryTheOldRecord() throws IOException {
-    thenBreaks("P4", () -> story.log.set(1, new Change(2, BUCKET, "f/a", null, NEW, null, null)));
+    thenBreaks(
+        "P4", () -> story.log.set(1, new Change(2, 200, BUCKET, "f/a", null, NEW, null, null)));
   }
 
   @Test

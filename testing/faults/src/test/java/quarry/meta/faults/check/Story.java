@@ -78,7 +78,7 @@ final class Story {
       @Nullable String author,
       @Nullable String movedTo) {
     Item before = after == null ? objects.remove(key) : objects.put(key, after);
-    log.add(new Change(index, BUCKET, key, before, after, author, movedTo));
+    log.add(new Change(index, 100 * index, BUCKET, key, before, after, author, movedTo));
   }
 
   void stat(Freshness freshness, long index, String key, Item... found) {

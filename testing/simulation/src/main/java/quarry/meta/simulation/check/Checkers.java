@@ -13,6 +13,7 @@ public final class Checkers {
   private final History history;
   private final DurableWrites durableWrites;
   private final ExactViews exactViews;
+  private final ExactPeriods exactPeriods;
   private final OneHistory oneHistory;
   private final ExactlyOnce exactlyOnce;
   private final long maxLagNanos;
@@ -23,6 +24,7 @@ public final class Checkers {
     history = new History(world, founders);
     durableWrites = new DurableWrites(history);
     exactViews = new ExactViews(history);
+    exactPeriods = new ExactPeriods(history);
     oneHistory = new OneHistory(world, history);
     exactlyOnce = new ExactlyOnce(history);
   }
@@ -33,6 +35,10 @@ public final class Checkers {
 
   public ExactViews views() {
     return exactViews;
+  }
+
+  public ExactPeriods periods() {
+    return exactPeriods;
   }
 
   public ExactlyOnce writes() {

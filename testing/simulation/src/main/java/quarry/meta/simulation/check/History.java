@@ -57,9 +57,10 @@ public final class History {
   /**
    * One committed entry.
    *
+   * @param timeMs the log's time, which only an entry with a payload moves
    * @param stages the contents before its first change, and after each
    */
-  record Step(long hash, long seenAt, List<Change> changes, List<Contents> stages) {}
+  record Step(long hash, long seenAt, long timeMs, List<Change> changes, List<Contents> stages) {}
 
   private final World world;
   private final List<Step> steps = new ArrayList<>();
@@ -68,7 +69,7 @@ public final class History {
   History(World world, Membership founders) {
     this.world = world;
     this.membership = founders;
-    steps.add(new Step(0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>()))));
+    steps.add(new Step(0, 0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>()))));
   }
 
   static String path(String bucket, ByteString key) {
@@ -120,12 +121,16 @@ public final class History {
         () -> "entry " + entry.getIndex() + " needs format level 2, which has not begun");
     List<Change> changes =
         entry.getKind() == Entry.Kind.DATA ? LoggedChanges.of(entry.getPayload()) : List.of();
+    long timeMs =
+        entry.getKind() == Entry.Kind.DATA
+            ? Payload.decode(entry.getPayload()).totals().timeMs()
+            : steps.getLast().timeMs();
     List<Contents> stages = new ArrayList<>(List.of(contentsAt(lastIndex())));
     changes.forEach(change -> stages.add(stages.getLast().after(change)));
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
       membership = HashChain.membershipOf(entry);
     }
-    steps.add(new Step(entry.getHash(), world.now(), changes, stages));
+    steps.add(new Step(entry.getHash(), world.now(), timeMs, changes, stages));
     return steps.getLast();
   }
 }

@@ -1,11 +1,14 @@
 package quarry.meta.simulation.load;
 
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.QuarryException;
-import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.billing.MeterEvents;
+import quarry.meta.ledgerview.billing.MeterMirror;
+import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -22,18 +25,23 @@ import quarry.meta.simulation.world.SimProcess;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
-/** One or two production mirrors that keep {@code bucket_usage} in the same database. */
+/**
+ * One or two production mirrors that keep {@code bucket_usage} and its periods in the same
+ * database.
+ */
 public final class Mirrors {
   private final World world;
   private final SimClient client;
   private final View view = new BucketUsage();
   private final SimViewStore store;
+  private final SimPeriodStore periods;
   private final List<SimProcess> processes = new ArrayList<>();
 
   public Mirrors(Cluster cluster, SimClient client) {
     this.world = cluster.world();
     this.client = client;
     store = new SimViewStore(world, view.table(), cluster.checkers().views());
+    periods = new SimPeriodStore(world, store, cluster.checkers().periods());
     store.setFailureChance(world.dice().chance(0.3) ? 0.02 : 0);
     for (int count = world.dice().between(1, 2); count > 0; count--) {
       processes.add(start());
@@ -63,23 +71,27 @@ public final class Mirrors {
     MachineClock clock = new MachineClock(world);
     SimProcess process = new SimProcess(world, clock);
     Dice dice = world.dice();
-    ViewMirror mirror =
-        new ViewMirror(
-            view,
-            new SourceReader(source(process)),
-            store,
-            new Pacing(dice.scale(20, 200), dice.scale(1, 100), dice.between(1, 3)),
-            () -> Instant.ofEpochMilli(clock.wallMillis()),
-            new MirrorEvents() {
-              @Override
-              public void failed(RuntimeException problem) {
-                Violation.unless(
-                    problem instanceof SimViewStore.Outage || problem instanceof QuarryException,
-                    "P4 exact views",
-                    () -> "the mirror failed with " + problem);
-              }
-            });
-    process.start(() -> mirror.poll(Math.floorDiv(clock.nanos(), World.MILLIS)) * World.MILLIS);
+    SourceReader source = new SourceReader(source(process));
+    Pacing pacing = new Pacing(dice.scale(20, 200), dice.scale(1, 100), dice.between(1, 3));
+    InstantSource wall = () -> Instant.ofEpochMilli(clock.wallMillis());
+    MeterEvents events =
+        new MeterEvents() {
+          @Override
+          public void failed(RuntimeException problem) {
+            Violation.unless(
+                problem instanceof SimViewStore.Outage || problem instanceof QuarryException,
+                "P4 exact views",
+                () -> "the mirror failed with " + problem);
+          }
+        };
+    ViewMirror mirror = new ViewMirror(view, source, store, pacing, wall, events);
+    MeterMirror meter =
+        new MeterMirror(source, periods, new MeterOptions(null, null, pacing), wall, events);
+    process.start(
+        () -> {
+          long nowMs = Math.floorDiv(clock.nanos(), World.MILLIS);
+          return Math.min(mirror.poll(nowMs), meter.poll(nowMs)) * World.MILLIS;
+        });
     return process;
   }
 

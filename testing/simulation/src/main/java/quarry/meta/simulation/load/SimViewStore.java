@@ -3,6 +3,8 @@ package quarry.meta.simulation.load;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -92,7 +94,15 @@ final class SimViewStore implements ViewStore {
     return false;
   }
 
-  private void perhapsFail() {
+  @Nullable UsageAtIndex published() {
+    Generation published = state.published();
+    return published == null
+        ? null
+        : new UsageAtIndex(
+            published.index(), published.history(), List.copyOf(publishedRows.values()));
+  }
+
+  void perhapsFail() {
     if (world.dice().chance(failureChance)) {
       world.hit(Probe.VIEW_COMMIT_IN_DOUBT, "mirror");
       throw new Outage();

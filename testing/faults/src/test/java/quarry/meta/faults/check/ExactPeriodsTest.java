@@ -1,0 +1,82 @@
+package quarry.meta.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Period;
+import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** Ten bytes are held from index 2 to index 12, and the story's entries are 100 ms apart. */
+class ExactPeriodsTest {
+  private static final Period FIRST = period(0, 1, 9, true, 8000);
+  private static final Period SECOND = period(1000, 10, 19, true, 2000);
+
+  private final Story story = new Story();
+
+  @BeforeEach
+  void write() {
+    story.put(2, Story.item("f/a", "e", 1));
+    story.write(ErrorCode.OK, 12, 0, Step.delete("f/a"));
+    story.logged(12, "f/a", null);
+  }
+
+  @Test
+  void rightPeriodsPassAndAnIncompleteOneMayCountLess() throws IOException {
+    read(9);
+    read(10, FIRST);
+    read(20, FIRST, period(1000, 10, 19, false, 1999));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, 19, true, 2001",
+    "10, 19, true, 1999",
+    "10, 19, false, 2001",
+    "10, 11, true, 2000",
+    "11, 19, true, 2000"
+  })
+  void aWrongSumOrIndexIsFound(long first, long last, boolean complete, long byteMs)
+      throws IOException {
+    read(20, FIRST, period(1000, first, last, complete, byteMs));
+    assertThat(story.broken()).containsExactly("P4");
+  }
+
+  @Test
+  void aPeriodMayNotChange() throws IOException {
+    read(10, FIRST);
+    read(10, period(0, 1, 9, false, 8000));
+    assertThat(story.broken()).containsExactly("P4");
+  }
+
+  @Test
+  void aPeriodMayNotShowBeforeTheEntryThatClosesIt() throws IOException {
+    read(9, FIRST);
+    assertThat(story.broken()).containsExactly("P4");
+  }
+
+  @Test
+  void aPeriodMayNotVanish() throws IOException {
+    read(20, FIRST, SECOND);
+    read(20, FIRST);
+    assertThat(story.broken()).containsExactly("P4");
+  }
+
+  private void read(long index, Period... periods) {
+    story.add(new Event.Periods(story.call(ErrorCode.OK, index), 0, List.of(periods)));
+  }
+
+  private static Period period(long startMs, long first, long last, boolean complete, long byteMs) {
+    Map<String, BigInteger> rows = Map.of("b STANDARD", BigInteger.valueOf(byteMs));
+    return new Period(startMs, startMs + 1000, first, last, complete, rows);
+  }
+}
