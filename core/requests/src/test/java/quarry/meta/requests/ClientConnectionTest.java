@@ -1,0 +1,285 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.check.HandGate;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.requests.connection.ClientConnection;
+import quarry.meta.requests.connection.ClientSocket;
+
+/** A connection, its share of the workers and its budget, with each step taken by hand. */
+class ClientConnectionTest {
+  private static final int MIB = 1 << 20;
+  private static final Request STAT =
+      Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+  private static final Request LIST =
+      Request.newBuilder().setListObjects(ListObjects.getDefaultInstance()).build();
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.getDefaultInstance()).build();
+  private static final Reply LARGE =
+      Reply.newBuilder().setBody(ByteString.copyFrom(new byte[MIB])).build();
+
+  private final Budget budget = new Budget(new BudgetLimits(64 * MIB, 16 * MIB, MIB, 64));
+  private final HandGate replica = new HandGate();
+  private final List<Read> atWorkers = new ArrayList<>();
+  private final FairQueue queue = new FairQueue(replica.gate, atWorkers::add);
+  private final Socket socket = new Socket();
+  private final ConnectionBudget held = budget.open("caller", socket);
+  private final ClientConnection connection =
+      new ClientConnection(socket, socket, held, this::handle);
+
+  @BeforeEach
+  void serve() {
+    replica.check(1);
+  }
+
+  @Test
+  void readingStopsAtTheLimitOfRequestsInFlight() throws IOException {
+    for (int i = 1; i < Limits.REQUESTS_IN_FLIGHT; i++) {
+      send(STAT);
+    }
+    assertThat(socket.reading).isTrue();
+    send(STAT);
+    assertThat(socket.reading).isFalse();
+    answer(Replies.ok(1));
+    assertThat(socket.reading).isTrue();
+  }
+
+  @Test
+  void aCallerThatTakesNoRepliesIsNotReadAndGetsNoWorkUntilItDoes() throws IOException {
+    setWritable(false);
+    send(STAT);
+    assertThat(socket.reading).isFalse();
+    assertThat(atWorkers).isEmpty();
+
+    setWritable(true);
+    assertThat(socket.reading).isTrue();
+    assertThat(atWorkers).hasSize(1);
+  }
+
+  @Test
+  void theHeldReadsOfACallerThatHasGoneEndWithoutWork() throws IOException {
+    setWritable(false);
+    send(STAT.toBuilder().setCaller("x".repeat(MIB)).build());
+    assertThat(budget.usedBytes()).isPositive();
+
+    hangUp();
+    assertThat(atWorkers).isEmpty();
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aReplyKeepsItsMemoryUntilTheSocketHasTakenIt() throws IOException {
+    socket.unsentBytes = MIB;
+    send(STAT);
+    answer(LARGE);
+    assertThat(budget.usedBytes()).isGreaterThan(MIB / 2);
+
+    socket.afterSending.forEach(Runnable::run);
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aListHasRoomForItsLargestReplyBeforeItIsBuiltAndKeepsOnlyWhatItUsed() throws IOException {
+    send(LIST);
+    assertThat(atWorkers).hasSize(1);
+    assertThat(budget.usedBytes()).isGreaterThan(2 * MIB);
+
+    socket.unsentBytes = 1;
+    answer(Replies.ok(1));
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aListThatWaitsForRoomEndsWhenItsCallerGoes() throws IOException {
+    fillReplyPool();
+    send(LIST);
+    assertThat(atWorkers).isEmpty();
+    assertThat(connection.hasUnanswered()).isTrue();
+
+    hangUp();
+    assertThat(connection.hasUnanswered()).isFalse();
+  }
+
+  @Test
+  void aWriteWhoseOutcomeFindsNoRoomClosesTheConnection() throws IOException {
+    fillReplyPool();
+    send(WRITE);
+    answer(LARGE);
+    assertThat(socket.written).isEmpty();
+    assertThat(socket.open).isFalse();
+  }
+
+  @Test
+  void aFrameThatIsLeftHalfSentClosesTheConnectionAfterAMinute() throws IOException {
+    connection.onInput(Unpooled.buffer().writeInt(100).writeByte(0));
+    tick(59);
+    assertThat(socket.open).isTrue();
+    tick(2);
+    assertThat(socket.open).isFalse();
+  }
+
+  @Test
+  void aStoppingNodeRefusesNewRequestsAndAnswersEarlierOnes() throws IOException {
+    send(STAT);
+    connection.refuseNewRequests();
+    send(STAT);
+    answer(Replies.ok(1));
+    assertThat(atWorkers).isEmpty();
+    assertThat(replies())
+        .extracting(Reply::getError)
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.OK);
+  }
+
+  private void handle(Request request, Consumer<Reply> done) {
+    queue.accept(
+        new Read(request, done, 0, ((FairShare.Caller) done).share(), (BudgetedCall) done));
+  }
+
+  private void send(Request request) throws IOException {
+    ByteBuf frame = Unpooled.buffer();
+    Frames.writeWithId(frame, request, 1);
+    connection.onInput(frame);
+    socket.runTasks();
+  }
+
+  private void answer(Reply reply) {
+    atWorkers.removeFirst().done().accept(reply);
+    socket.runTasks();
+  }
+
+  private void setWritable(boolean writable) {
+    socket.writable = writable;
+    connection.onWritabilityChanged();
+    socket.runTasks();
+  }
+
+  private void hangUp() {
+    socket.close();
+    held.onClosed();
+    connection.onClosed();
+  }
+
+  private void tick(int seconds) {
+    for (long ms = 0; ms < seconds * 1000L; ms += BudgetLimits.TICK_MS) {
+      socket.timers.fireTimers();
+    }
+  }
+
+  private void fillReplyPool() {
+    assertThat(budget.open("other", new Socket()).replies.takeEssential(16 * MIB)).isTrue();
+  }
+
+  private List<Reply> replies() throws IOException {
+    List<Reply> replies = new ArrayList<>();
+    for (ByteBuf part : socket.written) {
+      while (part.isReadable()) {
+        replies.add(Frames.parse(part.readSlice(part.readInt()), Reply.parser()));
+      }
+    }
+    return replies;
+  }
+
+  private static final class Socket implements ClientSocket, ConnectionBudget.Host, Loop {
+    final HandLoop timers = new HandLoop();
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    final List<ByteBuf> written = new ArrayList<>();
+    final List<Runnable> afterSending = new ArrayList<>();
+    long unsentBytes;
+    boolean open = true;
+    boolean writable = true;
+    boolean reading = true;
+
+    void runTasks() {
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return open;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return open && writable;
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+      this.reading = reading;
+    }
+
+    @Override
+    public ByteBuf allocate(int bytes) {
+      return Unpooled.buffer(bytes, bytes);
+    }
+
+    @Override
+    public void write(ByteBuf replies) {
+      written.add(replies);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void whenSent(Runnable task) {
+      afterSending.add(task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+      timers.schedule(task, delayNanos);
+    }
+
+    @Override
+    public void afterTick(Runnable task) {
+      timers.schedule(task, 0);
+    }
+
+    @Override
+    public long unsentBytes() {
+      return unsentBytes;
+    }
+
+    @Override
+    public void close() {
+      open = false;
+    }
+  }
+}
