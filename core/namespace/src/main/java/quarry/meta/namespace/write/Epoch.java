@@ -61,7 +61,7 @@ public final class Epoch {
     this.host = host;
     this.limits = limits;
     this.old = new OldRecordBytes(limits.oldRecordBytes());
-    this.undecided = new UndecidedWrites(state, host, old);
+    this.undecided = new UndecidedWrites(state, host, old, pending);
     EpochStart epochStart = state.epochStart();
     this.totals = epochStart.totals();
     this.decider = new Decider(number, epochStart, pending, host, limits);
@@ -123,7 +123,7 @@ public final class Epoch {
 
   private void startGathered() {
     if (!gathered.isEmpty()) {
-      undecided.start(gathered, heldKeys);
+      undecided.start(gathered, heldKeys, this::decide);
       gathered.clear();
       gatheredKeys = 0;
     }

@@ -45,6 +45,12 @@ final class KeyLocks<T> {
     this.onGranted = onGranted;
   }
 
+  /** Whether a turn at the key would come at once. */
+  boolean isFree(RowKey key, boolean isShared) {
+    Turn<T> turn = lastTurns.get(key);
+    return turn == null || (isShared && turn.isShared && turn.hasCome());
+  }
+
   /** Returns the turn to release later, or null if the holder has already asked for this key. */
   @SuppressWarnings("ReferenceEquality") // Holders have no other identity.
   @Nullable Turn<T> acquire(T holder, RowKey key, boolean isShared) {

@@ -37,6 +37,19 @@ final class PendingRows {
   /** At most half full. A slot is 0, or half of a key's hash above its newest position plus 1. */
   private long[] slots = new long[2 * MIN_EFFECTS];
 
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  /** Brings the slots of many keys into the processor's cache together, which is faster. */
+  void prefetch(List<RowKey> keys) {
+    long sum = 0;
+    for (RowKey key : keys) {
+      sum += slots[(int) key.hash() & (slots.length - 1)];
+    }
+    touched = sum;
+  }
+
   /** Returns the row's value for the next decision, given what was read from the store. */
   byte @Nullable [] current(RowKey key, byte @Nullable [] stored) {
     Effect effect = latest(key);

@@ -52,6 +52,7 @@ final class UndecidedWrites {
   private final AppliedState state;
   private final PipelineHost host;
   private final OldRecordBytes old;
+  private final PendingRows pending;
   private final KeyLocks<Write> locks = new KeyLocks<>(this::onArrived);
 
   /** Oldest first. */
@@ -59,7 +60,8 @@ final class UndecidedWrites {
 
   private final Deque<Write> ready = new ArrayDeque<>();
 
-  UndecidedWrites(AppliedState state, PipelineHost host, OldRecordBytes old) {
+  UndecidedWrites(AppliedState state, PipelineHost host, OldRecordBytes old, PendingRows pending) {
+    this.pending = pending;
     this.state = state;
     this.host = host;
     this.old = old;
@@ -69,26 +71,23 @@ final class UndecidedWrites {
    * Takes what the cache has of their rows, and starts tasks for the rest.
    *
    * @param heldKeys the most rows that earlier writes can still change
+   * @param read takes at once each write that has nothing to wait for
    */
-  void start(List<PendingWrite> attempts, int heldKeys) {
+  void start(List<PendingWrite> attempts, int heldKeys, Consumer<PendingWrite> read) {
     prefetch(attempts);
     long index = state.views().position().index();
     PendingWrite previous = null;
     for (PendingWrite attempt : attempts) {
-      Write write = new Write(attempt, index);
-      // The oldest reads on regardless of memory, so that writes cannot all stop each other.
-      boolean mayStop = !all.isEmpty();
-      all.add(write);
-      lock(write);
-      if (attempt.isBulk()) {
-        readBulk(write, mayStop);
-      } else {
+      if (!attempt.isBulk()) {
         attempt.readCached(state.rowCache(), index, previous);
-        readMissing(write, mayStop, heldKeys);
+        attempt.oldBytes = attempt.storedBytes(0, attempt.keys.length);
+        old.add(attempt.oldBytes);
         previous = attempt;
       }
-      if (write.awaited == 0) {
-        ready.add(write);
+      if (hasNothingToWaitFor(attempt)) {
+        read.accept(attempt);
+      } else {
+        enqueue(new Write(attempt, index), heldKeys);
       }
     }
   }
@@ -111,6 +110,34 @@ final class UndecidedWrites {
     all.forEach(write -> action.accept(write.attempt));
   }
 
+  /** Such a write is decided before any later one starts, so it need not lock anything. */
+  private boolean hasNothingToWaitFor(PendingWrite attempt) {
+    if (attempt.isBulk() || attempt.deletesBucket()) {
+      return false;
+    }
+    for (int i = 0; i < attempt.keys.length; i++) {
+      if (!attempt.isRead(i) || !locks.isFree(attempt.keys[i], i == 0 && attempt.keys.length > 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void enqueue(Write write, int heldKeys) {
+    // The oldest reads on regardless of memory, so that writes cannot all stop each other.
+    boolean mayStop = !all.isEmpty();
+    all.add(write);
+    lock(write);
+    if (write.attempt.isBulk()) {
+      readBulk(write, mayStop);
+    } else {
+      readMissing(write, mayStop, heldKeys);
+    }
+    if (write.awaited == 0) {
+      ready.add(write);
+    }
+  }
+
   private void prefetch(List<PendingWrite> attempts) {
     List<RowKey> keys = new ArrayList<>(attempts.size());
     for (PendingWrite attempt : attempts) {
@@ -118,6 +145,7 @@ final class UndecidedWrites {
         keys.add(attempt.keys[i]);
       }
     }
+    pending.prefetch(keys);
     state.rowCache().prefetch(keys);
   }
 
@@ -145,9 +173,6 @@ final class UndecidedWrites {
 
   private void readMissing(Write write, boolean mayStop, int heldKeys) {
     PendingWrite attempt = write.attempt;
-    long cachedBytes = attempt.storedBytes(0, attempt.keys.length);
-    old.add(cachedBytes);
-    attempt.oldBytes += cachedBytes;
     for (int i = 0; i < attempt.keys.length; i++) {
       if (!attempt.isRead(i)) {
         host.runRead(task(write, mayStop, rows(attempt, i, i + 1)));
