@@ -1,5 +1,6 @@
 package quarry.meta.requests;
 
+import java.util.List;
 import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
 import java.util.concurrent.TimeUnit;
@@ -27,8 +28,7 @@ final class DecideLoop {
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** A backlog is decided in parts of this many writes, which the processor's cache holds. */
-  private static final int WRITES_PER_POLL = 1024;
+  
 
   /** The pipeline has work to do after a raise of the format level, even if nobody writes. */
   private static final long UPGRADE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -92,14 +92,8 @@ final class DecideLoop {
     if (now - pauseEndNanos < 0) {
       return pauseEndNanos;
     }
-    int gathered = 0;
-    for (PendingWrite attempt : inbox.takeAll()) {
-      admit(attempt, now);
-      if (!attempt.isBulk() && ++gathered % WRITES_PER_POLL == 0) {
-        pollPipeline();
-      }
-    }
-    pauseEndNanos = now + Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    long pauseNanos = admitPart(now);
+    pauseEndNanos = now + pauseNanos;
     bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
     for (PendingWrite batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
       int keys = batch.weight();
@@ -111,6 +105,10 @@ final class DecideLoop {
     boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
     long dueNanos = awaitsUpgrade ? now + UPGRADE_POLL_NANOS : tickIfDue(now);
     pollPipeline();
+    // After the longest pause more writes are all but sure to wait, so none need wake this thread.
+    if (pauseNanos == MAX_PAUSE_NANOS || !inbox.awaitWrite()) {
+      return pauseEndNanos;
+    }
     return bulk.deadlineOr(now, dueNanos);
   }
 
@@ -123,6 +121,22 @@ final class DecideLoop {
       tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());
     }
     return tickNanos;
+  }
+
+  /**
+   * Returns the pause that is due. Callers are answered on this thread, between the parts of a
+   * backlog. Otherwise they would sit idle until all of it was decided, and then this thread would.
+   */
+  private long admitPart(long nowNanos) {
+    List<PendingWrite> part = inbox.takePart();
+    int gathered = 0;
+    for (PendingWrite attempt : part) {
+      gathered += attempt.isBulk() ? 0 : 1;
+      admit(attempt, nowNanos);
+    }
+    return part.size() == WriteInbox.WRITES_PER_PART
+        ? 0
+        : Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
   }
 
   private void admit(PendingWrite attempt, long nowNanos) {

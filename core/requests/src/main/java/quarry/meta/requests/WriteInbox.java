@@ -1,5 +1,7 @@
 package quarry.meta.requests;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,42 +18,66 @@ final class WriteInbox {
   /** Under a second and a half at the slower {@link BulkPace}. */
   private static final long MAX_BULK_KEYS = 131_072;
 
-  private final Runnable onFirst;
+  /** A backlog is taken in parts of this many writes, which take about a millisecond to decide. */
+  static final int WRITES_PER_PART = 1024;
+
+  private static final class Part {
+    final List<PendingWrite> writes = new ArrayList<>();
+    long ordinaryBytes;
+
+    void add(PendingWrite attempt) {
+      writes.add(attempt);
+      ordinaryBytes += attempt.isBulk() ? 0 : attempt.bytes();
+    }
+  }
+
+  private final Runnable wake;
   private final AtomicLong bulkKeys = new AtomicLong();
   private final AtomicLong bulkBytes = new AtomicLong();
 
   // Guarded by this.
-  private List<PendingWrite> arrived = new ArrayList<>();
+  private final Deque<Part> parts = new ArrayDeque<>();
   private long ordinaryBytes;
+  private boolean isAwaited = true;
 
   /**
-   * @param onFirst called when a write arrives and none was there to take
+   * @param wake called for the first write, and for the first after each {@link #awaitWrite}
    */
-  WriteInbox(Runnable onFirst) {
-    this.onFirst = onFirst;
+  WriteInbox(Runnable wake) {
+    this.wake = wake;
   }
 
   /** Returns false if there is no room. A bulk write keeps its room until {@link #release}. */
   boolean offer(PendingWrite attempt) {
-    boolean isFirst;
+    boolean wasAwaited;
     synchronized (this) {
       if (!reserve(attempt)) {
         return false;
       }
-      isFirst = arrived.isEmpty();
-      arrived.add(attempt);
+      if (parts.isEmpty() || parts.getLast().writes.size() == WRITES_PER_PART) {
+ parts.add(new Part());
+ }
+ parts.getLast().add(attempt);
+      wasAwaited = isAwaited;
+      isAwaited = false;
     }
-    if (isFirst) {
-      onFirst.run();
+    if (wasAwaited) {
+      wake.run();
     }
     return true;
   }
 
-  synchronized List<PendingWrite> takeAll() {
-    List<PendingWrite> taken = arrived;
-    arrived = new ArrayList<>(taken.size());
-    ordinaryBytes = 0;
-    return taken;
+  /** Takes the oldest writes, up to {@link #WRITES_PER_PART}. */
+  synchronized List<PendingWrite> takePart() {
+    Part part = parts.isEmpty() ? new Part() : parts.removeFirst();
+    ordinaryBytes -= part.ordinaryBytes;
+    return part.writes;
+  }
+
+  /** Asks to be woken by the next write, or returns false if one is here already. */
+  synchronized boolean awaitWrite() {
+    isAwaited = parts.isEmpty();
+    return isAwaited;
   }
 
   void release(PendingWrite bulk) {
@@ -60,7 +86,7 @@ final class WriteInbox {
   }
 
   synchronized boolean isEmpty() {
-    return arrived.isEmpty() && bulkKeys.get() == 0;
+    return parts.isEmpty() && bulkKeys.get() == 0;
   }
 
   private boolean reserve(PendingWrite attempt) {

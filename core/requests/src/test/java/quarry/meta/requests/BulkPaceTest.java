@@ -71,7 +71,7 @@ class BulkPaceTest {
     while (inbox.offer(BATCH)) {
       admitted++;
     }
-    assertThat(inbox.takeAll()).hasSize(admitted);
+    assertThat(inbox.takePart()).hasSize(admitted);
     assertThat(inbox.offer(BATCH)).isFalse();
     assertThat(inbox.offer(write(Write.newBuilder()))).isTrue();
 

@@ -1,5 +1,7 @@
 package quarry.meta.requests;
 
+import quarry.meta.protocol.wire.Delete;
+import java.util.ArrayList;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -181,6 +183,45 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     }
   }
 
+  @Test
+  void callersAreAnsweredBetweenThePartsOfABacklog() {
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < 3 * WriteInbox.WRITES_PER_PART; i++) {
+      path.write(delete("k"), replies::add);
+    }
+
+    nanos += 10_000_000;
+    assertThat(path.poll()).isEqualTo(nanos);
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+
+    assertThat(replies).hasSize(WriteInbox.WRITES_PER_PART);
+    run();
+    assertThat(replies).hasSize(3 * WriteInbox.WRITES_PER_PART);
+  }
+
+  @Test
+  void aWriteWakesTheDeciderOnlyIfItHasNotAskedToBePolledSoon() {
+    for (int i = 0; i < 100; i++) {
+      path.write(delete("k"), _ -> {});
+    }
+    nanos += 10_000_000;
+    assertThat(path.poll() - nanos).isEqualTo(2_000_000);
+    int waiting = tasks.size();
+
+    path.write(delete("k"), _ -> {});
+    assertThat(tasks).hasSize(waiting);
+
+    run();
+    path.write(delete("k"), _ -> {});
+    assertThat(tasks).hasSize(1);
+  }
+
+  private static Request delete(String key) {
+    return request(Write.newBuilder().setDelete(Delete.newBuilder().setKey(copyFromUtf8(key))));
+  }
+
   private Request put(long sequence, String etag) {
     Write.Builder write = Write.newBuilder().setReturnPrevious(true);
     write.getPutBuilder().getRecordBuilder().setKey(copyFromUtf8("k")).setEtag(etag);
@@ -207,7 +248,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
       }
       nanos += 10_000_000;
       pollAt = path.poll();
-    } while (!tasks.isEmpty());
+    } while (!tasks.isEmpty() || pollAt <= nanos);
   }
 
   @Override
