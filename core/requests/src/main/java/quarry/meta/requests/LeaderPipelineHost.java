@@ -1,5 +1,6 @@
 package quarry.meta.requests;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -10,6 +11,12 @@ import quarry.meta.namespace.write.PipelineHost;
 
 /** Connects one epoch's {@link WritePipeline} to the node's threads and to the voter that leads. */
 final class LeaderPipelineHost implements PipelineHost {
+  /** Encoding this much takes about as long as waking another thread to do it. */
+  private static final int MAX_SMALL_BYTES = 32 << 10;
+
+  /** Payloads that have yet to be queued for the core thread. No later one may pass them. */
+  private final AtomicInteger unproposed = new AtomicInteger();
+
   private final Leadership leadership;
   private final WritePath.Threads threads;
   private final Clock clock;
@@ -41,11 +48,17 @@ final class LeaderPipelineHost implements PipelineHost {
   @Override
   public void propose(long epoch, Payload payload, LongConsumer onCommitted) {
     LongConsumer handBack = index -> threads.decide(() -> onCommitted.accept(index));
-    threads.encode(
+    Runnable encode =
         () -> {
           ByteString encoded = payload.encode();
           threads.core(() -> leadership.propose(epoch, encoded, handBack));
-        });
+          unproposed.decrementAndGet();
+        };
+    if (unproposed.getAndIncrement() == 0 && payload.likelyBytes() <= MAX_SMALL_BYTES) {
+      encode.run();
+    } else {
+      threads.encode(encode);
+    }
   }
 
   @Override

@@ -67,7 +67,8 @@ public record Payload(
         format == FORMAT ? PayloadExtension.EMPTY : PayloadExtension.read(in));
   }
 
-  private int likelyBytes() {
+  /** Returns about how long it is before it is compressed. */
+  public int likelyBytes() {
     int bytes = 64 + 24 * events.size();
     for (Effect effect : effects) {
       bytes += 8 + effect.key().bytes().length + length(effect.before()) + length(effect.after());
