@@ -76,6 +76,11 @@ public final class Namespace implements AutoCloseable {
     state.views().refresh();
   }
 
+  /** Empties the row cache. Each applied row must be looked up in one that holds anything. */
+  public void emptyCache() {
+    state.rowCache().empty();
+  }
+
   public long appliedIndex() {
     return state.views().position().index();
   }

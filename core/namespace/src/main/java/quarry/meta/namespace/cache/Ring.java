@@ -116,6 +116,12 @@ final class Ring {
     return true;
   }
 
+  void empty() {
+    Arrays.fill(slots, 0);
+    lapStart = 2L * capacity;
+    head = lapStart;
+  }
+
   /** Loads a key's slots, and returns nothing of meaning. Needs no lock. */
   long touchSlots(RowKey key) {
     return slots[firstSlot(key)] + slots[firstSlot(key) + WAYS - 1];

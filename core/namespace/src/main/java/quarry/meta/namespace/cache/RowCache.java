@@ -124,6 +124,12 @@ public final class RowCache {
     }
   }
 
+  /** Drops every entry, so that {@link #apply} has nothing to look up until the next fill. */
+  public void empty() {
+    filled = false;
+    shards.empty();
+  }
+
   public void clear() {
     shards.clear();
   }

@@ -74,6 +74,14 @@ final class Shards {
     }
   }
 
+  void empty() {
+    for (Shard shard : shards) {
+      synchronized (shard) {
+        shard.ring.empty();
+      }
+    }
+  }
+
   /** Gives the memory back, so that a successor can have it. */
   void clear() {
     for (Shard shard : shards) {

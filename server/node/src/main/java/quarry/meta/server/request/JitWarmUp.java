@@ -63,6 +63,9 @@ public final class JitWarmUp implements AutoCloseable {
         for (int i = 0; i < ENTRIES && !writes.isLeading() && pause(PAUSE_MS); i++) {
           stage.playEntry();
         }
+        if (!writes.isLeading()) {
+          state.namespace().emptyCache();
+        }
         LOG.info("Has decided {} made-up writes to warm up the JIT compiler", stage.sequence);
       }
     } catch (InterruptedException | InvalidProtocolBufferException | RuntimeException e) {
