@@ -29,6 +29,12 @@ final class SegmentSupply implements AutoCloseable {
   private static final int FILL_BYTES = 1 << 20;
 
   /**
+   * Linux caches a write in folios as large as the write, and every later append and sync walks all
+   * the blocks of its folio.
+   */
+  private static final int WRITE_BYTES = 32 << 10;
+
+  /**
    * A log that grows faster than this syncs in large groups, which gain little from the zeros, and
    * it needs the disk for itself.
    */
@@ -109,9 +115,11 @@ final class SegmentSupply implements AutoCloseable {
   private Path create(String name, int bytes) throws IOException {
     Path path = folder.resolve(name);
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, FILL_BYTES));
-      for (int at = 0; at < bytes && !closed; at += FILL_BYTES) {
-        Disk.write(channel, zeros.clear(), at);
+      ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
+      for (int at = 0; at < bytes && !closed; ) {
+        for (int end = Math.min(bytes, at + FILL_BYTES); at < end; at += zeros.limit()) {
+          Disk.write(channel, zeros.clear().limit(Math.min(WRITE_BYTES, end - at)), at);
+        }
         disk.sync(path, channel);
       }
     }
