@@ -61,6 +61,17 @@ public final class Keys {
     return stored;
   }
 
+  /** The same, without a copy of the bucket's name, which must be valid and so is ASCII. */
+  public static byte[] object(String bucket, ByteString key) {
+    byte[] stored = new byte[bucket.length() + 2 + key.size()];
+    stored[0] = OBJECT;
+    for (int i = 0; i < bucket.length(); i++) {
+      stored[1 + i] = (byte) bucket.charAt(i);
+    }
+    key.copyTo(stored, bucket.length() + 2);
+    return stored;
+  }
+
   /** Returns where the user's key starts in the stored keys of a bucket's objects. */
   public static int nameOffset(ByteString bucket) {
     return bucket.size() + 2;

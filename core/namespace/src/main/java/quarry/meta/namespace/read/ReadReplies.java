@@ -32,7 +32,7 @@ final class ReadReplies {
   }
 
   static byte[] keyOf(Stat request) {
-    return Keys.object(request.getBucketBytes(), request.getKey());
+    return Keys.object(request.getBucket(), request.getKey());
   }
 
   /** A record proves that its bucket exists, so that is asked only on a miss. */

@@ -1,5 +1,6 @@
 package quarry.meta.requests.connection;
 
+import quarry.meta.protocol.PlainStats;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
@@ -94,8 +95,7 @@ final class RequestReader {
     } else if (length <= in.readableBytes()) {
       byte[] bytes = Frames.scratch(length);
       in.readBytes(bytes, 0, length);
-      long cost = Costs.ofFrame(length) + costOfParts(bytes);
-      finishFrame(bytes, budget.requests.take(cost), cost);
+      finishWhole(bytes);
       return;
     } else if (budget.requests.take(Costs.ofFrame(length))) {
       gathered = new byte[length];
@@ -125,6 +125,18 @@ final class RequestReader {
       if (missing == 0) {
         finishGathered(bytes);
       }
+    }
+  }
+
+  private void finishWhole(byte[] bytes) throws IOException {
+    Request stat = PlainStats.parse(bytes, length);
+    long parts = stat == null ? costOfParts(bytes) : PlainStats.PARTS * Costs.PART_BYTES;
+    long cost = Costs.ofFrame(length) + parts;
+    boolean paid = budget.requests.take(cost);
+    if (paid && stat != null) {
+      sink.onRequest(stat, cost);
+    } else {
+      finishFrame(bytes, paid, cost);
     }
   }
 

@@ -1,0 +1,73 @@
+package quarry.meta.protocol;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+/**
+ * Parses the commonest request, a stat with no options, in one pass. Its parts are known, so they
+ * need not be weighed first, and it needs none of the nested builders of the generated parser.
+ */
+public final class PlainStats {
+  /** The stat, its bucket and its key. */
+  public static final int PARTS = 3;
+
+  private static final int ID = Request.ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  private static final int HISTORY_ID = Request.HISTORY_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64;
+  private static final int STAT = Request.STAT_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+  private static final int BUCKET = Stat.BUCKET_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+  private static final int KEY = Stat.KEY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+
+  /** More than any valid one takes. It is parsed before it is paid for. */
+  private static final int MAX_BYTES = 2 * Limits.KEY_BYTES;
+
+  private PlainStats() {}
+
+  /** Returns what {@link Request#parseFrom} would, or null for any other frame. */
+  public static @Nullable Request parse(byte[] frame, int length) throws IOException {
+    if (length > MAX_BYTES) {
+      return null;
+    }
+    CodedInputStream in = CodedInputStream.newInstance(frame, 0, length);
+    int tag = in.readTag();
+    long id = 0;
+    if (tag == ID) {
+      id = in.readUInt64();
+      tag = in.readTag();
+    }
+    Stat stat = tag == STAT ? readStat(in) : null;
+    if (stat == null) {
+      return null;
+    }
+    Request.Builder request = Request.newBuilder().setStat(stat);
+    for (tag = in.readTag(); tag == ID || tag == HISTORY_ID; tag = in.readTag()) {
+      if (tag == ID) {
+        id = in.readUInt64();
+      } else {
+        request.setHistoryId(in.readFixed64());
+      }
+    }
+    return tag == 0 ? request.setId(id).build() : null;
+  }
+
+  private static @Nullable Stat readStat(CodedInputStream in) throws IOException {
+    int outerLimit = in.pushLimit(in.readRawVarint32());
+    if (in.readTag() != BUCKET) {
+      return null;
+    }
+    String bucket = in.readStringRequireUtf8();
+    if (in.readTag() != KEY) {
+      return null;
+    }
+    Stat stat = Stat.newBuilder().setBucket(bucket).setKey(in.readBytes()).build();
+    boolean isWhole = in.isAtEnd();
+    in.popLimit(outerLimit);
+    return isWhole ? stat : null;
+  }
+}
