@@ -46,13 +46,16 @@ public final class LoopReader {
 
   final Fetcher fetcher;
   final Host host;
-  private final Runnable answerTask = this::answerDue;
+  private final Runnable answerTask = this::onTurn;
 
   /** Replaced in each turn, because storing a reference in an old array costs a fence. */
   private List<LoopRead> due = new ArrayList<>();
 
   /** Those that hold a view between two turns of the loop. Each knows its place. */
   private final List<LoopRead> waiting = new ArrayList<>();
+
+  private boolean isScheduled;
+  private boolean isAnswering;
 
   public LoopReader(Fetcher fetcher, Host host) {
     this.fetcher = fetcher;
@@ -91,8 +94,13 @@ public final class LoopReader {
           case STAT_MANY -> new StatManyRead(this, request, done);
           default -> new StatRead(this, request, done);
         });
-    if (due.size() == 1) {
+    if (!isScheduled) {
+      isScheduled = true;
       host.later(answerTask);
+    }
+    // A check can release thousands, and the first would have left the processor's cache by then.
+    if (due.size() >= BATCH && request.hasStat() && !isAnswering) {
+      answerDue();
     }
   }
 
@@ -123,7 +131,21 @@ public final class LoopReader {
     }
   }
 
+  private void onTurn() {
+    isScheduled = false;
+    answerDue();
+  }
+
   private void answerDue() {
+    isAnswering = true;
+    try {
+      answerInBatches();
+    } finally {
+      isAnswering = false;
+    }
+  }
+
+  private void answerInBatches() {
     List<LoopRead> reads = due;
     due = new ArrayList<>(BATCH);
     for (int from = 0; from < reads.size(); from += BATCH) {
