@@ -117,7 +117,7 @@ public final class WriteBuffer {
 
     @Override
     public int prefetch(long[] hashes, int count) {
-      return known.prefetch(hashes, count, end);
+      return known.prefetch(hashes, count, end) + known.prefetchValues(hashes, count, end);
     }
 
     @Override

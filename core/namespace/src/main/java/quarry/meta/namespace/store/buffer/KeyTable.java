@@ -52,10 +52,18 @@ public final class KeyTable {
       sum += (int) slots.getOpaque(home(hashes[i]) & mask);
     }
     for (int i = 0; i < count; i++) {
-      long slot = slots.getOpaque(home(hashes[i]) & mask);
-      if (slot != 0 && home(slot) == home(hashes[i]) && (int) slot - 1 < end) {
-        sum += arena.touch((int) slot - 1);
-      }
+      int key = likelyAddress(hashes[i], end);
+      sum += key == RowArena.NONE ? 0 : arena.touch(key);
+    }
+    return sum;
+  }
+
+  /** Follows {@link #prefetch}, for a reader: an overwritten value lies apart from its key. */
+  public int prefetchValues(long[] hashes, int count, int end) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int key = likelyAddress(hashes[i], end);
+      sum += key == RowArena.NONE ? 0 : arena.touch(arena.versionBelow(key, end));
     }
     return sum;
   }
@@ -69,6 +77,18 @@ public final class KeyTable {
       }
     }
     return larger;
+  }
+
+  /** As {@link #find}, but takes the hash's word for it. */
+  private int likelyAddress(long hash, int end) {
+    int mask = slots.length() - 1;
+    long slot;
+    for (int i = home(hash) & mask; (slot = slots.getOpaque(i)) != 0; i = (i + 1) & mask) {
+      if (home(slot) == home(hash) && (int) slot - 1 < end) {
+        return (int) slot - 1;
+      }
+    }
+    return RowArena.NONE;
   }
 
   private void insert(long slot) {
