@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,9 +74,32 @@ public final class Frames {
 
   /** Parses a frame's content. The result does not refer to the buffer. */
   public static <T> T parse(ByteBuf frame, Parser<T> parser) throws InvalidProtocolBufferException {
-    int size = frame.readableBytes();
+    return parse(frame, frame.readerIndex(), frame.readableBytes(), parser);
+  }
+
+  /** Whether a stream's next frame has arrived whole. Fails at once on one that is too long. */
+  public static boolean hasFrame(ByteBuf stream, int maxBytes) {
+    if (stream.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    long size = stream.getUnsignedInt(stream.readerIndex());
+    if (size > maxBytes) {
+      throw new TooLongFrameException("a frame of " + size + " bytes exceeds " + maxBytes);
+    }
+    return stream.readableBytes() - Integer.BYTES >= size;
+  }
+
+  /** Consumes and parses the frame that {@link #hasFrame} found. */
+  public static <T> T read(ByteBuf stream, Parser<T> parser) throws InvalidProtocolBufferException {
+    int size = stream.readInt();
+    int start = stream.readerIndex();
+    return parse(stream.skipBytes(size), start, size, parser);
+  }
+
+  private static <T> T parse(ByteBuf in, int start, int size, Parser<T> parser)
+      throws InvalidProtocolBufferException {
     byte[] bytes = scratch(size);
-    frame.getBytes(frame.readerIndex(), bytes, 0, size);
+    in.getBytes(start, bytes, 0, size);
     return parser.parseFrom(bytes, 0, size);
   }
 

@@ -1,8 +1,8 @@
 package quarry.meta.requests;
 
-import java.util.List;
 import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +27,6 @@ final class DecideLoop {
   private static final long PAUSE_PER_WRITE_NANOS = TimeUnit.MICROSECONDS.toNanos(80);
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  
 
   /** The pipeline has work to do after a raise of the format level, even if nobody writes. */
   private static final long UPGRADE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

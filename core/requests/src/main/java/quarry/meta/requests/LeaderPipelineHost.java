@@ -1,8 +1,8 @@
 package quarry.meta.requests;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.Clock;
 import quarry.meta.namespace.WritePipeline;

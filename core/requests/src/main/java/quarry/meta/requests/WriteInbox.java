@@ -1,8 +1,8 @@
 package quarry.meta.requests;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import quarry.meta.namespace.write.PendingWrite;
@@ -55,9 +55,9 @@ final class WriteInbox {
         return false;
       }
       if (parts.isEmpty() || parts.getLast().writes.size() == WRITES_PER_PART) {
- parts.add(new Part());
- }
- parts.getLast().add(attempt);
+        parts.add(new Part());
+      }
+      parts.getLast().add(attempt);
       wasAwaited = isAwaited;
       isAwaited = false;
     }

@@ -1,13 +1,12 @@
 package quarry.meta.requests;
 
-import quarry.meta.protocol.wire.Delete;
-import java.util.ArrayList;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenSession;
 import quarry.meta.protocol.wire.Reply;

@@ -6,10 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,8 +28,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Welcome;
 
 /** One socket that speaks the native protocol. Used only on its event loop. */
-final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Network.Connection {
+final class NettyConnection extends ByteToMessageDecoder implements Network.Connection {
   private static final int FIRST_BUFFER_BYTES = 8192;
 
   /** Not final, since the node may only have missed the upgrade. */
@@ -82,7 +82,6 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
               .addLast(
                   context.newHandler(socket.alloc(), target.getHostString(), target.getPort()));
         }
-        socket.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         channel = socket;
         if (closed) {
           socket.close();
@@ -103,14 +102,22 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
     socket.writeAndFlush(hello, socket.voidPromise());
   }
 
+  /**
+   * Parses frames where they lie. A slice for each would cost as much as parsing a stat's reply.
+   */
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
       throws InvalidProtocolBufferException {
-    if (welcomed) {
-      events.onReply(Frames.parse(frame, Reply.parser()));
-      return;
+    while (!closed && Frames.hasFrame(in, Limits.FRAME_BYTES)) {
+      if (welcomed) {
+        events.onReply(Frames.read(in, Reply.parser()));
+      } else {
+        onWelcome(Frames.read(in, Welcome.parser()));
+      }
     }
-    Welcome welcome = Frames.parse(frame, Welcome.parser());
+  }
+
+  private void onWelcome(Welcome welcome) {
     if (!welcome.getRefusal().isEmpty()) {
       fail(welcome.getRefusal());
     } else if (welcome.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
@@ -123,7 +130,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
     fail(welcomed ? "the connection was closed" : "it hung up at once; does it need credentials?");
   }
 

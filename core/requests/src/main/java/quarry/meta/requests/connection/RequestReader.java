@@ -1,6 +1,5 @@
 package quarry.meta.requests.connection;
 
-import quarry.meta.protocol.PlainStats;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.PlainStats;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.budget.Costs;
