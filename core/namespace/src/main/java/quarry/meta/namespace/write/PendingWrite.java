@@ -154,6 +154,25 @@ public final class PendingWrite {
     readCached(cache, index, takeBucketFrom(previous) ? 1 : 0, keys.length);
   }
 
+  /**
+   * Loads what deciding a single write reads, and returns nothing of meaning. Another core made
+   * those objects, so each is a wait for memory, and in a tight loop the waits overlap.
+   */
+  long touch() {
+    long sum = request.getWriteId().getSequence() + request.getWrite().getKindCase().ordinal();
+    if (isSingle()) {
+      byte[] record = records[0];
+      sum += ops.getFirst().getPut().getIfVersion() + (record == null ? 0 : touch(record));
+      sum += touch(keys[0].bytes()) + touch(keys[1].bytes());
+      sum += values.length + resolved.length + otherClasses.size();
+    }
+    return sum;
+  }
+
+  private static int touch(byte[] bytes) {
+    return bytes[bytes.length / 2] + bytes[bytes.length - 1];
+  }
+
   /** Returns whether the cache had {@code keys[position]}. */
   boolean isRead(int position) {
     return resolved[position];

@@ -60,6 +60,10 @@ final class UndecidedWrites {
 
   private final Deque<Write> ready = new ArrayDeque<>();
 
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   UndecidedWrites(AppliedState state, PipelineHost host, OldRecordBytes old, PendingRows pending) {
     this.pending = pending;
     this.state = state;
@@ -139,6 +143,11 @@ final class UndecidedWrites {
   }
 
   private void prefetch(List<PendingWrite> attempts) {
+    long sum = 0;
+    for (PendingWrite attempt : attempts) {
+      sum += attempt.touch();
+    }
+    touched = sum;
     List<RowKey> keys = new ArrayList<>(attempts.size());
     for (PendingWrite attempt : attempts) {
       for (int i = 1; !attempt.isBulk() && i < attempt.keys.length; i++) {
