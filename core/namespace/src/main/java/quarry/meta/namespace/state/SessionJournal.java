@@ -97,9 +97,13 @@ final class SessionJournal {
   }
 
   private void apply(long index, List<SessionEvent> events) {
+    long previous = 0;
     for (SessionEvent event : events) {
       table.apply(event, index);
-      changed.add(event.session());
+      if (event.session() != previous) {
+        previous = event.session();
+        changed.add(previous);
+      }
     }
   }
 }

@@ -36,6 +36,9 @@ final class LeaderSessions {
 
   private long nowNanos;
 
+  /** A connection's writes come in a row, and only the first need move its session. 0 is none. */
+  private long lastUsedInEntry;
+
   LeaderSessions(SessionTable table, WriteLimits limits, long nowNanos) {
     this.table = table;
     this.limits = limits;
@@ -49,6 +52,7 @@ final class LeaderSessions {
   /** Notes the time, and expires sessions that have been idle for too long. */
   void startEntry(Draft draft, long nanoTime) {
     nowNanos = nanoTime;
+    lastUsedInEntry = 0;
     for (int i = 0; i < MAX_IDLE_EXPIRIES_PER_ENTRY && !lastUsedNanos.isEmpty(); i++) {
       if (nowNanos - lastUsedNanos.firstEntry().getValue() <= limits.sessionIdle().toNanos()) {
         return;
@@ -132,7 +136,10 @@ final class LeaderSessions {
   }
 
   private void noteUse(long id) {
-    lastUsedNanos.putLast(id, nowNanos);
+    if (id != lastUsedInEntry) {
+      lastUsedInEntry = id;
+      lastUsedNanos.putLast(id, nowNanos);
+    }
     shares.onUsed(ownerOf(id), id, requireNonNull(table.get(id)).size());
   }
 
