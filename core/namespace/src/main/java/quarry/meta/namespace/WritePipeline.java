@@ -73,6 +73,13 @@ public final class WritePipeline {
     return epoch == null ? 0 : epoch.tick();
   }
 
+  /** As {@link #poll}, but leaves an entry open until it is full. A poll must follow soon. */
+  public void decideReady() {
+    if (epoch != null) {
+      epoch.decideReady();
+    }
+  }
+
   /** Starts reads, decides what has been read, and proposes. It needs no timer. */
   public void poll() {
     if (epoch != null) {

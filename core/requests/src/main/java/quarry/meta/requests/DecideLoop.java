@@ -90,7 +90,12 @@ final class DecideLoop {
     if (now - pauseEndNanos < 0) {
       return pauseEndNanos;
     }
-    long pauseNanos = admitPart(now);
+    // Callers are answered on this thread, between the parts of a backlog. Otherwise they would sit
+    // idle until all of it was decided, and then this thread would.
+    List<PendingWrite> part = inbox.takePart();
+    boolean isBacklog = part.size() == WriteInbox.WRITES_PER_PART;
+    int gathered = admit(part, now);
+    long pauseNanos = isBacklog ? 0 : Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
     pauseEndNanos = now + pauseNanos;
     bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
     for (PendingWrite batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
@@ -102,9 +107,14 @@ final class DecideLoop {
     // Read before the poll, so that no raise falls between the two unseen.
     boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
     long dueNanos = awaitsUpgrade ? now + UPGRADE_POLL_NANOS : tickIfDue(now);
-    pollPipeline();
+    reads.deliverResults();
+    if (pipeline != null && isBacklog) {
+      pipeline.decideReady();
+    } else if (pipeline != null) {
+      pipeline.poll();
+    }
     // After the longest pause more writes are all but sure to wait, so none need wake this thread.
-    if (pauseNanos == MAX_PAUSE_NANOS || !inbox.awaitWrite()) {
+    if (isBacklog || pauseNanos == MAX_PAUSE_NANOS || !inbox.awaitWrite()) {
       return pauseEndNanos;
     }
     return bulk.deadlineOr(now, dueNanos);
@@ -121,20 +131,14 @@ final class DecideLoop {
     return tickNanos;
   }
 
-  /**
-   * Returns the pause that is due. Callers are answered on this thread, between the parts of a
-   * backlog. Otherwise they would sit idle until all of it was decided, and then this thread would.
-   */
-  private long admitPart(long nowNanos) {
-    List<PendingWrite> part = inbox.takePart();
-    int gathered = 0;
+  /** Returns how many of them are not bulk writes. */
+  private int admit(List<PendingWrite> part, long nowNanos) {
+    int ordinary = 0;
     for (PendingWrite attempt : part) {
-      gathered += attempt.isBulk() ? 0 : 1;
+      ordinary += attempt.isBulk() ? 0 : 1;
       admit(attempt, nowNanos);
     }
-    return part.size() == WriteInbox.WRITES_PER_PART
-        ? 0
-        : Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    return ordinary;
   }
 
   private void admit(PendingWrite attempt, long nowNanos) {
@@ -153,13 +157,6 @@ final class DecideLoop {
       attempt.done().accept(NOT_LEADER);
     } else {
       pipeline.submit(attempt);
-    }
-  }
-
-  private void pollPipeline() {
-    reads.deliverResults();
-    if (pipeline != null) {
-      pipeline.poll();
     }
   }
 }

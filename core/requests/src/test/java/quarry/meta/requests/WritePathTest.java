@@ -186,8 +186,10 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   @Test
   void callersAreAnsweredBetweenThePartsOfABacklog() {
     List<Reply> replies = new ArrayList<>();
+    String key = "k".repeat(1000);
+    send(put(key));
     for (int i = 0; i < 3 * WriteInbox.WRITES_PER_PART; i++) {
-      path.write(delete("k"), replies::add);
+      path.write(put(key), replies::add);
     }
 
     nanos += 10_000_000;
@@ -196,7 +198,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
       tasks.remove().run();
     }
 
-    assertThat(replies).hasSize(WriteInbox.WRITES_PER_PART);
+    assertThat(replies).hasSizeBetween(1, WriteInbox.WRITES_PER_PART - 1);
     run();
     assertThat(replies).hasSize(3 * WriteInbox.WRITES_PER_PART);
   }
@@ -216,6 +218,24 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     run();
     path.write(delete("k"), _ -> {});
     assertThat(tasks).hasSize(1);
+  }
+
+  @Test
+  void aBacklogThatEndsWithAPartIsProposedWhole() {
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < WriteInbox.WRITES_PER_PART; i++) {
+      path.write(delete("k"), replies::add);
+    }
+
+    run();
+
+    assertThat(replies).hasSize(WriteInbox.WRITES_PER_PART);
+  }
+
+  private static Request put(String key) {
+    Write.Builder write = Write.newBuilder();
+    write.getPutBuilder().getRecordBuilder().setKey(copyFromUtf8(key));
+    return request(write);
   }
 
   private static Request delete(String key) {

@@ -85,16 +85,21 @@ public final class Epoch {
     }
   }
 
-  public void poll() {
+  /** Decides what it can, and proposes only the entries that are full. */
+  public void decideReady() {
     if (totals.objects() > 0 && decider.needsSurvey()) {
       survey.poll();
     }
     startGathered();
     undecided.takeReady(this::decide, this::refuseUnread);
+    retireApplied();
+  }
+
+  public void poll() {
+    decideReady();
     if (uncommitted < limits.entriesInFlight()) {
       proposeOpen();
     }
-    retireApplied();
   }
 
   /**
