@@ -33,6 +33,9 @@ public final class PendingWrite {
   /** Reading this many old records would hold up the writes behind them. */
   public static final int MIN_BULK_KEYS = 32;
 
+  /** What a single write usually holds besides its keys and its record: ids and conditions. */
+  private static final int ENVELOPE_BYTES = 64;
+
   final Request request;
 
   /** If present, the request is empty and this is what is decided. */
@@ -84,11 +87,12 @@ public final class PendingWrite {
     this.request = request;
     this.edit = edit;
     this.done = done;
-    this.bytes = request.getSerializedSize();
+    
     this.kind = request.getWrite().getKindCase();
     this.ops = Writes.operations(request.getWrite());
     this.keys = keysOf(request.getWrite());
     this.records = encodeRecords();
+    this.bytes = isSingle() ? singleBytes() : request.getSerializedSize();
     this.values = new byte[keys.length][];
     this.resolved = new boolean[keys.length];
   }
@@ -103,7 +107,7 @@ public final class PendingWrite {
     done = done.andThen(_ -> action.run());
   }
 
-  /** Returns the size of the request. */
+  /** Returns about the size of the request. */
   public int bytes() {
     return bytes;
   }
@@ -236,6 +240,18 @@ public final class PendingWrite {
     resolved[0] = other.resolved[0] && other.keys[0].equals(keys[0]);
     values[0] = resolved[0] ? other.values[0] : null;
     return resolved[0];
+  }
+
+  /** Asking the request would take longer than encoding its record. */
+  private int singleBytes() {
+    byte[] record = records[0];
+    // The record may hold its etag packed.
+    int etagBytes = ops.getFirst().getPut().getRecord().getEtag().length();
+    int sum = ENVELOPE_BYTES + etagBytes + (record == null ? 0 : record.length);
+    for (RowKey key : keys) {
+      sum += key.bytes().length;
+    }
+    return sum;
   }
 
   private byte[] @Nullable [] encodeRecords() {

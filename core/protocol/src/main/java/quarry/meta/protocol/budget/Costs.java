@@ -1,5 +1,6 @@
 package quarry.meta.protocol.budget;
 
+import quarry.meta.protocol.wire.Write;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
@@ -20,6 +21,10 @@ public final class Costs {
    * A parsed field or JSON value, apart from its content: object headers, and its parent's slot.
    */
   public static final int PART_BYTES = 96;
+
+  // What such a request usually has. Its few optional fields add under 1 KiB.
+  private static final int STAT_PARTS = 3;
+  private static final int SINGLE_WRITE_PARTS = 10;
 
   private static final int BUCKET_RECORD_BYTES = 256;
 
@@ -47,6 +52,21 @@ public final class Costs {
   /** A message as it arrived, and the content of its parsed form. Add {@link ParseCost#cost}. */
   public static long ofFrame(long length) {
     return CALL_BYTES + 2 * length;
+  }
+
+  /**
+   * The parts of a stat or a single write that repeats no field, or else 0. Unknown fields are not
+   * counted: a request with any is refused at once.
+   */
+  public static int partsOfCommon(Request request) {
+    Write write = request.getWrite();
+    if (request.getCallerBucketsCount() > 0) {
+      return 0;
+    } else if (request.hasStat()) {
+      return STAT_PARTS;
+    }
+    boolean isPlainPut = write.hasPut() && write.getPut().getRecord().getUserMetadataCount() == 0;
+    return isPlainPut || write.hasDelete() || write.hasRename() ? SINGLE_WRITE_PARTS : 0;
   }
 
   /** An HTTP body, its parsed text, and the request made of that. Add its parts. */

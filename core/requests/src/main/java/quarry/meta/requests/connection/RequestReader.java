@@ -18,11 +18,17 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Cuts a client's stream into requests, and pays for each before it is kept or parsed. One that
+ * Cuts a client's stream into requests, and pays for each before it is kept. One that
  * cannot be paid for is read past and refused. Used on the connection's loop.
  */
 final class RequestReader {
   private static final ParseCost REQUEST = ParseCost.of(Request.getDescriptor());
+
+  /**
+   * Weighing a frame takes half as long as parsing it. One this short is parsed first, and seldom
+   * has to be weighed then. It cannot grow past 256 KiB, and is dropped if it cannot be paid for.
+   */
+  private static final int SHORT_FRAME_BYTES = 1024;
 
   private static final Reply TOO_LONG =
       Replies.error(
@@ -129,15 +135,20 @@ final class RequestReader {
   }
 
   private void finishWhole(byte[] bytes) throws IOException {
-    Request stat = PlainStats.parse(bytes, length);
-    long parts = stat == null ? costOfParts(bytes) : PlainStats.PARTS * Costs.PART_BYTES;
-    long cost = Costs.ofFrame(length) + parts;
+    Request request = length <= SHORT_FRAME_BYTES ? parse(bytes) : null;
+    int parts = request == null ? 0 : Costs.partsOfCommon(request);
+    long cost = Costs.ofFrame(length) + (parts > 0 ? parts * Costs.PART_BYTES : costOfParts(bytes));
     boolean paid = budget.requests.take(cost);
-    if (paid && stat != null) {
-      sink.onRequest(stat, cost);
+    if (paid && request != null) {
+      sink.onRequest(request, cost);
     } else {
       finishFrame(bytes, paid, cost);
     }
+  }
+
+  private Request parse(byte[] bytes) throws IOException {
+    Request stat = PlainStats.parse(bytes, length);
+    return stat != null ? stat : Request.parser().parseFrom(bytes, 0, length);
   }
 
   private void finishGathered(byte[] bytes) throws IOException {
