@@ -52,6 +52,23 @@ class SlowReadTest {
   }
 
   @Test
+  void aWriteWhoseRowsAreCachedStillWaitsForAnEarlierOneToItsKey() {
+    node.write(put("cached", "old"));
+    Rename.Builder away =
+        Rename.newBuilder().setKey(Requests.utf8("cached")).setTo(Requests.utf8("unread"));
+    var slow = node.submit(request(Requests.write().setRename(away)));
+    List<Runnable> hasRead = node.readAndHold();
+    var late = node.submit(request(putIfAbsent("cached", "new")));
+    node.settle();
+    assertThat(late).isNotDone();
+
+    finish(hasRead);
+
+    assertThat(slow.join().getError()).isEqualTo(ErrorCode.OK);
+    assertThat(late.join().getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void writesToOtherKeysPassIt() {
     var slow = node.submit(request(put("slow", "e")));
     List<Runnable> hasRead = node.readAndHold();
