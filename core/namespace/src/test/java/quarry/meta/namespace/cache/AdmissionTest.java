@@ -1,5 +1,7 @@
 package quarry.meta.namespace.cache;
 
+import quarry.meta.namespace.codec.Effect;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -19,6 +21,21 @@ class AdmissionTest {
     read(50_000, 150_000);
 
     assertThat(read(0, 100)).isGreaterThan(95);
+  }
+
+  @Test
+  void anEmptiedCacheServesNoRowThatChangedMeanwhile() {
+    RowKey key = new RowKey(Keys.numbered(Keys.OBJECT, 7));
+    cache.fill(key, new byte[] {1}, 1);
+
+    cache.empty();
+    cache.apply(List.of(new Effect(key, new byte[] {1}, new byte[] {2})), 2, 1);
+    cache.fill(key, new byte[] {1}, 1);
+    read(100, 10_000);
+
+    assertThat(cache.get(key, 2)).isNull();
+    cache.fill(key, new byte[] {2}, 2);
+    assertThat(cache.get(key, 2)).containsExactly(2);
   }
 
   /** Returns the hits. */
