@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts or restarts a cluster with two cores for each listener, runs 'bench' once for each further
 # argument, and stops it. Needs 32 cores. UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
+# An argument that starts with 'restart' kills and restarts all listeners early in its run, and needs jq. Give it last.
 # Usage: testing/bench/pinned.sh FOLDER '--keys 50000000 --reads 200000 --writes 20000 --seconds 60' ...
 set -euo pipefail
 
@@ -14,13 +15,33 @@ rm -f "$dir/cluster.json"
 "$quarry" up --dir "$dir" --voter-cores 0-7 --listener-cores 8-9:10-11:12-13 --ledgerview-cores 14-15 \
   ${UP_OPTIONS:-} >"$dir/up.log" 2>&1 &
 up=$!
-trap 'kill $up; wait $up || true' EXIT
+trap 'kill $(jobs -p) || true; wait' EXIT
 until [[ -e $dir/cluster.json ]]; do
   kill -0 $up 2>/dev/null || { cat "$dir/up.log"; exit 1; }
   sleep 0.2
 done
 
+bench() { taskset -c 16-31 "$quarry" bench --dir "$dir" "$@"; }
+listeners() { jq -r ".nodes[] | select(.role == \"listener\") | $1" "$dir/cluster.json"; }
+
+restart() {
+  local warm_up=10 kill_at=2 start=$(($(date +%s) + 10)) generator pid command
+  bench "$@" --warm-up $warm_up --start-at $start --timeline "$dir/restart.csv" &
+  generator=$!
+  until (($(date +%s) >= start + warm_up + kill_at)); do sleep 0.02; done
+  listeners .pid | xargs kill -KILL
+  for pid in $(listeners .pid); do tail --pid="$pid" --sleep-interval=0.02 -f /dev/null; done
+  while read -r command; do
+    eval "exec $command" </dev/null >>"$dir/restarted.log" 2>&1 &
+  done < <(listeners '.command | @sh')
+  wait $generator
+  awk -F, -v from=$kill_at '
+    NR > 1 && $1 >= from && (row = $3 == 0 && $5 <= 10 ? row + 1 : 0) == 5 { after = $1 - 4 - from; exit }
+    END { print "Five seconds in a row with a read p99 within 10 ms began after: " (after == "" ? "never" : after " s") }
+  ' "$dir/restart.csv"
+}
+
+# shellcheck disable=SC2086
 for options in "$@"; do
-  # shellcheck disable=SC2086
-  taskset -c 16-31 "$quarry" bench --dir "$dir" $options
+  if [[ $options == restart* ]]; then restart ${options#restart}; else bench $options; fi
 done

@@ -11,10 +11,10 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 
 /**
- * Parses the commonest request, a stat with no options, without the nested builders of the generated parser.
+ * Parses the commonest request, a stat with no options, without the nested builders of the
+ * generated parser.
  */
 public final class PlainStats {
-  
 
   private static final int ID = Request.ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int HISTORY_ID = Request.HISTORY_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64;
@@ -22,13 +22,11 @@ public final class PlainStats {
   private static final int BUCKET = Stat.BUCKET_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int KEY = Stat.KEY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
-  
-
   private PlainStats() {}
 
   /** Returns what {@link Request#parseFrom} would, or null for any other frame. */
   public static @Nullable Request parse(byte[] frame, int length) throws IOException {
-    
+
     CodedInputStream in = CodedInputStream.newInstance(frame, 0, length);
     int tag = in.readTag();
     long id = 0;

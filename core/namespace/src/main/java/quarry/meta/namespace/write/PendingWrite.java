@@ -87,7 +87,7 @@ public final class PendingWrite {
     this.request = request;
     this.edit = edit;
     this.done = done;
-    
+
     this.kind = request.getWrite().getKindCase();
     this.ops = Writes.operations(request.getWrite());
     this.keys = keysOf(request.getWrite());

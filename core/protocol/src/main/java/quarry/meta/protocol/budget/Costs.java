@@ -1,6 +1,5 @@
 package quarry.meta.protocol.budget;
 
-import quarry.meta.protocol.wire.Write;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
@@ -11,6 +10,7 @@ import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.protocol.wire.StatResults;
+import quarry.meta.protocol.wire.Write;
 
 /** How much memory requests and replies are taken to need. Each figure errs on the high side. */
 public final class Costs {

@@ -18,8 +18,8 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Cuts a client's stream into requests, and pays for each before it is kept. One that
- * cannot be paid for is read past and refused. Used on the connection's loop.
+ * Cuts a client's stream into requests, and pays for each before it is kept. One that cannot be
+ * paid for is read past and refused. Used on the connection's loop.
  */
 final class RequestReader {
   private static final ParseCost REQUEST = ParseCost.of(Request.getDescriptor());
