@@ -86,6 +86,7 @@ class ClientChannelTest {
   @Test
   void readingStopsBeforeAFastClientHasToBeRefused() {
     while (channel.config().isAutoRead()) {
+      assertThat(budget.refusals()).isZero();
       send(channel, frames(stat(1, 50_000)), READ_BYTES);
     }
     assertThat(replies(channel)).isEmpty();
@@ -106,7 +107,9 @@ class ClientChannelTest {
   @Test
   void withoutRoomAReadIsRefusedButAWriteStillLearnsItsOutcome() {
     Reply page = Reply.newBuilder().setBody(ByteString.copyFrom(new byte[1 << 20])).build();
-    while (ChannelBudgets.open(budget, new EmbeddedChannel()).replies.take(1 << 20)) {}
+    while (ChannelBudgets.open(budget, new EmbeddedChannel()).replies.take(1 << 20)) {
+      assertThat(budget.usedBytes()).isLessThan(budget.limits().replyBytes());
+    }
     Request write = Request.newBuilder().setId(2).setWrite(Write.getDefaultInstance()).build();
     send(channel, frames(stat(1, 1), write), READ_BYTES);
     unanswered.forEach(done -> done.accept(page));

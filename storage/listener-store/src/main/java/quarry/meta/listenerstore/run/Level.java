@@ -45,10 +45,6 @@ public final class Level implements Layer {
     return bytes;
   }
 
-  public long weight() {
-    return weightBefore[runs.size()];
-  }
-
   /** Returns the position of the first run that ends above a key; the number of runs if none. */
   public int positionOf(byte[] key) {
     return ends.countUpTo(key);
