@@ -52,8 +52,11 @@ final class Scans {
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());
-    try (StoreCursor cursor =
-        LimitedCursor.of(view.rows().cursor(from, to), Keys.OBJECT, patterns)) {
+    StoreCursor rows = view.rows().cursor(from, to);
+    if (!request.getFullRecords()) {
+      rows.wantOnlyHeads();
+    }
+    try (StoreCursor cursor = LimitedCursor.of(rows, Keys.OBJECT, patterns)) {
       return request.getUsageOnly()
           ? usagePage(cursor, limit)
           : recordPage(cursor, request.getFullRecords(), limit);
