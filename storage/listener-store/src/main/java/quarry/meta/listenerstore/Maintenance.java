@@ -9,7 +9,6 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.MergePolicy;
-import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.merge.RunBoundaries;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LastingView;
@@ -26,7 +25,7 @@ import quarry.meta.listenerstore.run.StoreLimits;
 
 /**
  * A store's background work, one job at a time and in small steps: flushes, merges, copies of write
- * buffers for pins, deletions and preloading. One thread at a time calls it.
+ * buffers for pins, and deletions. One thread at a time calls it.
  */
 final class Maintenance {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
@@ -45,7 +44,6 @@ final class Maintenance {
   private final RunFiles files;
   private final LastingViews lasting;
   private final RunPages pages;
-  private final Preload preload;
   private @Nullable Job job;
 
   /** The runs of which the policy has nothing to merge. */
@@ -64,12 +62,11 @@ final class Maintenance {
     this.files = files;
     this.lasting = lasting;
     this.pages = new WaitingPages(pool, new SparePages());
-    this.preload = new Preload(contents.runs(), pool);
   }
 
   /** Returns false if there was nothing to do. */
   boolean step() throws IOException {
-    if (files.deleteUnused(preload::forget)) {
+    if (files.deleteUnused()) {
       return true;
     }
     Job current = job;
@@ -82,11 +79,6 @@ final class Maintenance {
       endJob();
     }
     return true;
-  }
-
-  /** Returns false if there was nothing to do. */
-  boolean preload() {
-    return preload.step();
   }
 
   /** Drops the job in hand, finished or not. */

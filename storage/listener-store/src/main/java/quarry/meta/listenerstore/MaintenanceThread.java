@@ -30,20 +30,32 @@ public final class MaintenanceThread implements AutoCloseable {
     this.store = store;
     this.onFailure = onFailure;
     thread.start();
+    Thread.ofPlatform().name("preload").daemon().start(this::preload);
   }
 
   private void run() {
     try {
       while (!closed) {
-        boolean preloaded = store.preload();
         long start = System.nanoTime();
         boolean worked = store.maintain();
-        if (!preloaded) {
-          LockSupport.parkNanos(worked ? restAfter(System.nanoTime() - start) : IDLE_NANOS);
-        }
+        LockSupport.parkNanos(worked ? restAfter(System.nanoTime() - start) : IDLE_NANOS);
       }
     } catch (RuntimeException | Error e) {
       onFailure.accept(e);
+    }
+  }
+
+  /**
+   * On a thread of ordinary priority, because reads that miss cost far more than this does: giving
+   * way to them would only prolong an overload.
+   */
+  private void preload() {
+    try {
+      while (!closed && store.preload()) {}
+    } catch (RuntimeException | Error e) {
+      if (!closed) {
+        onFailure.accept(e);
+      }
     }
   }
 

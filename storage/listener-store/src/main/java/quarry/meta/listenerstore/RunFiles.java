@@ -8,10 +8,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.merge.Merge;
+import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.Run;
@@ -29,6 +29,7 @@ final class RunFiles implements Merge.Output {
   private final PagePool pool;
   private final StoreLimits limits;
   private final LongSupplier random;
+  private final Preload preload;
   private final Set<Run> open = new LinkedHashSet<>();
   private final Queue<Run> unused = new ConcurrentLinkedQueue<>();
   private final AtomicLong openBytes = new AtomicLong();
@@ -39,6 +40,7 @@ final class RunFiles implements Merge.Output {
     this.pool = pool;
     this.limits = limits;
     this.random = random;
+    this.preload = new Preload(pool);
   }
 
   /** Opens every run that a manifest names. */
@@ -49,7 +51,14 @@ final class RunFiles implements Merge.Output {
           new Level(
               level.stream().map(run -> keep(run, new PagePool.Table(run.pages()))).toList()));
     }
-    return setOf(levels);
+    RunSet runs = setOf(levels);
+    preload.plan(runs);
+    return runs;
+  }
+
+  /** See {@link RunStore#preload}. Any thread. */
+  boolean preload() {
+    return preload.step();
   }
 
   RunSet setOf(List<Level> levels) {
@@ -67,13 +76,12 @@ final class RunFiles implements Merge.Output {
     return keep(summary, table);
   }
 
-  /** Deletes one unused run, after telling the caller of it. Returns false if there was none. */
-  boolean deleteUnused(Consumer<Run> before) throws IOException {
+  /** Deletes one unused run. Returns false if there was none. */
+  boolean deleteUnused() throws IOException {
     Run run = unused.poll();
     if (run == null) {
       return false;
     }
-    before.accept(run);
     close(run);
     folder.delete(run.summary().name());
     return true;
@@ -102,6 +110,7 @@ final class RunFiles implements Merge.Output {
   }
 
   private void close(Run run) {
+    preload.forget(run);
     open.remove(run);
     openBytes.addAndGet(-run.summary().bytes());
     pool.drop(run.table());

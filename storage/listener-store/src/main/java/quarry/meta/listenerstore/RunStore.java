@@ -198,14 +198,17 @@ public final class RunStore implements OrderedStore {
     if (contents.fullBuffers() == 0 && flushWanted.getAndSet(false)) {
       contents.endBuffer();
     }
-    return work(maintenance::step);
+    working.lock();
+    try {
+      return work(maintenance::step);
+    } finally {
+      working.unlock();
+    }
   }
 
-  /**
-   * As {@link #maintain}, for reading a newly opened store into the pool. It affects only speed.
-   */
+  /** As {@link #maintain}, and beside it, for reading a newly opened store into the pool. */
   public boolean preload() {
-    return work(maintenance::preload);
+    return work(files::preload);
   }
 
   /** How soon {@link #maintain} must catch up: 0 with a whole buffer's time left, 1 with none. */
@@ -279,7 +282,6 @@ public final class RunStore implements OrderedStore {
   }
 
   private boolean work(Step step) {
-    working.lock();
     try {
       if (closed || readOnly) {
         return false;
@@ -290,8 +292,6 @@ public final class RunStore implements OrderedStore {
       StoreException stopped = asFailure("merge", e);
       failure = stopped;
       throw stopped;
-    } finally {
-      working.unlock();
     }
   }
 

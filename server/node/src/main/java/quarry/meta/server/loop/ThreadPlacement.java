@@ -37,7 +37,7 @@ public final class ThreadPlacement {
       List.of(
           // Work that can wait for a minute gets only what reads leave.
           new Priority(19, List.of("rocksdb:low", "audit")),
-          // Merges can wait for seconds, but also refill the pool after a start.
+          // Merges can wait for seconds.
           new Priority(12, List.of("merge")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),

@@ -2,6 +2,7 @@ package quarry.meta.listenerstore.merge;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.locks.ReentrantLock;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Run;
@@ -10,19 +11,24 @@ import quarry.meta.listenerstore.run.RunSummary;
 
 /**
  * Reads a newly opened store into the pool: the indexes, and then the rows too if all of them fit.
- * Long reads bring a page for a tenth of what a miss costs.
+ * Long reads bring a page for a tenth of what a miss costs. Thread-safe.
  */
 public final class Preload {
   private static final int STEP_PAGES = 256;
 
   private record Part(Run run, int from, int to) {}
 
+  private final ReentrantLock lock = new ReentrantLock(true);
   private final PagePool pool;
   private final Deque<Part> parts = new ArrayDeque<>();
   private byte[] buffer = {};
 
-  public Preload(RunSet runs, PagePool pool) {
+  public Preload(PagePool pool) {
     this.pool = pool;
+  }
+
+  /** Called once, before any other thread has this object. */
+  public void plan(RunSet runs) {
     boolean fits = runs.bytes() <= pool.capacityBytes();
     for (Run run : runs.runs().toList()) {
       RunSummary summary = run.summary();
@@ -36,6 +42,25 @@ public final class Preload {
 
   /** Returns false if there was nothing to do. */
   public boolean step() {
+    lock.lock();
+    try {
+      return readNext();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Must be called before a run is closed. It then waits for at most one step. */
+  public void forget(Run run) {
+    lock.lock();
+    try {
+      parts.removeIf(part -> part.run.equals(run));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean readNext() {
     Part part = pool.hasRoom() ? parts.poll() : null;
     if (part == null) {
       parts.clear();
@@ -56,10 +81,5 @@ public final class Preload {
       pool.put(part.run.table(), part.from + i, buffer, i * PageFormat.SIZE, PagePool.Rank.SPARE);
     }
     return true;
-  }
-
-  /** Must be called before a run is closed. */
-  public void forget(Run run) {
-    parts.removeIf(part -> part.run.equals(run));
   }
 }

@@ -259,7 +259,7 @@ public final class PagePool implements AutoCloseable {
     return frame;
   }
 
-  private int takeFree() {
+  private synchronized int takeFree() {
     usedFrames = usedFrames + 1;
     if (firstFree == NONE) {
       return touched++;
