@@ -19,3 +19,23 @@ tests:
             exp_annotations:
               summary: listener-1 could not finish an audit of its records. Look at its free disk and its pins.
       - {alertname: QuarryMetaAuditUnfinished, eval_time: 26h, exp_alerts: []}
+
+  - name: An archiver stalls after five minutes, and goes on after a gap at half an hour
+    interval: 1m
+    input_series:
+      - {series: 'quarry_archive_lag_seconds{instance="a"}', values: "1x5 60+60x23 1x1500"}
+      - {series: 'quarry_archive_gaps{instance="a"}', values: "0x29 1x1500"}
+      - {series: 'quarry_archive_last_gap_timestamp_seconds{instance="a"}', values: "0x29 1800x1500"}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertname=~"QuarryMetaArchive.*", alertstate="firing"})
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="QuarryMetaArchiveBehind"}', value: 1}]
+      - expr: *firing
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="QuarryMetaArchiveGap"}', value: 1}]
+      - expr: *firing
+        eval_time: 25h
+        exp_samples: []

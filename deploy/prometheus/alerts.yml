@@ -135,7 +135,7 @@ groups:
         expr: increase(quarry_meta_snapshots_installed_total[1h]) > 2
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} keeps falling behind the log. Raise the log retention, or give it a faster disk."
+          summary: "{{ $labels.instance }} keeps falling behind the log. Give it a faster disk, or raise the log retention."
 
       - alert: QuarryLedgerviewNotFollowing
         expr: max by (view) (quarry_ledgerview_following) == 0
@@ -157,3 +157,37 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.view }} is over a minute behind the log."
+
+      - alert: QuarryMetaArchiveDown
+        expr: absent(quarry_archive_lag_seconds)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No archiver is running. Start it before the log moves on, or the archive will have a gap.
+
+      - alert: QuarryMetaArchiveBehind
+        expr: quarry_archive_lag_seconds > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive on {{ $labels.instance }} is over a minute behind the log."
+
+      - alert: QuarryMetaArchiveGap
+        expr: time() - quarry_archive_last_gap_timestamp_seconds < 24 * 3600 and quarry_archive_gaps > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive on {{ $labels.instance }} has lost part of the log in the last day. `archive --status` says which."
+
+      - alert: QuarryMetaArchiveBaseOverdue
+        expr: time() - quarry_archive_base_timestamp_seconds > quarry_archive_base_interval_seconds
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive on {{ $labels.instance }} has needed a new base for six hours. Its log says why."
+
+      - alert: QuarryMetaArchiveDiskFilling
+        expr: quarry_archive_disk_free_bytes < quarry_archive_bytes / 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive on {{ $labels.instance }} has little room to grow. Enlarge its disk, or shorten its retention."

@@ -1,4 +1,4 @@
-# Scrapes one cluster with credentials, and its mirrors. See docs/monitoring.md.
+# Scrapes one cluster with credentials, its mirrors and its archivers. See docs/monitoring.md.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -19,3 +19,7 @@ scrape_configs:
   - job_name: ledgerview
     static_configs:
       - targets: ["127.0.0.1:7099"]   # every mirror's --metrics-port
+
+  - job_name: archive
+    static_configs:
+      - targets: ["127.0.0.1:7098"]   # every archiver's --metrics-port

@@ -68,6 +68,8 @@ final class StatusCommand extends ClientCommand {
     }
     json.put("role", status.getRole())
         .put("appliedIndex", status.getAppliedIndex())
+        .put("firstLogIndex", status.getFirstLogIndex())
+        .put("firstLogTimeMs", status.getFirstLogTimeMs())
         .put("lag", report.lag(status))
         .put("stalenessMs", status.getStalenessMs());
     if (node.voter()) {

@@ -27,7 +27,7 @@ final class StatusText {
   }
 
   private String draw() {
-    table.row("NODE", "ADDRESS", "ROLE", "APPLIED", "LAG", "STATE");
+    table.row("NODE", "ADDRESS", "ROLE", "APPLIED", "LAG", "LOG", "STATE");
     // Voters come first, so only listeners without a living parent start a tree of their own.
     report.nodes().forEach(node -> drawTree(node, 0));
     StringBuilder text = new StringBuilder(summary()).append("\n\n").append(table);
@@ -76,7 +76,7 @@ final class StatusText {
     String name = "  ".repeat(depth) + node.id();
     NodeStatus status = node.status();
     if (status == null) {
-      table.row(name, node.address(), node.voter() ? "voter" : "listener", "-", "-", "no answer");
+      table.row(name, node.address(), node.voter() ? "voter" : "listener", "-", "-", "-", "no answer");
     } else {
       table.row(
           name,
@@ -84,9 +84,19 @@ final class StatusText {
           status.getRole(),
           status.getAppliedIndex(),
           report.lag(status),
+          logSpan(status),
           state(node, status));
     }
     children.getOrDefault(node.id(), List.of()).forEach(child -> drawTree(child, depth + 1));
+  }
+
+  /** How far back its log goes, rounded down. */
+  private static String logSpan(NodeStatus status) {
+    if (status.getFirstLogTimeMs() == 0) {
+      return "-";
+    }
+    long seconds = Math.max(0, status.getLogTimeMs() - status.getFirstLogTimeMs()) / 1000;
+    return seconds < 120 ? seconds + "s" : seconds < 7200 ? seconds / 60 + "m" : seconds / 3600 + "h";
   }
 
   private String state(Survey.Node node, NodeStatus status) {

@@ -19,7 +19,7 @@ public final class ApplyBacklog {
   public ApplyBacklog(ReplicaSettings settings, Log log, LocalProgress progress) {
     this.log = log;
     this.progress = progress;
-    this.allowedBytes = settings.logRetentionBytes() + (long) SPARE_BATCHES * settings.batchBytes();
+    this.allowedBytes = settings.replayBytes() + (long) SPARE_BATCHES * settings.batchBytes();
   }
 
   /** Call it at every poll. */

@@ -55,4 +55,17 @@ public interface Log {
    * dropped, or the log was truncated or reset meanwhile.
    */
   void fetch(long from, long to, int maxBytes, Consumer<List<Entry>> done);
+
+  /**
+   * The index just before the first entry that {@link #fetchCold} can give. The cold log is what a
+   * log keeps of its dropped entries, for the change stream alone.
+   */
+  default long coldBaseIndex() {
+    return base().getIndex();
+  }
+
+  /** Like {@link #fetch}, for entries up to the base. */
+  default void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
+    done.accept(List.of());
+  }
 }

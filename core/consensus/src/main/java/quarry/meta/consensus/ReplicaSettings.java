@@ -28,6 +28,9 @@ public record ReplicaSettings(
     int batchBytes,
     Duration pace,
     int probesPerSecond) {
+  /** Checked at a start in about a second, and indexed in at most 36 MiB of heap. */
+  public static final long USUAL_RETENTION_BYTES = 512L << 20;
+
   /** Occupies a gigabit link for 1 ms, which is as long as a check should wait behind it. */
   public static final int DEFAULT_BATCH_BYTES = 128 << 10;
 
@@ -61,5 +64,10 @@ public record ReplicaSettings(
   /** What this node adds to its time limits on others. Zero without a pace. */
   public long slackNanos() {
     return pace.toNanos() * PACES_OF_SLACK;
+  }
+
+  /** The most log that a replica should have to replay: a longer retention does not raise it. */
+  public long replayBytes() {
+    return Math.min(logRetentionBytes, USUAL_RETENTION_BYTES);
   }
 }

@@ -1,5 +1,7 @@
 package quarry.meta.requests;
 
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.HashChain;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,7 +165,7 @@ public final class ChangeFeed {
     long from = poll.request().getAfterIndex() + 1;
     // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
     long to = Math.min(applied, log.last().getIndex());
-    if (from <= log.base().getIndex() || from > to) {
+    if (from <= log.coldBaseIndex() || from > to) {
       poll.done().accept(compacted());
       return true;
     }
@@ -174,7 +176,11 @@ public final class ChangeFeed {
       send(counted(poll, pages), recent, applied);
     } else if (2 * fetches.get() < maxPages) {
       Poll fetching = counted(counted(poll, fetches), pages);
-      log.fetch(from, to, maxBytes, entries -> send(fetching, entries, applied));
+      if (from > log.base().getIndex()) {
+        log.fetch(from, to, maxBytes, entries -> send(fetching, entries, applied));
+      } else {
+        log.fetchCold(from, maxBytes, entries -> sendCold(fetching, entries, applied));
+      }
     } else {
       return false;
     }
@@ -202,6 +208,19 @@ public final class ChangeFeed {
     return late;
   }
 
+  /** The cursor's hash could not be checked when it arrived, but the next entry's covers it. */
+  private void sendCold(Poll poll, List<Entry> entries, long applied) {
+    ReadChanges request = poll.request();
+    Position cursor =
+        Position.newBuilder().setIndex(request.getAfterIndex()).setHash(request.getAfterHash()).build();
+    if (cursor.getHash() != 0 && !entries.isEmpty() && !HashChain.follows(cursor, entries.getFirst())) {
+      poll.done().accept(HistoryGuard.OTHER);
+    } else {
+      // While a checkpoint is awaited, the log may start beyond what has been applied.
+      send(poll, entries.stream().filter(entry -> entry.getIndex() <= applied).toList(), applied);
+    }
+  }
+
   private void send(Poll poll, List<Entry> entries, long applied) {
     if (entries.isEmpty()) {
       // The log changed under the read. The next attempt finds the entries, or that they are gone.
@@ -227,7 +246,7 @@ public final class ChangeFeed {
   private Reply compacted() {
     return Replies.error(
         ErrorCode.CURSOR_COMPACTED,
-        "this node's log starts after index " + log.base().getIndex() + "; take a new snapshot");
+        "this node's log starts after index " + log.coldBaseIndex() + "; take a new snapshot");
   }
 
   /** Zero if the log does not hold the index. */

@@ -99,6 +99,21 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void theColdLogServesACursorOfThisHistoryAsFarBackAsItGoes() throws InvalidProtocolBufferException {
+    log.compact(4, 0);
+    log.coldAfter = 2;
+    poll(after(2).setAfterHash(log.positionAt(2).getHash()));
+    ChangePage page = ChangePage.parseFrom(take(OK).getBody());
+    assertThat(page.getLastIndex()).isEqualTo(4);
+    assertThat(page.getCursor().getHash()).isEqualTo(log.positionAt(4).getHash());
+
+    poll(after(2).setAfterHash(log.positionAt(3).getHash()));
+    take(WRONG_CLUSTER);
+    poll(after(1));
+    take(CURSOR_COMPACTED);
+  }
+
+  @Test
   void aPollWaitsForNewsButForASecondAtMost() {
     poll(after(5).setWaitMs(-1));
     assertThat(replies).isEmpty();

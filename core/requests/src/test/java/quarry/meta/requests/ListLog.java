@@ -14,6 +14,10 @@ import quarry.meta.consensus.wire.Position;
 final class ListLog implements Log {
   final List<Runnable> fetches = new ArrayList<>();
   boolean cold;
+
+  /** Dropped entries after this are still in the cold log. */
+  long coldAfter = Long.MAX_VALUE;
+
   private final List<Entry> entries = new ArrayList<>();
   private long baseIndex;
 
@@ -50,12 +54,22 @@ final class ListLog implements Log {
 
   @Override
   public @Nullable List<Entry> recent(long from, long to, int maxBytes) {
-    return cold ? null : range(from, to);
+    return cold || from <= baseIndex ? null : range(from, to);
   }
 
   @Override
   public void fetch(long from, long to, int maxBytes, Consumer<List<Entry>> done) {
     fetches.add(() -> done.accept(from <= baseIndex ? List.of() : range(from, to)));
+  }
+
+  @Override
+  public long coldBaseIndex() {
+    return Math.min(coldAfter, baseIndex);
+  }
+
+  @Override
+  public void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
+    done.accept(range(from, baseIndex));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.meta.server;
 
+import quarry.meta.consensus.ReplicaSettings;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -63,7 +64,7 @@ public record NodeConfig(
   /**
    * Settings that have defaults. Zero, or leaving one out of the file, selects the default.
    *
-   * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind
+   * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind; by default, a share of the disk
    * @param maxLagMs the staleness past which the node refuses every read
    * @param memoryBytes memory outside the heap, for a voter's write buffers, or a listener's pages;
    *     by default, most of what the heap leaves
@@ -95,7 +96,7 @@ public record NodeConfig(
     public Tuning resolved() {
       Runtime machine = Runtime.getRuntime();
       return new Tuning(
-          orDefault(logRetentionBytes, 512L << 20),
+          orDefault(logRetentionBytes, ReplicaSettings.USUAL_RETENTION_BYTES),
           orDefault(maxLagMs, 2_000),
           orDefault(memoryBytes, Sizing.defaultMemoryBytes()),
           orDefault(

@@ -1,5 +1,6 @@
 package quarry.meta.server;
 
+import quarry.meta.storage.LogRetention;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -120,7 +121,7 @@ final class ReplicaHost {
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     space =
         lifetime.keep(
-            new SpaceWatch(storage, sizing.replica().logRetentionBytes(), replica, config.self()));
+            new SpaceWatch(storage, new LogRetention(config.tuning().logRetentionBytes()), replica, config.self()));
     lifetime.keep(
         new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
   }

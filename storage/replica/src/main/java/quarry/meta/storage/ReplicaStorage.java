@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import quarry.meta.storage.log.ColdLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -90,6 +91,10 @@ public final class ReplicaStorage implements AutoCloseable {
       this.folder = keep(new DataFolder(disk, options));
       folder.claim();
       this.space = new DiskSpace(folder.path(DataFolder.BALLAST), folder::requiredLevel);
+      if (space.latest().isShort()) {
+        // Others filled the disk while this node was stopped, and the store needs room to open.
+        Disk.deleteTree(ColdLog.folderOf(folder.path(DataFolder.LOG)));
+      }
       this.voterStore =
           options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
       this.state = openState(disk, options, host);

@@ -50,7 +50,14 @@ class PrometheusTest {
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
       cluster.awaitReady("listener");
-      port = LoopbackPorts.findFree(2);
+      port = LoopbackPorts.findFree(3);
+      start(
+          Commands.small(
+              "archive",
+              temp.resolve("archive").toString(),
+              "--seeds=" + cluster.seeds(),
+              "--credentials=" + cluster.folder("admin"),
+              "--metrics-port=" + (port + 2)));
       start(
           Commands.small(
               "ledgerview",
@@ -90,21 +97,22 @@ class PrometheusTest {
                 }
                 assertThat(get("rules").findValuesAsText("health")).containsOnly("ok");
                 assertThat(query("sum(up)").at("/0/value/1").asInt())
-                    .isEqualTo(SecureCluster.NODES.size() + 1);
+                    .isEqualTo(SecureCluster.NODES.size() + 2);
                 assertThat(
                         query("max_over_time(quarry_meta:ready_listeners[1m])")
                             .at("/0/value/1")
                             .asInt())
                     .isOne();
               });
-      assertThat(alerts()).doesNotContain("QuarryMetaListenersLost");
+      assertThat(alerts()).doesNotContain("QuarryMetaListenersLost", "QuarryMetaArchiveGap", "QuarryMetaArchiveBehind");
 
+      processes.getFirst().destroyForcibly();
       cluster.kill("listener");
 
       await()
           .atMost(MixedCluster.PATIENCE)
           .untilAsserted(
-              () -> assertThat(alerts()).contains("QuarryMetaListenersLost", "QuarryMetaNodeDown"));
+              () -> assertThat(alerts()).contains("QuarryMetaListenersLost", "QuarryMetaNodeDown", "QuarryMetaArchiveDown"));
     }
   }
 
@@ -124,6 +132,7 @@ class PrometheusTest {
         Files.readString(DEPLOY.resolve("prometheus/prometheus.yml"))
             .replace("10.0.0.1:7101", nodes)
             .replace(":7099", ":" + (port + 1))
+            .replace(":7098", ":" + (port + 2))
             .replace("10s", "2s"));
   }
 

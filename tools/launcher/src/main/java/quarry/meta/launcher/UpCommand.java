@@ -47,7 +47,7 @@ public final class UpCommand implements Callable<Integer> {
       names = "--log-retention",
       paramLabel = "SIZE",
       converter = SizeConverter.class,
-      description = "Log to keep for replicas that fall behind, such as 64MiB or 2g.")
+      description = "Log for each node to keep, such as 64MiB or 2g. Default: a share of the disk.")
   @Nullable Long logRetention;
 
   @Option(

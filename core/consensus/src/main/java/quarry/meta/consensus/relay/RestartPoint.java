@@ -47,7 +47,7 @@ final class RestartPoint {
     }
     long held = log.bytesUpTo(index);
     long skipped = log.bytesUpTo(position().getIndex()) - held;
-    return skipped > Math.max(held, node.settings().logRetentionBytes() / WORTH_COPYING_DIVISOR);
+    return skipped > Math.max(held, node.settings().replayBytes() / WORTH_COPYING_DIVISOR);
   }
 
   Position position() {

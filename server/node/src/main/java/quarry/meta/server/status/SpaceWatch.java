@@ -1,5 +1,10 @@
 package quarry.meta.server.status;
 
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.log.ColdLog;
+import quarry.meta.storage.LogRetention;
+import java.time.Instant;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -37,7 +42,8 @@ public final class SpaceWatch implements AutoCloseable {
           + " deletes go on. Give the voters more memory.";
 
   private final ReplicaStorage storage;
-  private final long retentionBytes;
+  private final LogRetention retention;
+  private final LogStart logStart;
   private final Replica replica;
   private final Peer self;
   private final ScheduledExecutorService timer =
@@ -45,10 +51,11 @@ public final class SpaceWatch implements AutoCloseable {
   private volatile String problem = "";
   private int periodsShortAlone;
 
-  public SpaceWatch(ReplicaStorage storage, long retentionBytes, Replica replica, Peer self) {
+  public SpaceWatch(ReplicaStorage storage, LogRetention retention, Replica replica, Peer self) {
     this.self = self;
     this.storage = storage;
-    this.retentionBytes = retentionBytes;
+    this.retention = retention;
+    this.logStart = new LogStart(storage.log());
     this.replica = replica;
   }
 
@@ -62,7 +69,18 @@ public final class SpaceWatch implements AutoCloseable {
     return problem;
   }
 
-  DiskStatus status() {
+  /** Adds the disk's state, and how far back the log goes. Safe on any thread. */
+  NodeStatus.Builder describe(NodeStatus.Builder status) {
+    FileLog log = storage.log();
+    return status
+        .setDisk(disk())
+        .setSpaceProblem(problem)
+        .setFirstLogIndex(log.coldBaseIndex() + 1)
+        .setFirstLogTimeMs(logStart.timeMs())
+        .setLogBytes(log.bytesUpTo(Long.MAX_VALUE) + log.cold().bytes());
+  }
+
+  private DiskStatus disk() {
     DiskReserve.Reading disk = storage.space().latest();
     return DiskStatus.newBuilder()
         .setTotalBytes(disk.totalBytes())
@@ -74,18 +92,23 @@ public final class SpaceWatch implements AutoCloseable {
 
   private void measure(Executor core) {
     try {
-      DiskReserve.Reading disk = storage.space().measure(storage.store().bytes());
+      long storeBytes = storage.store().bytes();
+      DiskReserve.Reading disk = storage.space().measure(storeBytes);
+      long logBytes = retention.replayableBytes(storeBytes, storage.requiredLevel());
       boolean isShortOfMemory = storage.store().isShortOfMemory();
-      core.execute(() -> act(disk, isShortOfMemory));
+      core.execute(() -> act(disk, logBytes, isShortOfMemory));
       storage.store().setShortOfSpace(disk.isShort());
+      ColdLog cold = storage.log().cold();
+      cold.trim(retention.coldBytes(disk, cold.bytes(), logBytes), retention.coldSince(Instant.now()));
     } catch (IOException | StoreException e) {
       // A disk that has failed stops the node at the log's next write.
       LOG.debug("Cannot measure the disk", e);
     }
   }
 
-  private void act(DiskReserve.Reading disk, boolean isShortOfMemory) {
-    replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), retentionBytes));
+  private void act(DiskReserve.Reading disk, long logBytes, boolean isShortOfMemory) {
+    logStart.poll(replica.gate().appliedIndex());
+    replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), logBytes));
     Peer leader = replica.leader();
     if (!(replica instanceof VoterReplica voter) || leader == null || !leader.equals(self)) {
       problem = "";

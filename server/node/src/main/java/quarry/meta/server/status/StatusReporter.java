@@ -52,7 +52,6 @@ public final class StatusReporter {
             .setNewestLevel(FormatLevel.NEWEST)
             .setCommitIndex(status.commitIndex())
             .setAppliedIndex(self.getAppliedIndex())
-            .setFirstLogIndex(status.logBaseIndex() + 1)
             .setStalenessMs(TimeUnit.NANOSECONDS.toMillis(replica.gate().stalenessNanos()))
             .setParent(self.getParentId())
             .addAllChildren(status.children());

@@ -36,6 +36,7 @@ public final class FileLog implements Log, AutoCloseable {
   private final SegmentSupply supply;
   private final LogWriter writer;
   private final DiskWorker reader;
+  private final ColdLog cold;
   private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READS);
 
   // Guarded by this.
@@ -95,6 +96,7 @@ public final class FileLog implements Log, AutoCloseable {
     this.index = LogRecovery.recover(host.disk(), folder, stateIndex);
     Segment newest = index.newest();
     host.counters().recovered(SegmentFile.counter(newest.sequence(), newest.end()));
+    this.cold = new ColdLog(folder, index.base(), host);
     this.supply =
         new SegmentSupply(host.disk(), folder, options, newest.sequence() + 1, host.onFailure());
     SegmentStart start = begin(index, index.last(), false);
@@ -107,7 +109,21 @@ public final class FileLog implements Log, AutoCloseable {
       throw e;
     }
     this.reader = new DiskWorker("log-reader", host.onFailure());
-    deleteDroppedSegments();
+    deleteDroppedSegments(() -> {});
+  }
+
+  public ColdLog cold() {
+    return cold;
+  }
+
+  @Override
+  public synchronized long coldBaseIndex() {
+    return cold.baseIndex(index.base().getIndex());
+  }
+
+  @Override
+  public void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
+    cold.read(from, maxBytes, entries -> core.execute(() -> done.accept(entries)));
   }
 
   @Override
@@ -168,15 +184,16 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public synchronized void reset(Position base) {
     writer.begin(begin(index, base, true));
-    deleteDroppedSegments();
+    deleteDroppedSegments(cold.clear());
     tail.clear();
     rewrites++;
   }
 
   @Override
   public synchronized void compact(long upToIndex, long keepBytes) {
-    if (index.compact(upToIndex, keepBytes)) {
-      deleteDroppedSegments();
+    List<Segment> dropped = index.compact(upToIndex, keepBytes);
+    if (!dropped.isEmpty()) {
+      deleteDroppedSegments(cold.take(dropped));
     }
   }
 
@@ -225,11 +242,12 @@ public final class FileLog implements Log, AutoCloseable {
     return result;
   }
 
-  private void deleteDroppedSegments() {
+  private void deleteDroppedSegments(DiskWorker.Job first) {
     long baseIndex = index.base().getIndex();
     writer.deleteBefore(
         index.oldestSequence(),
         () -> {
+          first.run();
           if (baseIndex > 0 && host.formatLevel().getAsInt() >= FormatLevel.SECOND) {
             TrimRecord.write(host.disk(), folder, baseIndex);
           }
@@ -292,5 +310,6 @@ public final class FileLog implements Log, AutoCloseable {
     writer.close();
     reader.close();
     supply.close();
+    cold.close();
   }
 }

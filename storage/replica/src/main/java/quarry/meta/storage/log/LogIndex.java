@@ -84,17 +84,18 @@ final class LogIndex {
     }
   }
 
-  /** Forgets whole segments, as {@code Log.compact} allows. Returns whether there were any. */
-  boolean compact(long upToIndex, long keepBytes) {
+  /** Forgets whole segments, as {@code Log.compact} allows. Returns them, oldest first. */
+  List<Segment> compact(long upToIndex, long keepBytes) {
     long kept = segments.stream().mapToLong(Segment::retainedBytes).sum();
-    int before = segments.size();
+    List<Segment> dropped = new ArrayList<>();
     while (segments.size() > 1
         && segments.getFirst().last().getIndex() <= upToIndex
         && kept - segments.getFirst().retainedBytes() >= keepBytes) {
-      kept -= segments.removeFirst().retainedBytes();
+      dropped.add(segments.removeFirst());
+      kept -= dropped.getLast().retainedBytes();
     }
     membershipEntries.removeIf(entry -> !holds(entry.getIndex()));
-    return segments.size() < before;
+    return dropped;
   }
 
   /** Finds at least the entry {@code from}, and as many more as fit, within one segment. */

@@ -1,0 +1,47 @@
+package quarry.meta.storage;
+
+import java.time.Duration;
+import java.time.Instant;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.storage.log.ColdLog;
+
+/**
+ * How much log a node keeps. The newest part is the log proper, which replicas replay, a start
+ * checks, and the heap indexes. The rest is the {@link ColdLog}.
+ *
+ * @param askedBytes for both together; 0 for a share of the disk, up to a day
+ */
+public record LogRetention(long askedBytes) {
+  /**
+   * By default the cold log takes one part in this many of the room that would be free without it.
+   * Each node that shares a disk leaves the others less, so together they never fill it.
+   */
+  private static final int DEFAULT_SHARE = 10;
+
+  private static final Duration DEFAULT_AGE = Duration.ofDays(1);
+
+  /** For the log proper, on a disk with room. */
+  public long replayableBytes(long storeBytes, int formatLevel) {
+    if (askedBytes == 0) {
+      return ReplicaSettings.USUAL_RETENTION_BYTES;
+    } else if (formatLevel < FormatLevel.SECOND) {
+      // There is no cold log to take the rest.
+      return askedBytes;
+    }
+    // To copy a store is quicker than to replay more than its size.
+    return Math.min(askedBytes, Math.max(ReplicaSettings.USUAL_RETENTION_BYTES, storeBytes));
+  }
+
+  /** For a cold log that holds so much now. It is gone before the log proper has to give way. */
+  public long coldBytes(DiskReserve.Reading disk, long heldBytes, long replayableBytes) {
+    long room = heldBytes + disk.freeBytes() - disk.reserveBytes() - 2 * disk.floorBytes();
+    return Math.max(
+        0, askedBytes == 0 ? room / DEFAULT_SHARE : Math.min(room, askedBytes - replayableBytes));
+  }
+
+  /** The cold log keeps nothing that was written before this. */
+  public Instant coldSince(Instant now) {
+    return askedBytes == 0 ? now.minus(DEFAULT_AGE) : Instant.MIN;
+  }
+}

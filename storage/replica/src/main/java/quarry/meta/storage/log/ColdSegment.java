@@ -1,0 +1,90 @@
+package quarry.meta.storage.log;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Entry;
+
+/**
+ * A segment of the {@link ColdLog}. Its file's name says all of this, so a start opens no file.
+ *
+ * @param lastIndex the file may go on with entries that were voided
+ * @param bytes where its records end
+ */
+record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence, int bytes) {
+  private static final Pattern NAME =
+      Pattern.compile("0(\\d{18})-(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})-(\\d{1,9})\\.log");
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  static ColdSegment of(Segment dropped) {
+    return new ColdSegment(
+        dropped.base().getIndex(),
+        dropped.last().getIndex(),
+        dropped.last().getHash(),
+        dropped.sequence(),
+        dropped.end());
+  }
+
+  static @Nullable ColdSegment named(Path file) {
+    Matcher name = NAME.matcher(file.getFileName().toString());
+    return name.matches()
+        ? new ColdSegment(
+            Long.parseLong(name.group(1)),
+            Long.parseLong(name.group(2)),
+            HexFormat.fromHexDigitsToLong(name.group(3)),
+            Long.parseLong(name.group(4)),
+            Integer.parseInt(name.group(5)))
+        : null;
+  }
+
+  /** Names sort in log order. */
+  Path in(Path folder) {
+    return folder.resolve(
+        String.format(
+            Locale.ROOT, "%019d-%d-%016x-%d-%d.log", baseIndex, lastIndex, lastHash, sequence, bytes));
+  }
+
+  /**
+   * Reads the entry {@code from}, and as many more as fit. With no index of offsets it walks the
+   * records' lengths, which takes a small part of the time that decoding a page does.
+   */
+  List<Entry> read(Path path, long from, int maxBytes) throws IOException {
+    SegmentFile file = new SegmentFile(path, sequence);
+    int start = 0;
+    int end = SegmentFormat.HEADER_BYTES;
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
+      in.skipNBytes(end);
+      // The first record is the segment's start, and stands for its base.
+      for (long index = baseIndex; index <= lastIndex; index++) {
+        int length = in.readInt();
+        if (length < 0 || length > bytes - end - SegmentFormat.FRAME_BYTES) {
+          throw file.damagedAt(end);
+        }
+        int recordBytes = SegmentFormat.FRAME_BYTES + length;
+        if (index == from) {
+          start = end;
+        } else if (index > from && end + recordBytes - start > maxBytes) {
+          break;
+        }
+        in.skipNBytes(recordBytes - Integer.BYTES);
+        end += recordBytes;
+      }
+    }
+    // The lengths were unchecked, but a record's checksum covers its offset.
+    List<Entry> entries = file.read(start, end);
+    if (entries.getFirst().getIndex() != from || entries.getLast().getIndex() > lastIndex) {
+      throw file.damagedAt(start);
+    }
+    return entries;
+  }
+}
