@@ -76,7 +76,8 @@ final class StatusText {
     String name = "  ".repeat(depth) + node.id();
     NodeStatus status = node.status();
     if (status == null) {
-      table.row(name, node.address(), node.voter() ? "voter" : "listener", "-", "-", "-", "no answer");
+      table.row(
+          name, node.address(), node.voter() ? "voter" : "listener", "-", "-", "-", "no answer");
     } else {
       table.row(
           name,
@@ -96,7 +97,9 @@ final class StatusText {
       return "-";
     }
     long seconds = Math.max(0, status.getLogTimeMs() - status.getFirstLogTimeMs()) / 1000;
-    return seconds < 120 ? seconds + "s" : seconds < 7200 ? seconds / 60 + "m" : seconds / 3600 + "h";
+    return seconds < 120
+        ? seconds + "s"
+        : seconds < 7200 ? seconds / 60 + "m" : seconds / 3600 + "h";
   }
 
   private String state(Survey.Node node, NodeStatus status) {

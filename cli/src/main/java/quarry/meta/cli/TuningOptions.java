@@ -10,7 +10,9 @@ final class TuningOptions {
       names = "--log-retention",
       paramLabel = "SIZE",
       converter = SizeConverter.class,
-      description = "Log to keep for replicas and readers that fall behind. Default: 512MiB, and a tenth of the free disk for up to a day.")
+      description =
+          "Log to keep for replicas and readers that fall behind. Default: 512MiB, and a tenth of"
+              + " the free disk for up to a day.")
   private long logRetention;
 
   @Option(

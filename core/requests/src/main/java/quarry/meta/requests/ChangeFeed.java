@@ -1,7 +1,5 @@
 package quarry.meta.requests;
 
-import quarry.meta.consensus.wire.Position;
-import quarry.meta.consensus.HashChain;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +11,11 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.namespace.Changes;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangePage;
@@ -212,8 +212,13 @@ public final class ChangeFeed {
   private void sendCold(Poll poll, List<Entry> entries, long applied) {
     ReadChanges request = poll.request();
     Position cursor =
-        Position.newBuilder().setIndex(request.getAfterIndex()).setHash(request.getAfterHash()).build();
-    if (cursor.getHash() != 0 && !entries.isEmpty() && !HashChain.follows(cursor, entries.getFirst())) {
+        Position.newBuilder()
+            .setIndex(request.getAfterIndex())
+            .setHash(request.getAfterHash())
+            .build();
+    if (cursor.getHash() != 0
+        && !entries.isEmpty()
+        && !HashChain.follows(cursor, entries.getFirst())) {
       poll.done().accept(HistoryGuard.OTHER);
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.

@@ -99,7 +99,8 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
-  void theColdLogServesACursorOfThisHistoryAsFarBackAsItGoes() throws InvalidProtocolBufferException {
+  void theColdLogServesACursorOfThisHistoryAsFarBackAsItGoes()
+      throws InvalidProtocolBufferException {
     log.compact(4, 0);
     log.coldAfter = 2;
     poll(after(2).setAfterHash(log.positionAt(2).getHash()));

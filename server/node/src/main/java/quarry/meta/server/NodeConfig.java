@@ -1,6 +1,5 @@
 package quarry.meta.server;
 
-import quarry.meta.consensus.ReplicaSettings;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.security.Authority;
@@ -64,7 +64,8 @@ public record NodeConfig(
   /**
    * Settings that have defaults. Zero, or leaving one out of the file, selects the default.
    *
-   * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind; by default, a share of the disk
+   * @param logRetentionBytes how much log to keep for replicas and mirrors that fall behind; by
+   *     default, a share of the disk
    * @param maxLagMs the staleness past which the node refuses every read
    * @param memoryBytes memory outside the heap, for a voter's write buffers, or a listener's pages;
    *     by default, most of what the heap leaves

@@ -1,6 +1,5 @@
 package quarry.meta.server;
 
-import quarry.meta.storage.LogRetention;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -38,6 +37,7 @@ import quarry.meta.server.state.CurrentNamespace;
 import quarry.meta.server.status.Latencies;
 import quarry.meta.server.status.SpaceWatch;
 import quarry.meta.storage.DiskStore;
+import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.UnusableFolderException;
 
@@ -121,7 +121,11 @@ final class ReplicaHost {
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     space =
         lifetime.keep(
-            new SpaceWatch(storage, new LogRetention(config.tuning().logRetentionBytes()), replica, config.self()));
+            new SpaceWatch(
+                storage,
+                new LogRetention(config.tuning().logRetentionBytes()),
+                replica,
+                config.self()));
     lifetime.keep(
         new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
   }

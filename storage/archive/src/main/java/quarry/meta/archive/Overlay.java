@@ -10,7 +10,7 @@ interface Overlay {
   /** The object as its last change left it. */
   Overlay LATEST =
       new Overlay() {
-        /** A record has a version, so only a delete is empty. */
+        // A record has a version, so only a delete is empty.
         @Override
         public byte[] valueOf(long index, Change change) {
           return change.getAfter().toByteArray();

@@ -1,6 +1,5 @@
 package quarry.meta.storage;
 
-import quarry.meta.storage.log.ColdLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -16,6 +15,7 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.checkpoint.FileCheckpoints;
+import quarry.meta.storage.log.ColdLog;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.state.FileVoterStore;

@@ -18,12 +18,14 @@ class LogRetentionTest {
   /** The disk has 100 GiB of room beyond its reserve and its margin of 3 GiB. */
   @ParameterizedTest
   @CsvSource({"1, 0, 10.0", "8, 0, 5.9", "100, 0, 0.9", "1, 20, 19.5", "8, 20, 12.5"})
-  void nodesThatShareADiskNeverFillItAndGiveWayToOtherData(int nodes, long askedGib, double eachGib) {
+  void nodesThatShareADiskNeverFillItAndGiveWayToOtherData(
+      int nodes, long askedGib, double eachGib) {
     LogRetention retention = new LogRetention(askedGib * GIB);
     long[] held = new long[nodes];
 
     write(retention, held, 103 * GIB);
-    assertThat((double) LongStream.of(held).sum() / nodes / GIB).isBetween(eachGib - 0.1, eachGib + 0.1);
+    assertThat((double) LongStream.of(held).sum() / nodes / GIB)
+        .isBetween(eachGib - 0.1, eachGib + 0.1);
 
     write(retention, held, 3 * GIB);
     assertThat(held).containsOnly(0);

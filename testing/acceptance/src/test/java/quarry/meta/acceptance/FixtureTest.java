@@ -48,10 +48,14 @@ class FixtureTest {
 
   @BeforeEach
   void unpack() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+    unzip(FIXTURE, temp);
+  }
+
+  static void unzip(Path fixture, Path folder) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(fixture);
         Stream<Path> files = Files.walk(zip.getPath("/"))) {
       for (Path file : files.skip(1).toList()) {
-        Files.copy(file, temp.resolve(file.toString().substring(1)));
+        Files.copy(file, folder.resolve(file.toString().substring(1)));
       }
     }
   }

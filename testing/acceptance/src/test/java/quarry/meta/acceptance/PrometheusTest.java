@@ -104,7 +104,9 @@ class PrometheusTest {
                             .asInt())
                     .isOne();
               });
-      assertThat(alerts()).doesNotContain("QuarryMetaListenersLost", "QuarryMetaArchiveGap", "QuarryMetaArchiveBehind");
+      assertThat(alerts())
+          .doesNotContain(
+              "QuarryMetaListenersLost", "QuarryMetaArchiveGap", "QuarryMetaArchiveBehind");
 
       processes.getFirst().destroyForcibly();
       cluster.kill("listener");
@@ -112,7 +114,12 @@ class PrometheusTest {
       await()
           .atMost(MixedCluster.PATIENCE)
           .untilAsserted(
-              () -> assertThat(alerts()).contains("QuarryMetaListenersLost", "QuarryMetaNodeDown", "QuarryMetaArchiveDown"));
+              () ->
+                  assertThat(alerts())
+                      .contains(
+                          "QuarryMetaListenersLost",
+                          "QuarryMetaNodeDown",
+                          "QuarryMetaArchiveDown"));
     }
   }
 

@@ -25,7 +25,8 @@ final class StatusGauges {
     gauge("commit_index", "The highest index known to be committed", status.getCommitIndex());
     gauge("applied_index", "The index that reads reflect", status.getAppliedIndex());
     gauge("first_log_index", "The oldest entry still in the log", status.getFirstLogIndex());
-    long spanMs = status.getFirstLogTimeMs() == 0 ? 0 : status.getLogTimeMs() - status.getFirstLogTimeMs();
+    long spanMs =
+        status.getFirstLogTimeMs() == 0 ? 0 : status.getLogTimeMs() - status.getFirstLogTimeMs();
     gauge("log_span_seconds", "How far back in time the log goes", Math.max(0, spanMs) / 1e3);
     gauge("log_bytes", "The size of the log on disk", status.getLogBytes());
     gauge("staleness_seconds", "The age of the last good check", status.getStalenessMs() / 1e3);

@@ -19,8 +19,7 @@ public record NodeUsage(SpaceWatch space, CurrentNamespace state, BusiestNames b
   }
 
   NodeStatus describe(NodeStatus status, Request asking) {
-    NodeStatus.Builder described =
-        space.describe(status.toBuilder());
+    NodeStatus.Builder described = space.describe(status.toBuilder());
     if (asking.getCallerBucketsCount() == 0) {
       described.setKeys(state.namespace().totals().objects()).addAllBusiestBuckets(buckets.top());
     }

@@ -1,12 +1,8 @@
 package quarry.meta.server.status;
 
-import quarry.meta.protocol.wire.NodeStatus;
-import quarry.meta.storage.log.FileLog;
-import quarry.meta.storage.log.ColdLog;
-import quarry.meta.storage.LogRetention;
-import java.time.Instant;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -22,8 +18,12 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.wire.DiskStatus;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.DiskReserve;
+import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
+import quarry.meta.storage.log.ColdLog;
+import quarry.meta.storage.log.FileLog;
 
 /**
  * Tells a replica what its disk allows and, on the leader, decides whether the cluster has room for
@@ -99,7 +99,8 @@ public final class SpaceWatch implements AutoCloseable {
       core.execute(() -> act(disk, logBytes, isShortOfMemory));
       storage.store().setShortOfSpace(disk.isShort());
       ColdLog cold = storage.log().cold();
-      cold.trim(retention.coldBytes(disk, cold.bytes(), logBytes), retention.coldSince(Instant.now()));
+      cold.trim(
+          retention.coldBytes(disk, cold.bytes(), logBytes), retention.coldSince(Instant.now()));
     } catch (IOException | StoreException e) {
       // A disk that has failed stops the node at the log's next write.
       LOG.debug("Cannot measure the disk", e);

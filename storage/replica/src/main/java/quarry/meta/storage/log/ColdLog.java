@@ -1,7 +1,7 @@
 package quarry.meta.storage.log;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -203,7 +203,9 @@ public final class ColdLog implements AutoCloseable {
     return forgotten;
   }
 
-  /** Need not be durable: a file that comes back is either still of use, or deleted at the start. */
+  /**
+   * Need not be durable: a file that comes back is either still of use, or deleted at the start.
+   */
   private void delete(List<ColdSegment> segments) throws IOException {
     for (ColdSegment segment : segments) {
       Files.deleteIfExists(segment.in(folder));

@@ -3,7 +3,6 @@ package quarry.meta.storage.log;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -51,7 +50,13 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
   Path in(Path folder) {
     return folder.resolve(
         String.format(
-            Locale.ROOT, "%019d-%d-%016x-%d-%d.log", baseIndex, lastIndex, lastHash, sequence, bytes));
+            Locale.ROOT,
+            "%019d-%d-%016x-%d-%d.log",
+            baseIndex,
+            lastIndex,
+            lastHash,
+            sequence,
+            bytes));
   }
 
   /**
@@ -62,7 +67,8 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
     SegmentFile file = new SegmentFile(path, sequence);
     int start = 0;
     int end = SegmentFormat.HEADER_BYTES;
-    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
+    try (var in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
       in.skipNBytes(end);
       // The first record is the segment's start, and stands for its base.
       for (long index = baseIndex; index <= lastIndex; index++) {

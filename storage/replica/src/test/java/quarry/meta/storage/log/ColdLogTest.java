@@ -9,8 +9,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.consensus.wire.Entry;
@@ -162,7 +162,11 @@ class ColdLogTest {
   private FileLog open(int level) throws IOException {
     var host =
         new FileLog.Host(
-            CrashDisk.withoutSyncs(), Runnable::run, FileLog.Counters.IGNORED, failures::add, () -> level);
+            CrashDisk.withoutSyncs(),
+            Runnable::run,
+            FileLog.Counters.IGNORED,
+            failures::add,
+            () -> level);
     FileLog log = new FileLog(folder(), Long.MAX_VALUE, Logs.TINY, host);
     log.cold().trim(Long.MAX_VALUE, Instant.MIN);
     return log;
