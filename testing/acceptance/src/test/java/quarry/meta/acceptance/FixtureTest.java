@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,7 +132,9 @@ class FixtureTest {
   private static Namespace replay(FileLog log) {
     Namespace namespace = open(new MemoryStore());
     for (long index = 1; index <= log.last().getIndex(); index++) {
-      Entry entry = log.read(index, index, 1).join().getFirst();
+      CompletableFuture<List<Entry>> fetched = new CompletableFuture<>();
+      log.fetch(index, index, 1, fetched::complete);
+      Entry entry = fetched.join().getFirst();
       assertThat(HashChain.follows(log.positionAt(index - 1), entry)).isTrue();
       if (entry.getKind() == Entry.Kind.DATA) {
         namespace.apply(List.of(new LoggedPayload(index, entry.getPayload())), index, new byte[0]);

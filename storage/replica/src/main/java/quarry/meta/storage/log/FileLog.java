@@ -4,10 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +18,11 @@ import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.format.SegmentStart;
 
 /**
- * The log on disk. Changes come from the core thread; queries and {@link #read} may come from any.
- * It syncs only when asked and when a segment is full, so a listener, which need not ask, pays no
- * sync per entry and still recovers a prefix of what it had.
+ * The log on disk. Changes come from the core thread; queries may come from any. It syncs only when
+ * asked and when a segment is full, so a listener, which need not ask, pays no sync per entry and
+ * still recovers a prefix of what it had.
  */
 public final class FileLog implements Log, AutoCloseable {
-  /** Disk reads that may wait on behalf of other threads. The core's are bounded by its peers. */
-  private static final int MAX_WAITING_READS = 256;
-
   private final Path folder;
   private final LogOptions options;
   private final Host host;
@@ -37,7 +31,6 @@ public final class FileLog implements Log, AutoCloseable {
   private final LogWriter writer;
   private final DiskWorker reader;
   private final ColdLog cold;
-  private final Semaphore waitingReads = new Semaphore(MAX_WAITING_READS);
 
   // Guarded by this.
   private final LogIndex index;
@@ -215,31 +208,6 @@ public final class FileLog implements Log, AutoCloseable {
         to,
         maxBytes,
         entries -> core.execute(() -> done.accept(unlessRewritten(asked, entries))));
-  }
-
-  /**
-   * Reads committed entries for any thread, from memory or disk, without blocking. The result is as
-   * for {@link #fetch}, and may arrive on the reader thread, which must not be kept. It fails with
-   * {@link RejectedExecutionException} when too many reads wait.
-   */
-  public synchronized CompletableFuture<List<Entry>> read(long from, long to, int maxBytes) {
-    List<Entry> recent = recent(from, to, maxBytes);
-    if (recent != null) {
-      return CompletableFuture.completedFuture(recent);
-    }
-    if (!waitingReads.tryAcquire()) {
-      return CompletableFuture.failedFuture(new RejectedExecutionException("too many log reads"));
-    }
-    CompletableFuture<List<Entry>> result = new CompletableFuture<>();
-    readDisk(
-        from,
-        to,
-        maxBytes,
-        entries -> {
-          waitingReads.release();
-          result.complete(entries);
-        });
-    return result;
   }
 
   private void deleteDroppedSegments(DiskWorker.Job first) {

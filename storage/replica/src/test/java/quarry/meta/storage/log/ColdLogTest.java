@@ -30,7 +30,7 @@ class ColdLogTest {
       entries.addAll(Logs.fill(log, 50).subList(0, 20));
       log.truncateAfter(20);
       log.append(Logs.after(log.last(), 5000, new Random(2)));
-      entries.addAll(Calls.await(log.read(21, 21, 1)));
+      entries.addAll(Logs.fetch(log, 21, 21, 1));
       entries.addAll(Logs.fill(log, 100));
       log.compact(121, 0);
       assertThat(log.base().getIndex()).isGreaterThan(80);

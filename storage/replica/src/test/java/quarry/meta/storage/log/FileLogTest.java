@@ -37,9 +37,9 @@ class FileLogTest {
       assertThat(log.recent(1, 100, 1 << 20)).isNull();
       assertThat(log.recent(99, 100, 1 << 20)).isEqualTo(entries.subList(98, 100));
       assertThat(log.recent(99, 100, 1)).containsExactly(entries.get(98));
-      assertThat(Calls.await(log.read(2, 4, 1 << 20))).isEqualTo(entries.subList(1, 4));
-      assertThat(Calls.await(log.read(2, 4, 1))).containsExactly(entries.get(1));
-      assertThat(Calls.await(log.read(101, 101, 1))).isEmpty();
+      assertThat(Logs.fetch(log, 2, 4, 1 << 20)).isEqualTo(entries.subList(1, 4));
+      assertThat(Logs.fetch(log, 2, 4, 1)).containsExactly(entries.get(1));
+      assertThat(Logs.fetch(log, 101, 101, 1)).isEmpty();
     }
   }
 
@@ -109,7 +109,7 @@ class FileLogTest {
       assertThat(log.base().getIndex()).isBetween(1L, 50L);
       log.compact(200, 20_000);
       assertThat(log.base().getIndex()).isBetween(51L, 200L - 20_000 / 256);
-      assertThat(Calls.await(log.read(1, 1, 1))).isEmpty();
+      assertThat(Logs.fetch(log, 1, 1, 1)).isEmpty();
     }
     assertThat(SegmentFile.list(folder)).hasSizeLessThan(6);
   }
@@ -221,7 +221,8 @@ class FileLogTest {
     try (FileLog log = Logs.open(folder, Logs.TINY, CrashDisk.withoutSyncs(), failure::complete)) {
       Logs.fill(log, 10);
       Calls.flipBit(SegmentFile.in(folder, 2).path(), 100);
-      CompletableFuture<List<Entry>> read = log.read(1, 1, 1);
+      CompletableFuture<List<Entry>> read = new CompletableFuture<>();
+      log.fetch(1, 1, 1, read::complete);
       assertThat(Calls.await(failure)).isInstanceOf(DamagedDataException.class);
       assertThat(read).isNotDone();
     }

@@ -68,7 +68,7 @@ public final class Logs {
     long last = log.last().getIndex();
     while (log.base().getIndex() + entries.size() < last) {
       long from = log.base().getIndex() + entries.size() + 1;
-      if (!entries.addAll(Calls.<List<Entry>>result(done -> log.fetch(from, last, 2000, done)))) {
+      if (!entries.addAll(fetch(log, from, last, 2000))) {
         throw new AssertionError("entry " + from + " cannot be read");
       }
     }
@@ -77,5 +77,9 @@ public final class Logs {
 
   static Position positionOf(Entry entry) {
     return Segment.position(entry.getIndex(), entry.getTerm(), entry.getHash());
+  }
+
+  static List<Entry> fetch(Log log, long from, long to, int maxBytes) {
+    return Calls.result(done -> log.fetch(from, to, maxBytes, done));
   }
 }
