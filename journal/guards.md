@@ -150,6 +150,55 @@ where the seeds were not run, mostly because they have no credentials, classes o
 Three of these failed none of the scripted tests at first: both about stepping down, and the retry's. Their tests were
 written afterwards. The seeds caught only 3 of the 12 that they were run on.
 
+## The budget for callers
+
+These 37 were removed at 96cee808, with seeds 0 to 499. The seed is one that failed, not always the first. Tests marked § were written
+afterwards, and run against the same removals.
+
+| Guard removed | Seed | Scripted test |
+|---|---|---|
+| A pool has no ceiling | 285, P9 | None finishes: they fill a pool until it refuses |
+| Large holders may take the last of a pool | - | `BudgetTest.largeHoldersLeaveRoomForSmallOnesAndAllKeepTheirAllowance` |
+| A connection may take more than its share | - | `BudgetTest.aGreedyConnectionGetsAQuarterAndLeavesRoomForOthers` |
+| A connection has no allowance | 4, P9 | `BudgetTest.largeHoldersLeaveRoomForSmallOnesAndAllKeepTheirAllowance` |
+| An idle connection keeps what it drew | 62, progress | `BudgetTest.randomCallersNeverExceedItAndGiveEverythingBack` |
+| A whole frame is not paid for | 23, P9 | `ClientChannelTest.readingStopsBeforeAFastClientHasToBeRefused` |
+| Fields are not weighed | - | `ClientChannelTest.aFrameOfVeryManyEmptyPartsIsRefusedUnparsed` |
+| A closed connection keeps its half-read frame | 30, progress | `ClientChannelTest.aFrameWithoutRoomIsRefusedUnderItsIdAndNotKept` |
+| An answered request is not given back | 62, progress | `ClientChannelTest.readingStopsBeforeAFastClientHasToBeRefused` |
+| A frame that is read past loses its id | 65, P9 | `ClientChannelTest.aFrameWithoutRoomIsRefusedUnderItsIdAndNotKept` |
+| A connection that holds its share is still read | - | `ClientChannelTest.readingStopsBeforeAFastClientHasToBeRefused` |
+| No limit on requests in flight | - | `ClientConnectionTest.readingStopsAtTheLimitOfRequestsInFlight` § |
+| A caller with unread replies is still read | - | `ClientConnectionTest.aCallerThatTakesNoRepliesIsNotReadAndGetsNoWorkUntilItDoes` § |
+| Reading does not resume after an answer | 4, progress | `ClientChannelTest.readingStopsBeforeAFastClientHasToBeRefused` |
+| Held reads do not resume | 201, progress | `ClientConnectionTest.aCallerThatTakesNoRepliesIsNotReadAndGetsNoWorkUntilItDoes` § |
+| Held reads stay after a close | - | `ClientConnectionTest.theHeldReadsOfACallerThatHasGoneEndWithoutWork` § |
+| A write's outcome may give way to a refusal | - | `ClientChannelTest.withoutRoomAReadIsRefusedButAWriteStillLearnsItsOutcome` |
+| A read whose reply does not fit gets none | 79, progress | `ClientChannelTest.withoutRoomAReadIsRefusedButAWriteStillLearnsItsOutcome` |
+| An outcome that finds no room leaves the connection open | - | `ClientConnectionTest.aWriteWhoseOutcomeFindsNoRoomClosesTheConnection` § |
+| Replies are given back before they are sent | - | `ClientConnectionTest.aReplyKeepsItsMemoryUntilTheSocketHasTakenIt` § |
+| Sent replies are not given back | 4, progress | `ClientConnectionTest.aReplyKeepsItsMemoryUntilTheSocketHasTakenIt` § |
+| Large replies reserve no room | - | `ClientConnectionTest.aListHasRoomForItsLargestReplyBeforeItIsBuiltAndKeepsOnlyWhatItUsed` § |
+| Replies are built for callers that have gone | - | `ClientConnectionTest.theHeldReadsOfACallerThatHasGoneEndWithoutWork` § |
+| A read that waited outlasts the lag limit | 193, P5 | `FairShareTest.aReadThatIsHeldPastTheLagLimitIsRefused` |
+| Reservations take no turns | - | `BudgetTest.connectionsTakeTurnsAtLargeRepliesHoweverManyEachAsksFor` |
+| Nobody wakes the line for room | - | `BudgetTest.connectionsTakeTurnsAtLargeRepliesHoweverManyEachAsksFor` |
+| A read waits for room without limit | - | `BudgetTest.aReadThatFindsNoRoomForTwoSecondsIsRefused` |
+| A closed connection stays in line | - | `ClientConnectionTest.aListThatWaitsForRoomEndsWhenItsCallerGoes` § |
+| The unused part of a reservation is kept | 94, progress | `BudgetTest.randomCallersNeverExceedItAndGiveEverythingBack` |
+| A transfer has no time limit | - | `BudgetTest.aReaderThatTricklesIsClosedAndOneThatKeepsUpIsNot` |
+| A stalled holder is never closed | - | `BudgetTest.whileOthersWaitAStalledReaderIsClosedAndOneOnASlowLinkIsNot` |
+| A half-sent frame is not timed | - | `ClientConnectionTest.aFrameThatIsLeftHalfSentClosesTheConnectionAfterAMinute` § |
+| Connections without a credential have no limit | 65, P9 | `BudgetTest.strangersPushOutTheirOwnOldestAndNeverAClient` |
+| Clients may take every connection | 17, P9 | `BudgetTest.aCallerWithEveryConnectionMakesWayForOtherCallersAndForNodes` |
+| A closed connection is still counted | 62, progress | `BudgetTest.randomCallersNeverExceedItAndGiveEverythingBack` |
+| A stopping node takes new requests | - | `ClientConnectionTest.aStoppingNodeRefusesNewRequestsAndAnswersEarlierOnes` § |
+| A stopping forwarder takes new writes | - | `ForwarderTest.aStopWaitsForForwardedWritesAndRefusesNewOnes` |
+
+The seeds caught 16, and 10 failed nothing at first. The seeds see memory that is overdrawn or never given back, and callers that are never answered.
+They don't judge fairness or how soon a slow caller is closed, and their workers take no time, so they miss a reply built without room. The HTTP front
+ends' own guards were not removed.
+
 ## Outside the simulator
 
 | Guard removed | Caught by |
