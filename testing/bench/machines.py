@@ -197,6 +197,10 @@ def ledgerview(machine, _, options):
             if machine.pid("ledgerview") is None:
                 sys.exit(machine.tail("ledgerview"))
             time.sleep(0.5)
+        # A run waits for the first build, and so would miss its start time. This one has none.
+        idle = ["--reads", "1", "--writes", "1", "--seconds", "1", "--warm-up", "0", "--ledgerview", database]
+        subprocess.run([*machine.client("bench"), "--keys", str(machine.plan["keys"]), *idle],
+                       check=True, stdout=subprocess.DEVNULL)
 
 
 def bare(machine, args, _):
@@ -258,7 +262,8 @@ def record(machine, *_):
         while True:
             time.sleep(1 - time.time() % 1)
             ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-            sample = {"time": int(time.time()), "ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4]}
+            sample = {"time": int(time.time()), "ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4],
+                      "nice_ticks": ticks[1], "stolen_ticks": ticks[7]}
             print(json.dumps({**sample, **(metrics.read() if metrics else {})}), file=file)
 
 
@@ -284,7 +289,7 @@ def parser():
     step(start, "start the node and the recorder; other options go to 'listener'")
     step(ready, "wait until the node is ready").add_argument("--seconds", type=int, default=300)
     step(load, "load the keys, from the first generator")
-    step(ledgerview, "start Ledgerview on the first generator; later runs check it")
+    step(ledgerview, "start Ledgerview on the first generator, and wait for its build; runs then check it")
     step(bare, "time a bare program's two round trips").add_argument("--seconds", type=int, default=10)
     one = step(run, "start this generator's shard, and return; other options go to 'bench'")
     one.add_argument("name")
