@@ -9,6 +9,7 @@ import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.latency.LatencyMonitor;
+import quarry.meta.consensus.latency.LossRange;
 import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.consensus.raft.AdminResult;
@@ -172,8 +173,8 @@ public final class VoterReplica extends AbstractReplica {
   }
 
   /** Says what share of its packets this machine loses. It affects only who leads and relays. */
-  public void setLoss(double share) {
-    latencyMonitor.setLoss(share);
+  public void setLoss(LossRange loss) {
+    latencyMonitor.setLoss(loss);
   }
 
   @Override

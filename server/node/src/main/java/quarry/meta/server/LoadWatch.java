@@ -1,14 +1,13 @@
 package quarry.meta.server;
 
-import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Says once a second whether this machine is short of processor time, or loses packets. It counts
- * the whole machine, since most of a packet's cost can lie outside the process. It needs Linux, and
- * elsewhere says nothing.
+ * Says once a second whether this machine is short of processor time. It counts the whole machine,
+ * since most of a packet's cost can lie outside the process. It needs Linux, and elsewhere says
+ * nothing.
  */
 final class LoadWatch implements AutoCloseable {
   /** Above this share, a burst or a compaction fills the machine, and writes queue. */
@@ -22,23 +21,19 @@ final class LoadWatch implements AutoCloseable {
           Thread.ofPlatform().name("load-watch").daemon().factory());
   private boolean busy;
 
-  /**
-   * Takes a second's {@link UrgentLoad}, whether a leader would be busy with it, and the {@link
-   * PacketLoss}.
-   */
+  /** Takes a second's {@link UrgentLoad}, and whether a leader would be busy with it. */
   interface Observer {
-    void onSample(double load, boolean busy, double loss);
+    void onSample(double load, boolean busy);
   }
 
   /** Calls back on a thread of its own. */
   LoadWatch(Observer observer) {
     UrgentLoad urgent = new UrgentLoad();
-    PacketLoss loss = new PacketLoss(Path.of("/proc/net/snmp"));
     Runnable sample =
         () -> {
           double load = urgent.sample();
           busy = load > (busy ? CALM_BELOW : BUSY_ABOVE);
-          observer.onSample(load, busy, loss.sample());
+          observer.onSample(load, busy);
         };
     var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
   }

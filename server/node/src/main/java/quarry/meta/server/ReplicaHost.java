@@ -29,6 +29,7 @@ import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.net.OwnAddressProbe;
+import quarry.meta.server.net.PacketLoss;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.JitWarmUp;
 import quarry.meta.server.request.WriteThreads;
@@ -126,8 +127,10 @@ final class ReplicaHost {
                 new LogRetention(config.tuning().logRetentionBytes()),
                 replica,
                 config.self()));
-    lifetime.keep(
-        new LoadWatch((load, busy, loss) -> core.execute(() -> onLoad(load, busy, loss))));
+    lifetime.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
+    if (voter != null) {
+      PacketLoss.watch(peers, core, voter::setLoss);
+    }
   }
 
   /** A folder that no start mark speaks of may be a copy, whose original still runs. */
@@ -157,11 +160,10 @@ final class ReplicaHost {
     }
   }
 
-  private void onLoad(double load, boolean busy, double loss) {
+  private void onLoad(double load, boolean busy) {
     replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
-      watched.setLoss(loss);
       HandoverOnStop.beginIfClockIsWrong(watched);
     }
   }

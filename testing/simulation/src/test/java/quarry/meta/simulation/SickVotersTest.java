@@ -80,6 +80,19 @@ class SickVotersTest {
     assertThat(story.term()).isLessThanOrEqualTo(term + moves);
   }
 
+  /** Voters measure their losses at different moments, up to 200 ms apart. */
+  @OnManySeeds
+  void lossThatTheLeaderNoticesFirstMovesNothing(long seed) {
+    Story story = busy(new Story(seed, 5, 0));
+    long term = story.term();
+    Sickness.LOSSY.strike(story, story.leader());
+    story.world.runFor(200 * MILLIS);
+    story.followers().forEach(voter -> Sickness.LOSSY.strike(story, voter));
+    story.world.runFor(10 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
   @Test
   void slownessThatFollowsTheLeadMovesItOnce() {
     Story story = busy(new Story(1, 5, 0));

@@ -4,6 +4,7 @@ import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 
 import com.google.protobuf.ByteString;
+import quarry.meta.consensus.latency.LossRange;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.world.Network;
@@ -26,7 +27,7 @@ enum Sickness {
       case FAR -> network.setExtraDelay(machine.host(), 50 * MILLIS);
       case LOSSY -> {
         network.setRetransmissions(machine.host(), 0.05);
-        node(machine).voter().setLoss(0.05);
+        node(machine).voter().setLoss(new LossRange(0.05, 0.05));
       }
       case FULL_LINK -> network.setLinkSpeed(machine.host(), 30_000);
       case SLOW_SYNC -> story.every(300 * MILLIS, () -> node(machine).stallDisk(290 * MILLIS));

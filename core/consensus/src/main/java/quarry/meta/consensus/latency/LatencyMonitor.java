@@ -79,7 +79,7 @@ public final class LatencyMonitor {
   private VoterLatency own = new VoterLatency(0, 0, 0, 0);
   private SlowLeaderRule slowLeaderRule;
   private long slowLeaderTerm;
-  private long lossNanos;
+  private LossRange loss = new LossRange(0, 0);
   private long distanceNanos;
   private long nextLookNanos;
 
@@ -106,8 +106,8 @@ public final class LatencyMonitor {
     return distanceNanos;
   }
 
-  public void setLoss(double share) {
-    lossNanos = (long) (share * NANOS_IF_ALL_ARE_LOST);
+  public void setLoss(LossRange range) {
+    loss = range;
   }
 
   public void setShortOfSpace(boolean isShort) {
@@ -161,9 +161,7 @@ public final class LatencyMonitor {
   private void measure(RaftStatus status, int needed, long now) {
     syncs.add(syncing.takeLongest(now));
     applies.add(applying.takeLongest(now));
-    List<RoundTrips> trips = others.values().stream().map(other -> other.trips).toList();
-    OptionalLong trip =
-        slowestOfBest(needed, trips.stream().mapToLong(each -> each.typicalNanos(now) + lossNanos));
+    OptionalLong trip = tripToMajority(needed, loss.low(), now);
     distanceNanos = trip.orElse(0);
     // A fair queue lets pings pass entries that wait for a full link.
     LongStream transits =
@@ -189,11 +187,19 @@ public final class LatencyMonitor {
     // keeps the lead where it is while all disks stall by turns.
     long sync = (syncs.usual() + syncs.tail()) / 2;
     long apply = (applies.usual() + applies.tail()) / 2;
-    trip.ifPresent(nanos -> report.setOfferNanos(new VoterLatency(nanos, sync, apply, 0).cost()));
-    trips.stream()
-        .mapToLong(each -> each.queuedNanos(now))
+    tripToMajority(needed, loss.high(), now)
+        .ifPresent(nanos -> report.setOfferNanos(new VoterLatency(nanos, sync, apply, 0).cost()));
+    others.values().stream()
+        .mapToLong(other -> other.trips.queuedNanos(now))
         .min()
         .ifPresentOrElse(backgroundRate::look, backgroundRate::lift);
+  }
+
+  private OptionalLong tripToMajority(int needed, double lostShare, long now) {
+    long charge = (long) (lostShare * NANOS_IF_ALL_ARE_LOST);
+    return slowestOfBest(
+        needed,
+        others.values().stream().mapToLong(other -> other.trips.typicalNanos(now) + charge));
   }
 
   /** Bulk writes are held back on purpose, so only a long wait without any progress counts. */

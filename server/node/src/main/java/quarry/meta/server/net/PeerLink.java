@@ -53,6 +53,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private int noticedLevel = FormatLevel.FIRST;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
+  private Segments counted = Segments.NONE;
 
   /**
    * @param newestLevel one that the peer reads, or else refuses the connection for
@@ -120,6 +121,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   long ageNanos() {
     return System.nanoTime() - createdNanos;
+  }
+
+  /** Those since the last call. */
+  Segments takeSegments() {
+    Segments before = counted;
+    counted = channel == null ? before : Segments.of(channel, before);
+    return counted.minus(before);
   }
 
   void connected(Channel connected) {

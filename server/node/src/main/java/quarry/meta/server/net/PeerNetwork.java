@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,10 @@ public final class PeerNetwork implements Transport {
 
   long processId() {
     return processId;
+  }
+
+  Collection<PeerLink> links() {
+    return links.values();
   }
 
   boolean isOnListener() {
