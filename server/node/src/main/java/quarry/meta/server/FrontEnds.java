@@ -45,7 +45,7 @@ final class FrontEnds {
 
   private final NodeConfig config;
   private final ReplicaHost host;
-  private final OpenParts lifetime;
+  private final OpenParts openParts;
   private final DiscoveryReplies discovery;
   private final NodeMetrics metrics;
   private final ChangeFeed changes;
@@ -55,15 +55,15 @@ final class FrontEnds {
   private final Budget budget;
   private final Ports ports;
 
-  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, OpenParts lifetime)
+  FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, OpenParts openParts)
       throws IOException {
     this.config = config;
     this.host = host;
-    this.lifetime = lifetime;
+    this.openParts = openParts;
     Replica replica = host.replica;
     StatusReporter reporter = new StatusReporter(config.clusterId(), replica);
     RequestCounters counters = new RequestCounters();
-    ReadWorkers workers = lifetime.keep(new ReadWorkers());
+    ReadWorkers workers = openParts.keep(new ReadWorkers());
     discovery = new DiscoveryReplies(replica, config.self());
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor, host.peers::sentBytes);
@@ -80,7 +80,7 @@ final class FrontEnds {
             host.storage.log(),
             replica.gate(),
             new Sizing(config).changePages());
-    loops = lifetime.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
+    loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
     BusiestNames buckets = new BusiestNames(System::nanoTime);
     level = new ClusterLevel(replica, host.peers);
@@ -107,12 +107,12 @@ final class FrontEnds {
             buckets);
     dispatcher = new RequestDispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.
-    lifetime.keep(host.core::halt);
+    openParts.keep(host.core::halt);
   }
 
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
-    QuarryClient cluster = lifetime.keep(clientOfLeader(access));
+    QuarryClient cluster = openParts.keep(clientOfLeader(access));
     RequestHandler requests =
         access.attach(new HostedClusterState(host, discovery, cluster), dispatcher);
     Forwarder forwarder =
@@ -120,7 +120,7 @@ final class FrontEnds {
             new LeadersView(requests, cluster),
             (request, timeout, done) ->
                 cluster.withTimeout(timeout).async().send(request).thenAccept(done));
-    lifetime.keep(() -> forwarder.stop().join());
+    openParts.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
         new NativePort(config.clusterId(), config.id(), requests, host.peers, access);

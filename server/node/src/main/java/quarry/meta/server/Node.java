@@ -140,11 +140,11 @@ public final class Node {
 
   /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
   private Optional<Throwable> live(NodeConfig config, boolean trustDisk) throws IOException {
-    try (OpenParts lifetime = new OpenParts()) {
-      Access access = lifetime.keep(AccessChoice.of(config));
+    try (OpenParts openParts = new OpenParts()) {
+      Access access = openParts.keep(AccessChoice.of(config));
       ReplicaHost host;
       try {
-        host = new ReplicaHost(config, access, trustDisk, lifetime);
+        host = new ReplicaHost(config, access, trustDisk, openParts);
       } catch (UnusableFolderException e) {
         throw e;
       } catch (IOException | StoreException e) {
@@ -154,12 +154,12 @@ public final class Node {
       notice.withdraw();
       Sizing sizing = new Sizing(config);
       Auditor auditor =
-          lifetime.keep(
+          openParts.keep(
               new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
-      FrontEnds frontEnds = new FrontEnds(config, host, auditor, lifetime);
+      FrontEnds frontEnds = new FrontEnds(config, host, auditor, openParts);
       frontEnds.start(access);
       if (host.voter != null && configFile != null) {
-        lifetime.keep(new VoterList(configFile, config, host.core, host.voter));
+        openParts.keep(new VoterList(configFile, config, host.core, host.voter));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());
       CompletableFuture.anyOf(stopAsked, host.failure()).join();
@@ -168,7 +168,7 @@ public final class Node {
         return Optional.of(host.failure().join());
       }
       if (host.voter != null) {
-        HandoverOnStop.await(host.core, host.voter);
+        AutomaticHandover.awaitBeforeStop(host.core, host.voter);
       } else {
         frontEnds.drain();
       }

@@ -57,36 +57,36 @@ final class ReplicaHost {
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final OldRecordWaits writeReads;
+  private final OldRecordWaits oldRecordWaits;
   private Runnable onReadsAdvanced = () -> {};
 
-  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, OpenParts lifetime)
+  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, OpenParts openParts)
       throws IOException {
     Sizing sizing = new Sizing(config);
-    core = new PolledLoop(lifetime.loops("core", 1).next(), this::fail);
+    core = new PolledLoop(openParts.loops("core", 1).next(), this::fail);
     storage =
-        lifetime.keep(
+        openParts.keep(
             new ReplicaStorage(
                 sizing.storage(),
                 new ReplicaStorage.Host(core, this::install, this::fail),
                 latencies.timedDisk()));
     try {
-      state = lifetime.keep(new CurrentNamespace(storage.store(), sizing.namespace(), this::fail));
+      state = openParts.keep(new CurrentNamespace(storage.store(), sizing.namespace(), this::fail));
     } catch (StoreException e) {
       condemnIfDamaged(e);
       throw e;
     }
-    ApplyThread applier = lifetime.keep(new ApplyThread(state, core, this::fail));
-    EventLoop bulkLoop = lifetime.loops("bulk", 1).next();
+    ApplyThread applier = openParts.keep(new ApplyThread(state, core, this::fail));
+    EventLoop bulkLoop = openParts.loops("bulk", 1).next();
     if (sizing.isVoter() && storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
       refuseSecondProcess(config, applier.stateMetadata().getMembership(), access, bulkLoop);
     }
     WriteThreads writeThreads =
-        lifetime.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));
+        openParts.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));
     writes = writeThreads.path();
-    writeReads = writeThreads.reads();
+    oldRecordWaits = writeThreads.reads();
     if (sizing.isVoter()) {
-      lifetime.keep(new JitWarmUp(state, writes));
+      openParts.keep(new JitWarmUp(state, writes));
     }
     peers =
         new PeerNetwork(
@@ -100,7 +100,7 @@ final class ReplicaHost {
             storage.requiredLevel(),
             storage::requireLevel);
     // The core thread stops first, since it calls all of the above.
-    lifetime.keep(() -> OpenParts.stop(core.eventLoop()));
+    openParts.keep(() -> OpenParts.stop(core.eventLoop()));
     Host host =
         new Host(
             new SystemClock(),
@@ -121,13 +121,13 @@ final class ReplicaHost {
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     space =
-        lifetime.keep(
+        openParts.keep(
             new SpaceWatch(
                 storage,
                 new LogRetention(config.tuning().logRetentionBytes()),
                 replica,
                 config.self()));
-    lifetime.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
+    openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
     if (voter != null) {
       PacketLoss.watch(peers, core, voter::setLoss);
     }
@@ -164,7 +164,7 @@ final class ReplicaHost {
     replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
-      HandoverOnStop.beginIfClockIsWrong(watched);
+      AutomaticHandover.beginIfClockIsWrong(watched);
     }
   }
 
@@ -222,7 +222,7 @@ final class ReplicaHost {
   private final class Events implements ReplicaEvents {
     @Override
     public void leading(long epoch) {
-      Objects.requireNonNull(voter).watchWrites(writes::isBusy, writeReads);
+      Objects.requireNonNull(voter).watchWrites(writes::isBusy, oldRecordWaits);
       writes.lead(epoch, Leadership.of(voter, space::problem));
     }
 

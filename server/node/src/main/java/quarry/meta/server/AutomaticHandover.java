@@ -11,9 +11,12 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.server.loop.PolledLoop;
 
-/** Passes the leadership on before a clean stop, so that the stop costs no election timeout. */
-final class HandoverOnStop {
-  private static final Logger LOG = LoggerFactory.getLogger(HandoverOnStop.class);
+/**
+ * Passes the lead on unasked: before a clean stop, which then costs no election timeout, and when
+ * the leader's clock is wrong.
+ */
+final class AutomaticHandover {
+  private static final Logger LOG = LoggerFactory.getLogger(AutomaticHandover.class);
 
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(5);
@@ -21,13 +24,13 @@ final class HandoverOnStop {
   private final VoterReplica voter;
   private boolean begun;
 
-  private HandoverOnStop(VoterReplica voter) {
+  private AutomaticHandover(VoterReplica voter) {
     this.voter = voter;
   }
 
   /** Returns once this voter does not lead, or after a second. */
-  static void await(PolledLoop core, VoterReplica voter) {
-    HandoverOnStop handover = new HandoverOnStop(voter);
+  static void awaitBeforeStop(PolledLoop core, VoterReplica voter) {
+    AutomaticHandover handover = new AutomaticHandover(voter);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!CompletableFuture.supplyAsync(handover::step, core)
             .completeOnTimeout(true, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
