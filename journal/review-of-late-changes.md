@@ -65,13 +65,12 @@ and the founder is alone when they are made.
 | Nothing refused a second process of one voter | [Two guards](roll-call.md#two-processes-of-one-voter) do | `AddressesTest`, `PeerNetworkTest` |
 | A `node.json` that listened on `0.0.0.0` without `advertise` got that address logged | A voter takes its entry in `voters`, as its peers did in 0.1.0. Any other node is refused | `NodeConfigTest` |
 | A peer's revocation list under the old authority replaced the stored one, and the node could not start once that authority was retired | A stored list that says as much is kept | `AuthorityChangeTest` |
+| A slow leader could hand over, again and again, to a voter that is short of space | Voters tell each other, and the rule passes over such a voter | `SickVotersTest` |
 
 ## Left open
 
 - `SmallDiskTest` failed one of three runs on a loaded machine, in the case where only voters have small disks. New keys were refused at 29.0 MB, and it
   requires 33.5. The cause was not isolated. A merge that lasts over a second would do it: its output is then charged on top of the room reserved for it.
-- The rule for a slow leader does not ask who is short of space. A short voter that is much the fastest could get the lead again and again, and refuse
-  new keys for 2 s each time.
 
 ## Not read
 

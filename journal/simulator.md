@@ -70,7 +70,14 @@ recovered after healing. They replay at `10b2d12`.
 The last states had misled us. Two of the first three looked like faults of the roll call and `votersAdded`, since only a roll call needs the
 voter that nobody could reach. The third looked like the simulator's fault. Printing each membership as it was logged showed the address going back and forth.
 
-A real node would have found the voter again when it called, by its `AddressBook`. The simulator still has none: with it, these seeds would have passed, and the
-fault would have stayed. The same late answer could also have had a dead start named again.
+A real node would have found the voter again when it called, by its `AddressBook`, which the simulator then lacked. The same late answer could also have had a dead start named again.
 
 Each cause has a scripted test that fails without its fix, in `ReplicationRulesTest` and `RollCallTest`. The model has neither serials nor level 1, so it could find neither.
+
+## Sweeps that favour changes of voters
+
+`Sweep --voters` was added for those faults. The first 20,000 seeds passed. Of the next 20,000, two stalled: 3017780 and 3019218. In both, the simulated operator
+moved a machine whose addition had been asked for and had not yet committed, and nobody could reach it. That was the missing `AddressBook`.
+
+The simulator now uses the product's. With it alone, the three seeds above would have passed and their fault stayed. So `AddressesMoveOn` fails a run whose log takes a member
+back to an address that it has left. Random runs still move no machine that is a committed voter; `AddressesTest` does, on real processes.

@@ -37,7 +37,8 @@ class NodeConfigTest {
         {"version": 1, "id": "%s", "role": "voter", "clusterId": "c", "dataDir": "data",
          "credentials": ".", "listen": "%s",
          "voters": [{"id": "voter-1", "address": "one.test:7000"}]}
-        """;
-    return NodeConfig.read(Files.writeString(dir.resolve("node.json"), json.formatted(id, listen)));
+        """
+            .formatted(id, listen);
+    return NodeConfig.read(Files.writeString(dir.resolve("node.json"), json));
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.AdminResult.Outcome;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
@@ -47,6 +48,22 @@ class MembershipTest {
     assertThat(story.acceptsWrite(story.leader())).isTrue();
     assertThat(story.cluster.voters()).doesNotContain(absent);
     story.removeVoter(absent);
+  }
+
+  @OnManySeeds
+  void aMemberThatMovesWhileItJoinsIsFoundAndItsAddressLogged(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine moved = story.cluster.machine("v4");
+    story.ask(story.leader(), voter -> voter.addVoter(moved.peer()));
+    story.await(() -> story.cluster.isMember(moved));
+    moved.changeAddress();
+    moved.start();
+
+    story.await(
+        () ->
+            Memberships.voterPeers(story.cluster.checkers().history().membership())
+                .contains(moved.peer()));
+    story.read(moved);
   }
 
   @OnManySeeds

@@ -11,6 +11,7 @@ import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.check.AddressesMoveOn;
 import quarry.meta.simulation.check.Checkers;
 import quarry.meta.simulation.world.Network;
 import quarry.meta.simulation.world.World;
@@ -47,6 +48,7 @@ public final class Cluster {
       founders.addMembers(Member.newBuilder().setId("v" + i).setAddress("v" + i));
     }
     checkers = new Checkers(world, founders.build(), setup.maxLagNanos());
+    checkers.watchCommits(new AddressesMoveOn()::onCommitted);
     for (int i = 1; i <= setup.voters(); i++) {
       add("v" + i, true);
     }

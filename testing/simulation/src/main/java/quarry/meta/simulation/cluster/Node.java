@@ -39,6 +39,7 @@ import quarry.meta.simulation.world.World;
 public final class Node {
   private final Cluster cluster;
   private final Machine machine;
+  private final PeerTransport transport;
   private final SimProcess process;
   private final SimLog log;
   private final SimVoterStore voterStore;
@@ -83,7 +84,7 @@ public final class Node {
         new SimCheckpoints(
             drive, machine.isVoter(), state, cluster::corruptsChunk, this::onInstalled);
     configuration = machine.configuration();
-    PeerTransport transport = new PeerTransport(cluster, machine);
+    transport = new PeerTransport(cluster, machine);
     replica =
         newReplica(
             new Host(machine.clock(), random, transport, log, state, checkpoints, new Events()),
@@ -224,6 +225,10 @@ public final class Node {
 
   SimLog log() {
     return log;
+  }
+
+  PeerTransport transport() {
+    return transport;
   }
 
   void receive(Machine from, PeerMessage message) {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.AddressBook;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -17,10 +18,17 @@ final class PeerTransport implements Transport {
 
   private final Cluster cluster;
   private final Machine self;
+  private final AddressBook addresses;
 
   PeerTransport(Cluster cluster, Machine self) {
     this.cluster = cluster;
     this.self = self;
+    this.addresses = new AddressBook(self.isVoter() ? self.configuration().voters() : List.of());
+  }
+
+  /** A voter has called, from the address that it had then. */
+  void onCalledBy(Peer voter) {
+    addresses.onSeen(voter);
   }
 
   @Override
@@ -38,10 +46,13 @@ final class PeerTransport implements Transport {
     if (self.isVoter() && message.getRelay().getFeeding().getMergesChecks()) {
       cluster.world().hit(Probe.FOLLOWER_MERGED_CHECKS, self.id());
     }
-    Machine target = cluster.machine(to.address());
-    if (!target.peer().address().equals(to.address())) {
+    Peer located = addresses.locate(to);
+    Machine target = cluster.machine(located.address());
+    if (!target.peer().address().equals(located.address())) {
+      addresses.onMissed(located);
       return;
     }
+    Peer sender = self.peer();
     Node meant = target.node();
     cluster
         .network()
@@ -50,7 +61,7 @@ final class PeerTransport implements Transport {
             target.host(),
             LANES.indexOf(lane),
             message.getSerializedSize(),
-            () -> deliver(target, meant, message));
+            () -> deliver(sender, target, meant, message));
   }
 
   @Override
@@ -67,7 +78,7 @@ final class PeerTransport implements Transport {
         .replaceAll("(hash|address|asker_run|run_id|\\w*membership\\w*): \\S+ ", "");
   }
 
-  private void deliver(Machine target, @Nullable Node meant, PeerMessage message) {
+  private void deliver(Peer sender, Machine target, @Nullable Node meant, PeerMessage message) {
     Node node = target.node();
     if (node == null) {
       if (target.isPowered()) {
@@ -85,6 +96,9 @@ final class PeerTransport implements Transport {
     }
     if (world.isTracing()) {
       world.trace(self.id() + " > " + target.id() + " " + brief(message));
+    }
+    if (self.isVoter()) {
+      node.transport().onCalledBy(sender);
     }
     node.receive(self, message);
   }

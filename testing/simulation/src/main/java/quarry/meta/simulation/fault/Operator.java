@@ -52,6 +52,16 @@ public final class Operator {
     }
   }
 
+  /** As the runbook has it, the machine is told where the others are. */
+  void changeAddress(Machine machine) {
+    world.hit(Probe.ADDRESS_CHANGED, machine.id());
+    machine.kill();
+    machine.changeAddress();
+    machine.configure(
+        new Configuration(
+            Configuration.of(membership()).voters(), machine.configuration().votersAdded()));
+  }
+
   void removeOnce() {
     String id = world.dice().pick(cluster.voters()).id();
     askLeaders(voter -> voter.removeVoter(id));
@@ -126,9 +136,7 @@ public final class Operator {
   private void add(Machine machine) {
     world.trace("operator adds " + machine.id());
     if (world.dice().chance(0.3)) {
-      world.hit(Probe.ADDRESS_CHANGED, machine.id());
-      machine.kill();
-      machine.changeAddress();
+      changeAddress(machine);
     }
     persist(
         voter -> {

@@ -1,30 +1,29 @@
-package quarry.meta.server.net;
+package quarry.meta.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quarry.meta.consensus.Peer;
 
 /**
  * Where each voter may be. The log, the configuration and the voter itself can each name another
  * address, and any of them can be out of date, so they take turns until one works. A listener needs
  * no entry, since it reports its address all the time. Core thread only.
  */
-final class AddressBook {
+public final class AddressBook {
   /** One from each source, and room for as many that they named before. */
   private static final int MAX_ADDRESSES = 6;
 
   /** The address in use comes first. */
   private final Map<String, Deque<String>> byVoter = new HashMap<>();
 
-  AddressBook(List<Peer> configured) {
+  public AddressBook(List<Peer> configured) {
     configured.forEach(this::onSeen);
   }
 
   /** Returns the peer at the address to use now, and keeps the given one for later. */
-  Peer locate(Peer peer) {
+  public Peer locate(Peer peer) {
     Deque<String> addresses = byVoter.get(peer.id());
     if (addresses == null || addresses.getFirst().equals(peer.address())) {
       return peer;
@@ -34,14 +33,14 @@ final class AddressBook {
   }
 
   /** A voter has named this address as its own, or has answered there. */
-  void onSeen(Peer voter) {
+  public void onSeen(Peer voter) {
     Deque<String> addresses = byVoter.computeIfAbsent(voter.id(), _ -> new ArrayDeque<>());
     addresses.remove(voter.address());
     makeRoom(addresses).addFirst(voter.address());
   }
 
   /** Nobody answered for the peer at its address, or somebody else did. */
-  void onMissed(Peer peer) {
+  public void onMissed(Peer peer) {
     Deque<String> addresses = byVoter.get(peer.id());
     if (addresses != null && addresses.remove(peer.address())) {
       addresses.addLast(peer.address());
@@ -49,7 +48,7 @@ final class AddressBook {
   }
 
   /** Another voter, or this one, answered at a peer's address, so the two may have swapped. */
-  void onMistaken(Peer peer, String answererId) {
+  public void onMistaken(Peer peer, String answererId) {
     Deque<String> others = byVoter.get(answererId);
     if (others != null) {
       List.copyOf(others).forEach(address -> add(peer.id(), address));
