@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.List;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.MergedEntries;
@@ -20,7 +22,11 @@ final class LayerCursor implements StoreCursor {
   private final int deadRows;
   private final MergedEntries merged;
   private final Runnable onClose;
-  private boolean started;
+  private @Nullable LayerCursor earlier;
+
+  /** Where its first move went. */
+  private byte @Nullable [] start;
+
   private boolean closed;
   private boolean onlyHeads;
 
@@ -35,10 +41,16 @@ final class LayerCursor implements StoreCursor {
     this.merged = new MergedEntries(layers, to, pages);
   }
 
+  /** Names a closed cursor over the same layers, whose searches this one may be spared. */
+  LayerCursor after(@Nullable LayerCursor last) {
+    earlier = last;
+    return this;
+  }
+
   @Override
   public boolean next() {
     try {
-      return started ? settle(merged.next()) : seek(from);
+      return start != null ? settle(merged.next()) : seek(from);
     } catch (IndexOutOfBoundsException e) {
       throw StoreFailures.malformed(e);
     }
@@ -46,7 +58,10 @@ final class LayerCursor implements StoreCursor {
 
   @Override
   public boolean seek(byte[] target) {
-    started = true;
+    if (start == null) {
+      start = target;
+      resumeEarlier(target);
+    }
     try {
       return Keys.isBelow(target, to) && settle(merged.seek(target));
     } catch (IndexOutOfBoundsException e) {
@@ -86,6 +101,16 @@ final class LayerCursor implements StoreCursor {
       merged.close();
       onClose.run();
     }
+  }
+
+  private void resumeEarlier(byte[] target) {
+    if (earlier != null && earlier.start != null && Arrays.equals(earlier.to, to)) {
+      int order = Arrays.compareUnsigned(earlier.start, target);
+      if (order <= 0) {
+        merged.resume(earlier.merged, order == 0);
+      }
+    }
+    earlier = null;
   }
 
   private boolean settle(boolean found) {

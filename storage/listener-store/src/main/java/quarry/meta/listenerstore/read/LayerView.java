@@ -86,7 +86,7 @@ public final class LayerView implements StoreView {
     return new LayerCursor(layers, from, to, context.waiting.get(), context.deadRows, this::close);
   }
 
-  StoreCursor cursor(byte[] from, byte[] to, RunPages pages) {
+  LayerCursor cursor(byte[] from, byte[] to, RunPages pages) {
     return new LayerCursor(layers, from, to, pages, context.deadRows, () -> {});
   }
 

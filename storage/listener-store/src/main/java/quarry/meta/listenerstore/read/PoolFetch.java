@@ -54,6 +54,7 @@ final class PoolFetch implements Fetch, RunPages {
   private Map<Long, byte[]> kept = Map.of();
 
   private @Nullable Resume resume;
+  private @Nullable LayerCursor lastCursor;
   private int loading;
   private @Nullable StoreException failure;
   private @Nullable Consumer<@Nullable StoreException> done;
@@ -78,12 +79,18 @@ final class PoolFetch implements Fetch, RunPages {
 
   @Override
   public StoreCursor cursor(byte[] from, byte[] to) {
-    return view.cursor(from, to, this);
+    lastCursor = view.cursor(from, to, this).after(lastCursor);
+    return lastCursor;
   }
 
   @Override
   public boolean isIncomplete() {
     return lacking > 0;
+  }
+
+  @Override
+  public int lacking() {
+    return lacking;
   }
 
   @Override

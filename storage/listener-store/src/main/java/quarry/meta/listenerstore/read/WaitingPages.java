@@ -63,8 +63,8 @@ public final class WaitingPages implements RunPages {
   }
 
   @Override
-  public boolean isIncomplete() {
-    return false;
+  public int lacking() {
+    return 0;
   }
 
   @Override

@@ -10,6 +10,13 @@ import quarry.meta.namespace.store.Row.Prior;
 public abstract class Entries implements AutoCloseable {
   static final byte[] NONE = {};
 
+  // Two values of a bookmark. Any other is the layer's own.
+  static final long UNMARKED = -1;
+  static final long NOTHING_IN_RANGE = -2;
+
+  /** What the first seek found out, so that a read that has waited need not search again. */
+  long bookmark = UNMARKED;
+
   public byte[] key = NONE;
   public int keyLength;
   public boolean isDelete;

@@ -38,6 +38,8 @@ final class LevelEntries extends Entries {
       if (found < page.rows()) {
         return moveTo(found);
       }
+    } else if (bookmark >= 0) {
+      return enterPage((int) (bookmark >>> Integer.SIZE), (int) bookmark, target);
     }
     int wanted = level.positionOf(target);
     if (wanted == level.runs().size()
@@ -52,9 +54,17 @@ final class LevelEntries extends Entries {
     if (holder.equals(run) && (int) entry == number) {
       return nextPage();
     }
+    if (run == null) {
+      bookmark = (long) wanted << Integer.SIZE | (int) entry;
+    }
+    return enterPage(wanted, (int) entry, target);
+  }
+
+  private boolean enterPage(int wanted, int pageNumber, byte[] target) {
+    Run holder = level.runs().get(wanted);
     position = wanted;
     run = holder;
-    number = (int) entry;
+    number = pageNumber;
     while (pages.open(holder, number, page)) {
       try {
         return land(target);

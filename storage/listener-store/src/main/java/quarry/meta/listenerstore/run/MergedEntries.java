@@ -13,6 +13,7 @@ public final class MergedEntries implements AutoCloseable {
   /** The layers that have an entry, by its key and then by age. */
   private final int[] order;
 
+  private final RunPages pages;
   private int count;
   private boolean started;
   private Prior prior = Prior.UNKNOWN;
@@ -23,6 +24,21 @@ public final class MergedEntries implements AutoCloseable {
     order = new int[layers.length];
     Arrays.setAll(order, i -> i);
     count = layers.length;
+    this.pages = pages;
+  }
+
+  /**
+   * Before the first move, takes over what a walk of the same layers, to the same end, found out.
+   *
+   * @param sameStart false if this one starts later
+   */
+  public void resume(MergedEntries earlier, boolean sameStart) {
+    for (int i = 0; i < layers.length; i++) {
+      long bookmark = earlier.layers[i].bookmark;
+      if (sameStart || bookmark == Entries.NOTHING_IN_RANGE) {
+        layers[i].bookmark = bookmark;
+      }
+    }
   }
 
   /** The newest layer's entry. Its own prior is not the merged one. */
@@ -38,7 +54,9 @@ public final class MergedEntries implements AutoCloseable {
   public boolean seek(byte[] target) {
     for (int i = count - 1; i >= 0; i--) {
       Entries layer = layers[order[i]];
-      if (!started || layer.isBelow(target)) {
+      if (!started) {
+        place(i, start(layer, target));
+      } else if (layer.isBelow(target)) {
         place(i, layer.seek(target));
       }
     }
@@ -59,6 +77,15 @@ public final class MergedEntries implements AutoCloseable {
     for (Entries layer : layers) {
       layer.close();
     }
+  }
+
+  private boolean start(Entries layer, byte[] target) {
+    int lacking = pages.lacking();
+    boolean found = layer.bookmark != Entries.NOTHING_IN_RANGE && layer.seek(target);
+    if (!found && pages.lacking() == lacking) {
+      layer.bookmark = Entries.NOTHING_IN_RANGE;
+    }
+    return found;
   }
 
   private boolean dropShadowed() {

@@ -23,7 +23,12 @@ public interface RunPages {
   /** Notes that only this page can answer a lookup that was left incomplete. */
   default void resumeAt(byte[] key, Run run, int number) {}
 
-  boolean isIncomplete();
+  /** How many reads of the disk it needs before it can go on. */
+  int lacking();
+
+  default boolean isIncomplete() {
+    return lacking() > 0;
+  }
 
   long poolBytes();
 
