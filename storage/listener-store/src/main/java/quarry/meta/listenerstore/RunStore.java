@@ -1,14 +1,11 @@
 package quarry.meta.listenerstore;
 
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +13,6 @@ import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LayerView;
 import quarry.meta.listenerstore.read.WaitingPages;
-import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
@@ -42,6 +38,9 @@ public final class RunStore implements OrderedStore {
   /** A writer that is ahead of the merges takes a step for this many bytes, or some 30 changes. */
   private static final int BYTES_PER_STEP_WHEN_BEHIND = 4096;
 
+  /** Until its last buffer is this full, it leaves that to others: reads wait for the writer. */
+  private static final double WRITER_HELPS_FROM = 0.5;
+
   /**
    * How a store stands.
    *
@@ -65,6 +64,7 @@ public final class RunStore implements OrderedStore {
   private final AtomicBoolean flushWanted = new AtomicBoolean();
   private final AtomicLong changes = new AtomicLong();
   private volatile @Nullable StoreException failure;
+  private volatile long awaitedBuffers;
   private volatile boolean closed;
 
   private RunStore(
@@ -136,7 +136,9 @@ public final class RunStore implements OrderedStore {
     long added = contents.add(rows);
     changes.addAndGet(rows.size());
     // Slowing down early spares the writer a pause as long as a whole flush.
-    for (long left = added; left > 0 && isBehind(); left -= BYTES_PER_STEP_WHEN_BEHIND) {
+    for (long left = added;
+        left > 0 && isBehind() && contents.fill() > WRITER_HELPS_FROM;
+        left -= BYTES_PER_STEP_WHEN_BEHIND) {
       maintain();
     }
     if (contents.fill() >= 1) {
@@ -176,18 +178,7 @@ public final class RunStore implements OrderedStore {
 
   @Override
   public List<byte[]> splits(int ranges) {
-    Level largest =
-        Collections.max(contents.runs().levels(), Comparator.comparingLong(Level::bytes));
-    List<byte[]> keys =
-        largest.runs().stream()
-            .flatMap(run -> run.rootKeys().subList(0, run.rootKeys().size() - 1).stream())
-            .toList();
-    return IntStream.range(1, ranges)
-        .map(part -> (int) ((long) part * keys.size() / ranges))
-        .filter(position -> position > 0)
-        .distinct()
-        .mapToObj(keys::get)
-        .toList();
+    return contents.runs().splits(ranges);
   }
 
   /**
@@ -213,13 +204,20 @@ public final class RunStore implements OrderedStore {
 
   /** How soon {@link #maintain} must catch up: 0 with a whole buffer's time left, 1 with none. */
   public double urgency() {
-    return isBehind() ? 1 : Math.min(1, contents.fill());
+    return Math.min(1, contents.fill());
+  }
+
+  /** Whether somebody is, or soon will be, waiting for {@link #maintain}. */
+  public boolean isAwaited() {
+    return isBehind() || contents.flushedBuffers() < awaitedBuffers;
   }
 
   /** Makes every write so far durable, and does the work for that on this thread. Any thread. */
   public void flush() {
     checkWritable();
-    for (long wanted = contents.endBuffer(); contents.flushedBuffers() < wanted; ) {
+    long wanted = contents.endBuffer();
+    awaitedBuffers = wanted;
+    while (contents.flushedBuffers() < wanted) {
       maintain();
       checkWritable();
     }

@@ -93,7 +93,7 @@ class RealDiskTest {
     StoreLimits limits = new StoreLimits(16 << 10, 64 << 10, 100, 4, 0);
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     try (RunStore store = RunStore.open(folder, pool, limits, new Random(1)::nextLong);
-        MaintenanceThread _ = new MaintenanceThread(store, failure::set);
+        MaintenanceThreads _ = new MaintenanceThreads(store, failure::set);
         ExecutorService readers = Executors.newFixedThreadPool(3)) {
       List<CompletableFuture<Void>> checks = new ArrayList<>();
       Map<Integer, Integer> live = new TreeMap<>();

@@ -25,6 +25,12 @@ import quarry.meta.namespace.codec.Keys;
  * level is one more page for a list, so a small store uses fewer.
  */
 public final class MergePolicy {
+  /**
+   * What a flush adds to the top level, as a share of its buffer. Usual rows pack to a quarter, and
+   * some cancel. A workload that is three times off costs only a sixth more than it need.
+   */
+  private static final double FLUSHED_SHARE = 1 / 6.0;
+
   /** A level is added before a change would be rewritten this often in each. */
   private static final double MAX_REWRITES = 8;
 
@@ -42,8 +48,7 @@ public final class MergePolicy {
 
   public MergePolicy(List<Level> levels, StoreLimits limits) {
     this.levels = levels;
-    // Packing halves a buffer's rows.
-    double flushed = limits.bufferBytes() / 2.0;
+    double flushed = limits.bufferBytes() * FLUSHED_SHARE;
     double base = levels.get(RunSet.BASE).bytes();
     double ofTwo = Math.sqrt(base / (2 * flushed));
     double ofThree = Math.cbrt(base / (4 * flushed));

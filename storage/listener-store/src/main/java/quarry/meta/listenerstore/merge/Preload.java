@@ -16,12 +16,14 @@ import quarry.meta.listenerstore.run.RunSummary;
 public final class Preload {
   private static final int STEP_PAGES = 256;
 
+  private static final byte[] NONE = {};
+
   private record Part(Run run, int from, int to) {}
 
   private final ReentrantLock lock = new ReentrantLock(true);
   private final PagePool pool;
   private final Deque<Part> parts = new ArrayDeque<>();
-  private byte[] buffer = {};
+  private byte[] buffer = NONE;
 
   public Preload(PagePool pool) {
     this.pool = pool;
@@ -64,7 +66,7 @@ public final class Preload {
     Part part = pool.hasRoom() ? parts.poll() : null;
     if (part == null) {
       parts.clear();
-      buffer = new byte[0];
+      buffer = NONE;
       return false;
     }
     int count = Math.min(STEP_PAGES, part.to - part.from);

@@ -55,7 +55,7 @@ public final class PagePool implements AutoCloseable {
     private static final long NUMBER_MASK = (1 << NUMBER_BITS) - 1;
     private static final AtomicLong SERIALS = new AtomicLong();
 
-    private final long firstTag = SERIALS.incrementAndGet() << NUMBER_BITS;
+    private final long serial = SERIALS.incrementAndGet();
 
     /** One more than each page's frame. Cleared at eviction, so a miss need not visit a frame. */
     private int[] frames;
@@ -78,7 +78,7 @@ public final class PagePool implements AutoCloseable {
 
     /** Tells this page from every other in the process. */
     public long tag(int number) {
-      return firstTag + number;
+      return (serial << NUMBER_BITS) + number;
     }
   }
 
@@ -96,7 +96,7 @@ public final class PagePool implements AutoCloseable {
   private volatile int usedFrames;
   private long stamps;
 
-  /** The tables that may have pages here, by their first tags. */
+  /** The tables that may have pages here, by their serials. */
   private final Map<Long, Table> tables = new HashMap<>();
 
   public PagePool(long bytes) {
@@ -182,7 +182,7 @@ public final class PagePool implements AutoCloseable {
   public void drop(Table table) {
     synchronized (this) {
       table.dropped = true;
-      tables.remove(table.firstTag);
+      tables.remove(table.serial);
     }
     for (int number = 0; number < table.frames.length; number++) {
       if (holds(table, number)) {
@@ -252,7 +252,7 @@ public final class PagePool implements AutoCloseable {
     boolean isFull = !hasRoom();
     int frame = !isFull ? takeFree() : rank == Rank.SPARE ? NONE : replacement.choose(evict);
     if (frame != NONE) {
-      tables.putIfAbsent(table.firstTag, table);
+      tables.putIfAbsent(table.serial, table);
       replacement.admit(
           frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(table.tag(number)));
     }
@@ -278,7 +278,7 @@ public final class PagePool implements AutoCloseable {
     WORD.setVolatile(memory, at + STAMP, NO_STAMP);
     long tag = (long) WORD.getOpaque(memory, at + TAG);
     int number = (int) (tag & Table.NUMBER_MASK);
-    Table owner = tables.get(tag - number);
+    Table owner = tables.get(tag >>> Table.NUMBER_BITS);
     // Only a hint: a table that is still being written may be replacing its array.
     int[] frames = owner == null ? null : owner.frames;
     if (frames != null && number < frames.length && frames[number] == frame + 1) {

@@ -51,8 +51,8 @@ final class Replacement {
 
   /** Notes that a page has been fetched, and returns whether it probably was not long ago. */
   boolean hasReturned(long tag) {
-    long hash = (tag ^ tag >>> 23) * GOLDEN_RATIO;
-    int place = (int) ((hash >>> Integer.SIZE) * lately.length >>> Integer.SIZE);
+    long hash = (tag ^ (tag >>> 23)) * GOLDEN_RATIO;
+    int place = (int) (((hash >>> Integer.SIZE) * lately.length) >>> Integer.SIZE);
     byte mark = (byte) (hash >>> 24);
     boolean returned = lately[place] == mark;
     lately[place] = mark;

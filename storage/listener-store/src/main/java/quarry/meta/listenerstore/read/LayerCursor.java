@@ -1,8 +1,8 @@
 package quarry.meta.listenerstore.read;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.MergedEntries;
 import quarry.meta.listenerstore.run.RunPages;

@@ -59,7 +59,7 @@ final class KeyFilter {
   }
 
   private static int blockOf(long hash, int pages) {
-    return (int) ((hash >>> 40) * pages * BLOCKS >>> 24);
+    return (int) (((hash >>> 40) * pages * BLOCKS) >>> 24);
   }
 
   private static long bit(long hash, int word) {

@@ -1,8 +1,11 @@
 package quarry.meta.listenerstore.run;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +37,20 @@ public final class RunSet {
 
   public long bytes() {
     return levels.stream().mapToLong(Level::bytes).sum();
+  }
+
+  /** Returns keys that cut its largest level into at most so many similar parts. */
+  public List<byte[]> splits(int ranges) {
+    List<byte[]> keys =
+        Collections.max(levels, Comparator.comparingLong(Level::bytes)).runs().stream()
+            .flatMap(run -> run.rootKeys().subList(0, run.rootKeys().size() - 1).stream())
+            .toList();
+    return IntStream.range(1, ranges)
+        .map(part -> (int) ((long) part * keys.size() / ranges))
+        .filter(position -> position > 0)
+        .distinct()
+        .mapToObj(keys::get)
+        .toList();
   }
 
   /** For a caller that is, or is sure of, another user. */

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.FileInfo;
-import quarry.meta.listenerstore.MaintenanceThread;
+import quarry.meta.listenerstore.MaintenanceThreads;
 import quarry.meta.listenerstore.RunStore;
 import quarry.meta.listenerstore.io.DiskFolder;
 import quarry.meta.listenerstore.page.PagePool;
@@ -23,7 +23,7 @@ import quarry.meta.storage.DiskStore;
 /** A {@link RunStore} in a real folder, with the thread that merges it. */
 public final class ListenerStore implements DiskStore {
   private final RunStore runs;
-  private @Nullable MaintenanceThread merging;
+  private @Nullable MaintenanceThreads merging;
 
   private ListenerStore(RunStore runs) {
     this.runs = runs;
@@ -64,7 +64,7 @@ public final class ListenerStore implements DiskStore {
   }
 
   public synchronized void startMerging(Consumer<Throwable> onFailure) {
-    merging = new MaintenanceThread(runs, onFailure);
+    merging = new MaintenanceThreads(runs, onFailure);
   }
 
   public RunStore.Usage usage() {
