@@ -81,3 +81,6 @@ moved a machine whose addition had been asked for and had not yet committed, and
 
 The simulator now uses the product's. With it alone, the three seeds above would have passed and their fault stayed. So `AddressesMoveOn` fails a run whose log takes a member
 back to an address that it has left. Random runs still move no machine that is a committed voter; `AddressesTest` does, on real processes.
+
+One of the next 9,000 was the checker's fault. In seed 4003633 clock steps left the log's time a minute ahead, so the idle leader logged nothing, and a meter that had skipped
+entries waited for one. The run now goes on writing while most clocks are behind the log. In production such a meter waits for a write or for `reset-time`.

@@ -20,6 +20,9 @@ import quarry.meta.simulation.world.World;
 
 /** One run: a random cluster under load and faults for some seconds, then healed. */
 public final class Simulation {
+  /** The voters' clocks soon pass a log that is less far ahead. */
+  private static final long STUCK_MS = 1_000;
+
   private Simulation() {}
 
   /**
@@ -118,8 +121,26 @@ public final class Simulation {
       // At the first level, a meter that has skipped entries waits for the next write.
       if (cluster.checkers().history().isAtSecondLevel()) {
         progress.await(
-            "the meter catch up", () -> cluster.checkers().periods().highestIndex() >= index);
+            "the meter catch up",
+            () -> {
+              writeIfTimeIsStuck(cluster, workload);
+              return cluster.checkers().periods().highestIndex() >= index;
+            });
       }
+    }
+  }
+
+  /** A log whose time is ahead of the clocks gets no entries while it is idle. */
+  private static void writeIfTimeIsStuck(Cluster cluster, Workload workload) {
+    long logMs = cluster.checkers().history().timeMs();
+    long behind =
+        cluster.voters().stream()
+            .filter(voter -> voter.clock().wallMillis() < logMs - STUCK_MS)
+            .count();
+    if (2 * behind >= cluster.voters().size()) {
+      cluster
+          .leaders()
+          .forEach(node -> workload.writeAt(node, workload.putOrCreateBucket(), _ -> {}));
     }
   }
 }

@@ -89,6 +89,11 @@ public final class History {
     return step(index).hash();
   }
 
+  /** The log's time. */
+  public long timeMs() {
+    return steps.getLast().timeMs();
+  }
+
   public boolean isAtSecondLevel() {
     return membership.getFormatLevel() >= FormatLevel.SECOND;
   }
