@@ -1,0 +1,62 @@
+# Billing periods
+
+**Problem.** Ledgerview held only current totals, so a terabyte stored and deleted between two exports was never billed. A period needs exact
+byte-milliseconds, P4, and rows that never change. Closing one writes a row for each of 40,000 buckets and their classes, through SQLite's
+one writer, while `bucket_usage` must stay within 100 ms.
+
+## Where the running sums live
+
+| Option | Why not |
+|---|---|
+| More columns in `bucket_usage`. Bytes × time is linear in the changes, so it would ride on the same upserts | A rebuild replaces those rows, and would lose the open period. Closing must copy them all at one index, with that view standing still |
+| A table of accounts, upserted like a view | A fourth scattered write for each change. The three totals already take most of the writer |
+| **Accounts in memory, stored as 256 pages** | Chosen. A lone write costs one page, and full load all of them once a second |
+
+The first two were rejected on paper. The meter is a mirror of its own, with its own index, so no rebuild touches it. It needs no scan either:
+where it must start in the middle of the log, `bucket_usage` is already a checksummed set of totals at a known index.
+
+## Closing
+
+Rows are staged a thousand at a time under the period's number, and `usage_periods` shows only periods whose `closed` flag is set. One
+commit sets the flags, stores the accounts and moves the index. It comes only between two entries, since one entry can close many periods, and
+publishing the first at the index before that entry would break P4.
+
+Every write compares and raises one counter. Staged rows could be made the same for any two mirrors, so that either could finish
+the other's, but a changed period length breaks that. So a mirror that loads deletes what is staged. Two mirrors would then undo each other for ever,
+and so the one that is refused stands by until the counter has stood still for 2.5 s.
+
+**A wrong guess.** After a gap the meter committed its new index at once. The seeded test's P4 check failed: periods that had ended during the
+gap were not closed at that index, because only the next entry tells the time. It now commits after that entry.
+
+## The time, for readers
+
+The change stream leaves out entries that change nothing. A time on each page would have been enough to close periods, but which entry
+closed one would depend on the paging, and a clock that went ahead and was reset inside one page would be invisible to the mirror and not to
+`verify`. So pages carry those entries in a field of their own, which older readers skip.
+
+## When the log's time is set back
+
+| Option | Why not |
+|---|---|
+| The mirror refuses to close a period that ends after its own clock | A second clock to trust. With it wrong, periods stall, and two mirrors disagree |
+| Hold the meter's time at its highest | After a year's jump, a year of bills would be frozen usage that is marked complete |
+| Reopen the periods | Rows that were billed from would change |
+| A second row for the same period in `usage_periods` | A plain `sum` would bill twice |
+| **Mark them, and measure the time again in a second table** | Chosen. `bill` picks the better period for each span |
+
+A step back inside the open period does hold the time, since dropping the period would lose up to a day for the sake of minutes.
+
+## Gaps
+
+An incomplete period counts only measured time. Interpolating between the totals on both sides would usually be nearer, and could overcharge.
+An archive that cannot be read stops the meter instead of making a gap: waiting loses nothing, and a closed period cannot be mended.
+Views do not read the archive. A day of it is 1.7 billion changes, which takes longer than a build of two billion keys, and a build is as exact.
+
+## Restores
+
+Following a new cluster id by itself would let wrong seeds wipe a database's views. Copying periods into a new database would make keeping them a step that
+can be forgotten. So the mirror still refuses, and `adopt` turns the same database, given the old id.
+
+## Do the tests notice?
+
+MUTANTS
