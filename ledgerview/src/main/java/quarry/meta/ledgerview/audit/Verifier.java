@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.History;
-import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -168,7 +167,7 @@ public final class Verifier {
 
     Recomputed(View view, Database database) {
       changes = new RowChanges(view);
-      batchRows = Pacing.of(view.table()).batchRows();
+      batchRows = database.pacing(view.table()).batchRows();
       store = database.store(view.table());
       store.load("scratch");
       store.startBuild(building.definition());

@@ -4,36 +4,55 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one bucket holds in one storage class, and has held in the open period. Times are {@link
  * OpenPeriod#measuredMs}.
+ *
+ * <p>Each sum is a long plus a BigInteger that takes over whatever would overflow it. So most
+ * changes allocate nothing, which matters since accounts live long and a change meets any of them.
  */
 final class Account {
-  private long objects;
-  private BigInteger bytes = BigInteger.ZERO;
+  final String storageClass;
 
-  // These two cover the period up to sinceMs.
-  private BigInteger byteMs = BigInteger.ZERO;
+  /** The same bucket's account for another class. */
+  @Nullable Account next;
+
+  private long objects;
+  private long bytes;
+  private BigInteger moreBytes = BigInteger.ZERO;
+
+  // These cover the period up to sinceMs.
+  private long byteMs;
+  private BigInteger moreByteMs = BigInteger.ZERO;
   private boolean heldObjects;
   private long sinceMs;
 
+  Account(String storageClass, @Nullable Account next) {
+    this.storageClass = storageClass;
+    this.next = next;
+  }
+
   void add(long nowMs, int count, long size) {
-    set(nowMs, objects + count, bytes.add(BigInteger.valueOf(size)));
+    accrue(nowMs);
+    objects += count;
+    try {
+      bytes = Math.addExact(bytes, size);
+    } catch (ArithmeticException overflow) {
+      setBytes(bytes().add(BigInteger.valueOf(size)));
+    }
   }
 
   void set(long nowMs, long newObjects, BigInteger newBytes) {
-    byteMs = byteMs(nowMs);
-    heldObjects = heldObjects(nowMs);
-    sinceMs = nowMs;
+    accrue(nowMs);
     objects = newObjects;
-    bytes = newBytes;
+    setBytes(newBytes);
   }
 
   BigInteger byteMs(long nowMs) {
-    return nowMs == sinceMs
-        ? byteMs
-        : byteMs.add(bytes.multiply(BigInteger.valueOf(nowMs - sinceMs)));
+    BigInteger recent = bytes().multiply(BigInteger.valueOf(nowMs - sinceMs));
+    return moreByteMs.add(BigInteger.valueOf(byteMs)).add(recent);
   }
 
   /** Whether it has had an object, even an empty one, for a millisecond or more. */
@@ -48,27 +67,61 @@ final class Account {
   /** Starts a period, and returns whether that changed anything. */
   boolean restart() {
     boolean changed = sinceMs != 0;
-    byteMs = BigInteger.ZERO;
+    byteMs = 0;
+    moreByteMs = BigInteger.ZERO;
     heldObjects = false;
     sinceMs = 0;
     return changed;
   }
 
-  void write(CodedOutputStream out) throws IOException {
-    out.writeUInt64NoTag(objects);
-    out.writeByteArrayNoTag(bytes.toByteArray());
-    out.writeByteArrayNoTag(byteMs.toByteArray());
-    out.writeBoolNoTag(heldObjects);
-    out.writeUInt64NoTag(sinceMs);
+  private void accrue(long nowMs) {
+    long heldMs = nowMs - sinceMs;
+    long sum = byteMs + bytes * heldMs;
+    // With both factors and the product below 2^63, only the addition is left to wrap.
+    boolean fits = Math.multiplyHigh(bytes, heldMs) == 0 && bytes * heldMs >= 0 && sum >= 0;
+    if (fits && moreBytes.signum() == 0) {
+      byteMs = sum;
+    } else {
+      moreByteMs = byteMs(nowMs);
+      byteMs = 0;
+    }
+    heldObjects = heldObjects(nowMs);
+    sinceMs = nowMs;
   }
 
-  static Account read(CodedInputStream in) throws IOException {
-    Account account = new Account();
-    account.objects = in.readUInt64();
-    account.bytes = new BigInteger(in.readByteArray());
-    account.byteMs = new BigInteger(in.readByteArray());
-    account.heldObjects = in.readBool();
-    account.sinceMs = in.readUInt64();
-    return account;
+  private BigInteger bytes() {
+    return moreBytes.add(BigInteger.valueOf(bytes));
+  }
+
+  private void setBytes(BigInteger total) {
+    boolean fits = total.bitLength() < Long.SIZE;
+    bytes = fits ? total.longValue() : 0;
+    moreBytes = fits ? BigInteger.ZERO : total;
+  }
+
+  /** Writes all but the class. */
+  void write(CodedOutputStream out) throws IOException {
+    boolean isLarge = moreBytes.signum() != 0 || moreByteMs.signum() != 0;
+    out.writeUInt64NoTag(objects);
+    out.writeUInt64NoTag(bytes);
+    out.writeUInt64NoTag(byteMs);
+    out.writeUInt64NoTag(sinceMs << 2 | (heldObjects ? 2 : 0) | (isLarge ? 1 : 0));
+    if (isLarge) {
+      out.writeByteArrayNoTag(moreBytes.toByteArray());
+      out.writeByteArrayNoTag(moreByteMs.toByteArray());
+    }
+  }
+
+  void read(CodedInputStream in) throws IOException {
+    objects = in.readUInt64();
+    bytes = in.readUInt64();
+    byteMs = in.readUInt64();
+    long timeAndFlags = in.readUInt64();
+    sinceMs = timeAndFlags >>> 2;
+    heldObjects = (timeAndFlags & 2) != 0;
+    if ((timeAndFlags & 1) != 0) {
+      moreBytes = new BigInteger(in.readByteArray());
+      moreByteMs = new BigInteger(in.readByteArray());
+    }
   }
 }

@@ -14,7 +14,6 @@ import java.util.function.LongUnaryOperator;
 import quarry.meta.ledgerview.billing.MeterMirror;
 import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.billing.PeriodUsage;
-import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.Source;
@@ -56,7 +55,7 @@ public final class MirrorThreads {
                 view,
                 new SourceReader(shared, replies::release),
                 database.store(view.table()),
-                Pacing.of(view.table()),
+                database.pacing(view.table()),
                 InstantSource.system(),
                 new ViewReporter(view.table().name(), metrics));
         running.add(start(mirror::poll, replies, threads));

@@ -15,10 +15,19 @@ public record Pacing(long fetchIntervalMs, long batchMs, int batchRows) {
 
   public static final long FETCH_INTERVAL_MS = 20;
 
-  /** Totals gain from long batches, in which changes to one row merge. An inventory's do not. */
-  public static Pacing of(Table table) {
-    return new Pacing(
-        FETCH_INTERVAL_MS, 1000, table.kind() == Table.Kind.TOTALS ? 100_000 : 10_000);
+  /**
+   * Totals gain from long batches, in which changes to one row merge. An inventory's do not.
+   *
+   * @param sharesWriter whether other views wait while this one writes
+   */
+  public static Pacing of(Table table, boolean sharesWriter) {
+    if (table.kind() == Table.Kind.PER_OBJECT) {
+      return new Pacing(FETCH_INTERVAL_MS, 1000, 10_000);
+    }
+    // With its commit, a batch must stay short of the silence that shows a view as stalled.
+    return sharesWriter
+        ? new Pacing(FETCH_INTERVAL_MS, 1000, 100_000)
+        : new Pacing(FETCH_INTERVAL_MS, 1500, 250_000);
   }
 
   /** When to fetch next: on a beat that all views keep, so that they can share the request. */

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.ledgerview.billing.PeriodStore;
+import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.Table;
 
@@ -30,6 +31,10 @@ public final class Database implements AutoCloseable {
     WriterConnection shared = table.kind() == Table.Kind.PER_OBJECT ? inventory : main;
     WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : shared;
     return new SqlViewStore(own, shared, main, table.name(), new RowTable(table, dialect));
+  }
+
+  public Pacing pacing(Table table) {
+    return Pacing.of(table, !dialect.writesInParallel());
   }
 
   public PeriodStore periods() {

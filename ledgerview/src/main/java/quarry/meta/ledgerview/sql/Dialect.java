@@ -42,6 +42,11 @@ public interface Dialect {
   /** What follows the columns in {@code CREATE TABLE}, for rows that are updated or are not. */
   String tableOptions(boolean updated);
 
+  /** Statements that keep a column of bytes from being compressed, where that is the default. */
+  default List<String> storeUncompressed(String table, String column) {
+    return List.of();
+  }
+
   /** Statements that redefine an SQL view, and keep its grants and the views made from it. */
   List<String> replaceView(String name, String query);
 

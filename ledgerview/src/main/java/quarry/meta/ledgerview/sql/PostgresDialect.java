@@ -69,6 +69,11 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public List<String> storeUncompressed(String table, String column) {
+    return List.of("ALTER TABLE %s ALTER %s SET STORAGE EXTERNAL".formatted(table, column));
+  }
+
+  @Override
   public List<String> replaceView(String name, String query) {
     return List.of("CREATE OR REPLACE VIEW " + name + " AS " + query);
   }

@@ -92,6 +92,7 @@ final class Schema {
     }
     if (!hasBilling()) {
       create(BillingSchema.STATEMENTS);
+      create(sql.dialect().storeUncompressed("ledgerview_meter_pages", "accounts"));
       create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
       if (isFirstFormat()) {
         // Its billing starts where its bucket_usage stands.
