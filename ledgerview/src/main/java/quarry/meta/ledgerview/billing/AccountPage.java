@@ -6,10 +6,11 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Set;
 
 /**
  * The accounts of some buckets. It is stored in protobuf's encodings, without tags: for each
@@ -33,14 +34,18 @@ final class AccountPage {
     return added;
   }
 
-  /** Gives each account with its bucket. */
-  void forEach(BiConsumer<String, Account> action) {
-    buckets.forEach(
-        (bucket, first) -> {
-          for (Account account = first; account != null; account = account.next) {
-            action.accept(bucket, account);
-          }
-        });
+  Set<String> buckets() {
+    return buckets.keySet();
+  }
+
+  /** In order of class. */
+  List<Account> accountsOf(String bucket) {
+    List<Account> accounts = new ArrayList<>();
+    for (Account account = buckets.get(bucket); account != null; account = account.next) {
+      accounts.add(account);
+    }
+    accounts.sort(Comparator.comparing(account -> account.storageClass));
+    return accounts;
   }
 
   /** Starts a period, and returns whether that changed anything. */

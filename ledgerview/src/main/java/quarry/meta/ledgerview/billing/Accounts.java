@@ -2,10 +2,13 @@ package quarry.meta.ledgerview.billing;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -23,6 +26,7 @@ final class Accounts {
   private static final int PAGE_BITS = 8;
 
   private static final int PAGES = 1 << PAGE_BITS;
+  private static final int CELLS_PER_ROW = 3;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
 
   private final List<AccountPage> pages = Stream.generate(AccountPage::new).limit(PAGES).toList();
@@ -45,7 +49,11 @@ final class Accounts {
 
   /** Makes them hold these rows of {@code bucket_usage} from now on, and keeps what has accrued. */
   void replaceHoldings(List<ViewRow> usage, long nowMs) {
-    pages.forEach(page -> page.forEach((_, each) -> each.set(nowMs, 0, BigInteger.ZERO)));
+    for (AccountPage page : pages) {
+      for (String bucket : page.buckets()) {
+        page.accountsOf(bucket).forEach(account -> account.set(nowMs, 0, BigInteger.ZERO));
+      }
+    }
     changedPages.set(0, PAGES);
     for (ViewRow row : usage) {
       toChange((String) row.key().get(0), (String) row.key().get(1))
@@ -54,22 +62,36 @@ final class Accounts {
   }
 
   /**
-   * The rows of a period that ends now. In an incomplete one, any account that is known may have
-   * held objects, so each has a row that says so.
+   * The rows of a period that ends now, in key order: names are ASCII. In an incomplete one, any
+   * account that is known may have held objects, so each has a row that says so.
    */
   List<ViewRow> rows(long nowMs, boolean complete) {
-    List<ViewRow> rows = new ArrayList<>();
-    for (AccountPage page : pages) {
-      page.forEach(
-          (bucket, account) -> {
+    NavigableMap<String, AccountPage> buckets = new TreeMap<>();
+    pages.forEach(page -> page.buckets().forEach(bucket -> buckets.put(bucket, page)));
+    List<Object> cells = new ArrayList<>();
+    buckets.forEach(
+        (bucket, page) -> {
+          for (Account account : page.accountsOf(bucket)) {
             if (!complete || account.heldObjects(nowMs)) {
               Object byteMs = ViewRow.narrow(account.byteMs(nowMs));
-              rows.add(new ViewRow(List.of(bucket, account.storageClass), List.of(byteMs)));
+              Collections.addAll(cells, bucket, account.storageClass, byteMs);
             }
-          });
-    }
-    rows.sort((a, b) -> ViewRow.compareKeys(a.key(), b.key()));
-    return rows;
+          }
+        });
+    // Made as they are read: whole rows that wait to be staged would lengthen the collector's
+    // pauses.
+    return new AbstractList<>() {
+      @Override
+      public ViewRow get(int row) {
+        int at = row * CELLS_PER_ROW;
+        return new ViewRow(List.of(cells.get(at), cells.get(at + 1)), List.of(cells.get(at + 2)));
+      }
+
+      @Override
+      public int size() {
+        return cells.size() / CELLS_PER_ROW;
+      }
+    };
   }
 
   /** Starts a period. */

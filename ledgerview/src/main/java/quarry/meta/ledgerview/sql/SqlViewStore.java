@@ -7,6 +7,7 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
+import quarry.meta.ledgerview.view.BucketUsage;
 
 /** A view in an SQL database. Its rows and its index change in the same transaction. */
 final class SqlViewStore implements ViewStore {
@@ -48,7 +49,8 @@ final class SqlViewStore implements ViewStore {
       mainClaimed = true;
     }
     Loaded loaded =
-        shared.transact(
+        inTurn(
+            shared,
             sql -> {
               new Schema(sql).claim(clusterId);
               rows.createOrCheck(sql);
@@ -83,7 +85,8 @@ final class SqlViewStore implements ViewStore {
 
   @Override
   public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
-    return own.transact(
+    return inTurn(
+        own,
         sql -> {
           Catalog catalog = new Catalog(sql, view);
           if (!catalog.advance(expected, next)) {
@@ -101,6 +104,15 @@ final class SqlViewStore implements ViewStore {
           }
           return true;
         });
+  }
+
+  /**
+   * The lag of {@code bucket_usage} matters most, so it goes ahead of views that share its writer.
+   */
+  private <T> T inTurn(WriterConnection connection, WriterConnection.Work<T> work) {
+    return view.equals(BucketUsage.NAME)
+        ? connection.transactFirst(work)
+        : connection.transact(work);
   }
 
   @Override

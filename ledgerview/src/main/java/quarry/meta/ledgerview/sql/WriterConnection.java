@@ -8,7 +8,7 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 
 /**
  * A writer's connection. It is opened on demand and dropped at any failure, which rolls back.
- * Threads that share one take turns in the order that they came.
+ * Threads that share one take turns in the order that they came, except for {@link #transactFirst}.
  */
 final class WriterConnection implements AutoCloseable {
   /** The body of a transaction. It is committed unless it throws. */
@@ -25,6 +25,10 @@ final class WriterConnection implements AutoCloseable {
 
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
+
+  /** Held around the turn, so that only one ordinary transaction at a time has or awaits that. */
+  private final Lock queue = new ReentrantLock(true);
+
   private @Nullable DatabaseLink link;
 
   /** Kept, so that the next thread does not create a file again that has just been deleted. */
@@ -43,6 +47,16 @@ final class WriterConnection implements AutoCloseable {
   }
 
   <T> T transact(Work<T> work) {
+    queue.lock();
+    try {
+      return transactFirst(work);
+    } finally {
+      queue.unlock();
+    }
+  }
+
+  /** Waits only for the transaction that is under way. */
+  <T> T transactFirst(Work<T> work) {
     boolean committed = false;
     turn.lock();
     try {

@@ -4,9 +4,10 @@ import java.util.List;
 
 /** Objects and bytes by bucket and storage class: the table that bills are made from. */
 public final class BucketUsage implements View {
+  public static final String NAME = "bucket_usage";
+
   private static final Table TABLE =
-      Table.totals(
-          "bucket_usage", List.of(Column.text("bucket"), Column.text("storage_class")), "bytes");
+      Table.totals(NAME, List.of(Column.text("bucket"), Column.text("storage_class")), "bytes");
 
   @Override
   public Table table() {
