@@ -56,7 +56,3 @@ Views do not read the archive. A day of it is 1.7 billion changes, which takes l
 
 Following a new cluster id by itself would let wrong seeds wipe a database's views. Copying periods into a new database would make keeping them a step that
 can be forgotten. So the mirror still refuses, and `adopt` turns the same database, given the old id.
-
-## Do the tests notice?
-
-MUTANTS

@@ -29,7 +29,24 @@ limit. Two clocks that drift apart cannot be told from each other, so the earlie
 of the expected time, as after the other's step back, or is nearer to the last entry's time.
 
 A new leader knows only the last entry's time. After a long idle spell it may choose a clock that is behind by less than
-that spell. Entries that only advance the time would close this gap, and the format already allows them: a payload may be empty.
+that spell. Entries that only advance the time close this gap, down to the length of the election.
+
+A clock that runs slow, or has stopped, is still followed while only two are heard. To the leader it looks the same as its own oscillator
+running fast. Of the two mistakes, closing billing periods late can be mended and closing them early cannot.
+
+## Entries that only carry the time
+
+Billing periods close by the log's time, which stood still on an idle cluster.
+
+| Option | Why not |
+|---|---|
+| The mirror writes when it needs time to pass | It would need the right to write, and an archive needs the time too |
+| An entry at each period's end | The cluster would have to know every mirror's period |
+| An entry after a second of silence | A period would close up to a second late, for the same number of entries |
+| **An entry in each second of the log's time that has none** | Chosen. Periods are whole seconds, so they close on the dot. Under load it adds at most one entry a second |
+
+It is an ordinary payload with no effects, dated by the same guard. 0.1.0 could read it, but level 1 logs nothing new. Three tests had assumed
+that an idle log stands still, and now expect these entries or cut their node off first.
 
 ## On real processes
 

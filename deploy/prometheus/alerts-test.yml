@@ -39,3 +39,15 @@ tests:
       - expr: *firing
         eval_time: 25h
         exp_samples: []
+
+  - name: An incomplete billing period raises a ticket for a day
+    interval: 1m
+    input_series:
+      - {series: 'quarry_ledgerview_closed_periods_total{complete="true"}', values: "0+1x1600"}
+      - {series: 'quarry_ledgerview_closed_periods_total{complete="false"}', values: "0x60 1x1540"}
+    promql_expr_test:
+      - expr: &incomplete count(ALERTS{alertname="QuarryLedgerviewIncompletePeriod"})
+        eval_time: 50m
+        exp_samples: []
+      - {expr: *incomplete, eval_time: 24h, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *incomplete, eval_time: 26h, exp_samples: []}

@@ -144,6 +144,12 @@ groups:
         annotations:
           summary: "{{ $labels.view }} is stalled, damaged or unbuilt, so it is no basis for bills. `ledgerview status` says which."
 
+      - alert: QuarryLedgerviewIncompletePeriod
+        expr: sum(increase(quarry_ledgerview_closed_periods_total{complete="false"}[1d])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A billing period was closed incomplete. The mirror's log says why.
+
       - alert: QuarryLedgerviewAbsent
         expr: absent(quarry_ledgerview_following)
         for: 5m

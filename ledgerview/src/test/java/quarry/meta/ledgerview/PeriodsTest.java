@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,30 @@ class PeriodsTest extends OnEachEngine {
             "20|logs|GLACIER|70000|1");
     assertThat(rig.query("SELECT period, first_index, last_index FROM billing_periods"))
         .containsExactly("1|1|3", "2|4|6", "3|7|6");
+  }
+
+  @Test
+  void aSecondMirrorTakesOverFromOneThatPausedWhileClosingAndNothingIsDoubled() throws Exception {
+    at(0, IntStream.range(0, 30).mapToObj(i -> new Op("b" + i, "k", 1, "")).toArray(Op[]::new));
+    MirrorProcess paused = rig.start(List.of()).withMeter(TEN, null);
+    rig.settlePeriods(paused);
+    at(10);
+    while (rig.query("SELECT 1 FROM ledgerview_period_rows").isEmpty()) {
+      rig.step(paused);
+    }
+    assertThat(rig.query(CLOSED)).isEmpty();
+
+    // The rows that the first has staged are of a period that the second does not have.
+    cluster.otherLengthMs = 10_000;
+    MirrorProcess second = meter(new PeriodLength(5000), null);
+    rig.step(second);
+    rig.settlePeriods(paused, second);
+
+    assertThat(paused.fenced).isOne();
+    assertThat(paused.failures).isEmpty();
+    assertThat(
+            rig.query("SELECT period, count(*), sum(byte_ms) FROM usage_periods GROUP BY period"))
+        .containsExactly("1|30|150000", "2|30|150000");
   }
 
   @Test

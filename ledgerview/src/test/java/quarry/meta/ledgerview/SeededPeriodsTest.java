@@ -66,7 +66,7 @@ class SeededPeriodsTest {
     MirrorProcess[] mirrors = {start(rig, archive), start(rig, archive)};
     int favoured = 0;
     for (int step = 0; step < STEPS; step++) {
-      cluster.entryGapMs = random.nextInt(3) * 100;
+      cluster.entryGapMs = random.nextInt(3) * 100L;
       cluster.writeRandom(random.nextInt(2));
       switch (random.nextInt(150)) {
         case 0 -> cluster.compact();

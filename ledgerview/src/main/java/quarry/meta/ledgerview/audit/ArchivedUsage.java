@@ -49,8 +49,10 @@ public final class ArchivedUsage implements Closeable {
   private final Queue<ChangeEntry> entries = new ArrayDeque<>();
   private @Nullable ChangeReader reader;
 
-  // Of the last entry that is in the totals.
+  /** Of the last entry that is in the totals. */
   private long index;
+
+  /** When they last changed; 0 if that was before the base. */
   private long timeMs;
 
   ArchivedUsage(Archive archive) {
@@ -121,7 +123,7 @@ public final class ArchivedUsage implements Closeable {
       }
     }
     index = entry.getIndex();
-    timeMs = entry.getTimeMs();
+    timeMs = entry.getChangesCount() > 0 ? entry.getTimeMs() : timeMs;
   }
 
   private void add(
@@ -149,7 +151,7 @@ public final class ArchivedUsage implements Closeable {
     entries.clear();
     reader = archive.changesAfter(from.index());
     index = from.index();
-    timeMs = from.timeMs();
+    timeMs = 0;
   }
 
   @Override

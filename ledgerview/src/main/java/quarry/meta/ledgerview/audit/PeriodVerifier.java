@@ -84,7 +84,10 @@ public final class PeriodVerifier implements Closeable {
     long nowMs = period.startMs();
     ChangeEntry entry;
     while ((entry = usage.peek()) != null && entry.getIndex() <= lastIndex) {
-      timesFit &= entry.getTimeMs() >= nowMs && entry.getTimeMs() < period.endMs();
+      // A node of release 0.1.0 does not show a mirror the entries without changes.
+      timesFit &=
+          entry.getChangesCount() == 0
+              || (entry.getTimeMs() >= nowMs && entry.getTimeMs() < period.endMs());
       nowMs = Math.clamp(entry.getTimeMs(), nowMs, period.endMs());
       long restMs = period.endMs() - nowMs;
       usage.take((key, added) -> sums.merge(key, added.times(restMs), Amounts::plus));

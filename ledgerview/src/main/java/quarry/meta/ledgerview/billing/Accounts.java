@@ -62,8 +62,8 @@ final class Accounts {
   }
 
   /**
-   * The rows of a period that ends now, in key order: names are ASCII. In an incomplete one, any
-   * account that is known may have held objects, so each has a row that says so.
+   * The rows of a period that ends now, sorted. In an incomplete one, any account that is known may
+   * have held objects, so each has a row that says so.
    */
   List<ViewRow> rows(long nowMs, boolean complete) {
     NavigableMap<String, AccountPage> buckets = new TreeMap<>();

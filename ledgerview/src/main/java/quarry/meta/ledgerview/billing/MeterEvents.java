@@ -4,8 +4,8 @@ import quarry.meta.ledgerview.mirror.MirrorEvents;
 
 /** What a {@link MeterMirror} has to tell its host, besides what any mirror has. */
 public interface MeterEvents extends MirrorEvents {
-  /** The period's rows have become visible. */
-  default void closed(ClosedPeriod period) {}
+  /** A commit has made so many periods visible, perhaps none. */
+  default void closed(long complete, long incomplete) {}
 
   /** Something that the people who bill should know of, such as a gap. */
   default void warned(String message) {}

@@ -1,8 +1,6 @@
 package quarry.meta.ledgerview.billing;
 
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,8 @@ final class MeterUpdater {
   private @Nullable ChangeEntry held;
 
   // Since the last commit.
-  private final List<ClosedPeriod> closed = new ArrayList<>();
+  private long closedComplete;
+  private long closedIncomplete;
   private OptionalLong setBackToMs = OptionalLong.empty();
   private boolean uncommitted;
   private int changes;
@@ -91,7 +90,8 @@ final class MeterUpdater {
     if (setBackToMs.isEmpty() && !applyPage(wallMs)) {
       return nowMs;
     }
-    boolean isAwaited = setBackToMs.isPresent() || (!closed.isEmpty() && feed.isCaughtUp());
+    boolean isAwaited =
+        setBackToMs.isPresent() || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
     if (uncommitted && (isAwaited || nowMs >= nextCommitMs)) {
       nextCommitMs = nowMs + pacing.batchMs();
       flush(wallMs);
@@ -118,9 +118,10 @@ final class MeterUpdater {
         new PeriodStore.Commit(committed, meter.state(), meter.takeChangedPages(), setBackToMs);
     wrote(store.commit(version, commit), committed.index());
     events.committed(before, committed, changes, oldestEntryMs);
-    closed.forEach(events::closed);
+    events.closed(closedComplete, closedIncomplete);
     setBackToMs.ifPresent(this::reportSetBack);
-    closed.clear();
+    closedComplete = 0;
+    closedIncomplete = 0;
     setBackToMs = OptionalLong.empty();
     uncommitted = false;
     changes = 0;
@@ -141,7 +142,8 @@ final class MeterUpdater {
       held = entry;
       uncommitted = true;
       for (PeriodUsage usage; (usage = meter.closeBefore(entry, feed.history().id())) != null; ) {
-        closed.add(usage.period());
+        closedComplete += usage.period().complete() ? 1 : 0;
+        closedIncomplete += usage.period().complete() ? 0 : 1;
         staging.add(usage);
         if (staging.fillsATransaction()) {
           return false;

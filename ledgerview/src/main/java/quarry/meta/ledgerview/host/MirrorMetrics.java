@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.view.BucketUsage;
@@ -52,8 +51,7 @@ public final class MirrorMetrics {
       add(view.table().name());
       if (view instanceof BucketUsage) {
         add(PeriodUsage.VIEW);
-        closedPeriods.initLabelValues(PeriodUsage.VIEW, "true");
-        closedPeriods.initLabelValues(PeriodUsage.VIEW, "false");
+        closed(0, 0);
       }
     }
     gauge("applied_index", "The index that the view equals", ViewStatus::index);
@@ -91,8 +89,9 @@ public final class MirrorMetrics {
     commitLag.labelValues(view).observe(lagMs / 1e3);
   }
 
-  void closed(ClosedPeriod period) {
-    closedPeriods.labelValues(PeriodUsage.VIEW, Boolean.toString(period.complete())).inc();
+  void closed(long complete, long incomplete) {
+    closedPeriods.labelValues(PeriodUsage.VIEW, "true").inc(complete);
+    closedPeriods.labelValues(PeriodUsage.VIEW, "false").inc(incomplete);
   }
 
   void failed(String view) {

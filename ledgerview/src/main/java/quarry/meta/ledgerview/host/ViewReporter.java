@@ -4,7 +4,6 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.QuarryException;
-import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.MeterEvents;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -58,8 +57,8 @@ final class ViewReporter implements MeterEvents {
   }
 
   @Override
-  public void closed(ClosedPeriod period) {
-    metrics.closed(period);
+  public void closed(long complete, long incomplete) {
+    metrics.closed(complete, incomplete);
   }
 
   @Override

@@ -1,0 +1,61 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.YearMonth;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.audit.Bill;
+import quarry.meta.ledgerview.audit.MonthCoverage;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.Dialect;
+
+/**
+ * Opens a dump of an SQLite database of format 2, whose mirror had read the first three entries
+ * below. A failure here means that an upgrade would lose bills.
+ */
+class BillingFixtureTest {
+  private static final Path FIXTURE = Path.of("src/test/fixtures/format-2.sql");
+  private static final long DAY_MS = 86_400_000;
+
+  private final FakeCluster cluster = new FakeCluster("cluster-a", new Random(1));
+
+  @Test
+  void itsClosedPeriodsAreBilledAndItsOpenOneGoesOnExactly(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    cluster.historyId = 7;
+    onDay(29, Op.put("a", Long.MAX_VALUE), Op.put("b", 1), new Op("zoo", "k", 5, "GLACIER"));
+    onDay(30, Op.delete("b"), new Op("zoo", "k", 7, ""));
+    onDay(30.5, Op.put("c", 2), new Op("zoo", "k", -1, ""));
+    Engine.execute(url, Files.readString(FIXTURE));
+    onDay(31);
+
+    try (MirrorProcess mirror = new MirrorProcess(url, cluster, List.of()).withMeter(null, null)) {
+      LongStream.range(0, 100).forEach(step -> mirror.poll(50 * step));
+      assertThat(mirror.failures).isEmpty();
+    }
+
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(url))) {
+      Bill bill = Bill.read(snapshot, MonthCoverage.read(snapshot, YearMonth.of(2027, 1)));
+      BigInteger day = BigInteger.valueOf(DAY_MS);
+      assertThat(bill.isComplete()).isTrue();
+      assertThat(bill.lines())
+          .containsExactly(
+              new Bill.Line("logs", "STANDARD", day.shiftLeft(Long.SIZE)),
+              new Bill.Line("zoo", "GLACIER", BigInteger.valueOf(5 * DAY_MS)),
+              new Bill.Line("zoo", "STANDARD", BigInteger.valueOf(7 * DAY_MS / 2)));
+    }
+  }
+
+  private void onDay(double day, Op... ops) {
+    cluster.clockMs = FakeCluster.START_MS + (long) (day * DAY_MS);
+    cluster.write(ops);
+  }
+}
