@@ -3,6 +3,8 @@ package quarry.meta.archive;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.nio.file.attribute.FileAttribute;
+import java.util.Set;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +33,10 @@ final class ArchiveWriter implements Closeable {
   /** Every file is a line in the manifest, which is written each second. */
   private static final long MAX_FILE_BYTES = 4L << 30;
 
+  /** As for a backup, since changes hold every key and inline body too. */
+  private static final FileAttribute<?> PRIVATE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   final ArchiveFolder folder;
   private final DurableFiles disk;
   private final FileChannel lock;
@@ -42,8 +48,6 @@ final class ArchiveWriter implements Closeable {
     this.disk = disk;
     if (Files.notExists(path)) {
       disk.createFolder(path);
-      // It will hold every key and inline body.
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     }
     folder.requireArchiveOrEmpty();
     this.lock = FileChannel.open(folder.lock(), CREATE, WRITE);
@@ -134,7 +138,7 @@ final class ArchiveWriter implements Closeable {
     if (durableBytes > 0 && Files.size(path) < durableBytes) {
       throw new IOException(path + " is damaged: it is shorter than the manifest says");
     }
-    try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+    try (FileChannel channel = FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE)) {
       // Anything beyond is from a run that ended before the manifest named it.
       channel.truncate(durableBytes).position(durableBytes);
       while (block.hasRemaining()) {

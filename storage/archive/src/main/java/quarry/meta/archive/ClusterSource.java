@@ -1,5 +1,6 @@
 package quarry.meta.archive;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,13 @@ final class ClusterSource implements LogSource {
   /** A node that hangs must not hold up the changes for as long as a page of a base may take. */
   private static final Duration CHANGES_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A node that does not answer may be restarting, and may have the longest log. */
+  private static final Duration PATIENCE_BEFORE_GAP = Duration.ofSeconds(15);
+
   private final Session session;
+
+  /** Since when no node that answers has had the next entry. */
+  private OptionalLong missingSinceNanos = OptionalLong.empty();
 
   /** The node that alone was found to have entries, until it has given all that it has. */
   private Optional<String> longestLog = Optional.empty();
@@ -59,15 +66,22 @@ final class ClusterSource implements LogSource {
     List<NodeAddress> nodes =
         Stream.concat(directory.getListenersList().stream(), directory.getVotersList().stream())
             .toList();
+    QuarryException silence = null;
     for (NodeAddress node : nodes) {
       try {
         return Optional.of(readAt(node.getAddress(), cursor));
       } catch (QuarryException e) {
-        // To wait for a node that is down would lose more of what the others still have.
-        if (e.code() != ErrorCode.CURSOR_COMPACTED && e.code() != ErrorCode.UNAVAILABLE) {
-          throw e;
+        switch (e.code()) {
+          case CURSOR_COMPACTED -> {}
+          case UNAVAILABLE -> silence = e;
+          default -> throw e;
         }
       }
+    }
+    long since = missingSinceNanos.orElseGet(System::nanoTime);
+    missingSinceNanos = OptionalLong.of(since);
+    if (silence != null && System.nanoTime() - since < PATIENCE_BEFORE_GAP.toNanos()) {
+      throw silence;
     }
     return Optional.empty();
   }
@@ -80,9 +94,10 @@ final class ClusterSource implements LogSource {
     return page;
   }
 
-  private static Indexed<ChangePage> read(Session from, Cursor cursor) {
+  private Indexed<ChangePage> read(Session from, Cursor cursor) {
     ChangeStream stream = from.withTimeout(CHANGES_TIMEOUT).fullEntriesAfter(cursor);
     ChangePage page = stream.nextPage(WAIT);
+    missingSinceNanos = OptionalLong.empty();
     return new Indexed<>(page.getLastIndex() + stream.lag(), page);
   }
 }

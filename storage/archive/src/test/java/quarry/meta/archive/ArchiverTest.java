@@ -1,9 +1,12 @@
 package quarry.meta.archive;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -22,6 +25,20 @@ class ArchiverTest extends ArchiveFixture {
     }
     try (Archiver second = archiver()) {
       assertExact(churn(second, 3));
+    }
+  }
+
+  @Test
+  void onlyTheOwnerCanReadItsRecords() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Archive archive = churn(archiver, 3);
+      for (Path file :
+          List.of(
+              archive.folder.pathOf(archive.files().getFirst()),
+              archive.folder.pathOf(archive.manifest.getBases(0)))) {
+        assertThat(Files.getPosixFilePermissions(file)).containsOnly(OWNER_READ, OWNER_WRITE);
+      }
     }
   }
 

@@ -73,13 +73,13 @@ final class ReadTable {
                   + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout"
                   + " withoutRetries index cursor send resumeSnapshot Snapshot.token Snapshot.index"
                   + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
-                  + " Snapshot.digest Snapshot.settings Snapshot.isLimited"),
+                  + " Snapshot.digest Snapshot.settings Snapshot.isLimited Snapshot.timeMs"),
           Way.S3,
           words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,
           words(
               "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
-                  + " credentials restore ledgerview storage-class reset-time"));
+                  + " credentials restore ledgerview storage-class reset-time archive train"));
 
   final List<Row> rows = new ArrayList<>();
 
@@ -147,7 +147,8 @@ final class ReadTable {
     java("listBucketsWithIndex", s -> s.listBucketsWithIndex("").index());
     java("readIndex", Session::readIndex);
     java("snapshot", ReadTable::pinAndClose);
-    java("changesAfter", ReadTable::follow);
+    java("changesAfter", s -> follow(s, s.changesAfter(s.cursor())));
+    java("fullEntriesAfter", s -> follow(s, s.fullEntriesAfter(s.cursor())));
     java("readChanges", ReadTable::readChanges);
     snapshot("list", s -> s.list(all).index());
     snapshot("listAll", s -> s.listAll(all).iterator().next().index());
@@ -181,8 +182,7 @@ final class ReadTable {
   }
 
   /** The session must have seen what its stream has. */
-  private static long follow(Session session) {
-    ChangeStream stream = session.changesAfter(session.cursor());
+  private static long follow(Session session, ChangeStream stream) {
     stream.next(Duration.ZERO);
     return Math.min(session.index(), stream.cursor().index() + stream.lag());
   }
