@@ -43,7 +43,6 @@ final class RowSorter implements Closeable {
   private static final int ROW_OVERHEAD_BYTES = 72;
   private static final Comparator<Item> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key, b.key);
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole, or changed.
   record Item(byte[] key, byte[] value) {}
 
   /** Rows in key order. */

@@ -107,7 +107,7 @@ final class ModelCluster implements LogSource, InstantSource {
   }
 
   ModelCluster createBucket(String name) {
-    long createdMs = 1 + random.nextInt(1000);
+    long createdMs = random.nextLong(1, 1000);
     buckets.put(name, BucketRecord.newBuilder().setName(name).setCreatedMs(createdMs).build());
     change(name).setKind(Change.Kind.BUCKET_CREATED).setCreatedMs(createdMs);
     return this;
