@@ -11,7 +11,7 @@
   <description>The quarry-meta command</description>
 
   <properties>
-    <native.artifacts>rocksdbjni,lz4-java,sqlite-jdbc,netty-transport-native-epoll,netty-tcnative-boringssl-static</native.artifacts>
+    <native.artifacts>rocksdbjni,lz4-java,zstd-jni,sqlite-jdbc,netty-transport-native-epoll,netty-tcnative-boringssl-static</native.artifacts>
     <!-- These have the same class names as the users' client, so they stay out of lib/*. -->
     <internal.artifacts>quarry-meta-client-core,quarry-meta-protocol</internal.artifacts>
     <native.directory>${project.build.directory}/lib/native</native.directory>
@@ -156,7 +156,8 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
-          <!-- Left in their jars, these would be copied to /tmp at each start, which may be noexec or read-only. -->
+          <!-- Left in their jars, these would be copied to /tmp at each start, which may be noexec or read-only.
+               zstd-jni asks the library path for "libzstd-jni", to which the JVM adds another "lib". -->
           <execution>
             <id>native-x86_64</id>
             <phase>process-resources</phase>
@@ -170,6 +171,10 @@
               <markersDirectory>${native.directory}/x86_64</markersDirectory>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>^libzstd</pattern>
+                  <replacement>liblibzstd</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
               </fileMappers>
             </configuration>
           </execution>
@@ -186,6 +191,10 @@
               <markersDirectory>${native.directory}/aarch64</markersDirectory>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>^libzstd</pattern>
+                  <replacement>liblibzstd</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
               </fileMappers>
             </configuration>
           </execution>

@@ -13,6 +13,7 @@ import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
+import quarry.meta.client.Cursor;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 /**
@@ -228,6 +229,10 @@ public final class Archive {
 
   private IllegalArgumentException notHeld(String asked, String why) {
     return new IllegalArgumentException("the archive does not hold " + asked + ": " + why);
+  }
+
+  Cursor cursorAt(long index, long hash) {
+    return new Cursor(clusterId(), historyId(), index, hash);
   }
 
   List<ChangeFile> files() {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +21,6 @@ import quarry.meta.client.Session;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.LogCursor;
 
 /**
  * Follows a cluster's log into a folder. Its only position is the manifest's, so after a kill it
@@ -260,7 +258,7 @@ public final class Archiver implements Closeable {
           copied.get().getObjects(),
           Point.of(copied.get().getAt()));
     } else if (bases.isIdle() && !unavailable && hasPassed(BASE_RETRY_MS, baseFailedAtMs)) {
-      dueBase().ifPresent(earliest -> bases.start(earliest, null));
+      BaseCopier.nextDue(writer.current()).ifPresent(earliest -> bases.start(earliest, null));
     }
   }
 
@@ -275,34 +273,12 @@ public final class Archiver implements Closeable {
     }
   }
 
-  /** Returns the earliest place for the next base, if one is due. */
-  private Optional<Cursor> dueBase() {
-    Archive archive = writer.current();
-    Point end = archive.end();
-    Optional<Point> newest = archive.baseFor(end.index());
-    if (newest.isEmpty()) {
-      List<Gap> gaps = archive.gaps();
-      return Optional.of(cursorAt(gaps.isEmpty() ? archive.start() : gaps.getLast().to(), 0));
-    }
-    return Math.abs(end.timeMs() - newest.get().timeMs()) >= archive.baseInterval().toMillis()
-        ? Optional.of(cursorAt(newest.get(), 1))
-        : Optional.empty();
-  }
-
-  private Cursor cursorAt(Point point, int later) {
-    Archive archive = writer.current();
-    return new Cursor(archive.clusterId(), archive.historyId(), point.index() + later, 0);
-  }
-
   /** Behind everything that has been read. */
   private Cursor cursor() {
     Archive archive = writer.current();
-    LogCursor read = unwritten.getCursor();
-    Point end =
-        unwritten.getLastIndex() > 0
-            ? new Point(read.getIndex(), read.getHash(), 0)
-            : archive.end();
-    return new Cursor(archive.clusterId(), archive.historyId(), end.index(), end.hash());
+    return unwritten.getLastIndex() > 0
+        ? archive.cursorAt(unwritten.getLastIndex(), unwritten.getCursor().getHash())
+        : archive.cursorAt(archive.end().index(), archive.end().hash());
   }
 
   /** A clock that is set back must not stall anything. */

@@ -44,6 +44,20 @@ final class BaseCopier {
     this.thread = thread;
   }
 
+  /** Returns the earliest place for an archive's next base, if one is due. */
+  static Optional<Cursor> nextDue(Archive archive) {
+    Point end = archive.end();
+    Optional<Point> newest = archive.baseFor(end.index());
+    if (newest.isEmpty()) {
+      Point since = archive.gaps().isEmpty() ? archive.start() : archive.gaps().getLast().to();
+      return Optional.of(archive.cursorAt(since.index(), 0));
+    }
+    // After `reset-time`, the newest base is in the future.
+    return Math.abs(end.timeMs() - newest.get().timeMs()) >= archive.baseInterval().toMillis()
+        ? Optional.of(archive.cursorAt(newest.get().index() + 1, 0))
+        : Optional.empty();
+  }
+
   /**
    * Starts a copy, in place of any other.
    *

@@ -1,13 +1,10 @@
 package quarry.meta.archive;
 
-import com.google.protobuf.CodedInputStream;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
-import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
-import java.util.zip.Inflater;
 import quarry.meta.protocol.wire.ChangePage;
 
 /**
@@ -25,12 +22,15 @@ record Block(
   /** "QMA" and the version. */
   private static final int MAGIC = 0x514d4101;
 
+  /** Level 9 saves 5% more, for five times the work. */
+  private static final int LEVEL = 3;
+
   private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
 
   /** Returns a whole block: the header, and then the page. */
   static ByteBuffer encode(long afterIndex, long timeMs, ChangePage page) {
     byte[] plain = page.toByteArray();
-    byte[] packed = pack(plain);
+    byte[] packed = Zstd.compress(plain, LEVEL);
     ByteBuffer block = ByteBuffer.allocate(HEADER_BYTES + packed.length);
     block.putInt(MAGIC).putLong(afterIndex).putLong(page.getLastIndex()).putLong(timeMs);
     block.putInt(plain.length).putInt(packed.length).putInt(checksum(ByteBuffer.wrap(packed)));
@@ -56,32 +56,9 @@ record Block(
     if (checksum(packed.duplicate()) != checksum) {
       throw new IOException("the block after index " + afterIndex + " fails its checksum");
     }
-    return ChangePage.parseFrom(CodedInputStream.newInstance(unpack(packed)));
-  }
-
-  private static byte[] pack(byte[] plain) {
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
-      deflater.setInput(plain);
-      deflater.finish();
-      // Deflate adds five bytes to each 16 KiB that it cannot shrink.
-      byte[] packed = new byte[plain.length + plain.length / 8 + 64];
-      int length = deflater.deflate(packed);
-      if (!deflater.finished()) {
-        throw new IllegalStateException("a page grew beyond its bound");
-      }
-      return Arrays.copyOf(packed, length);
-    }
-  }
-
-  private byte[] unpack(ByteBuffer packed) throws IOException {
-    try (Inflater inflater = new Inflater(true)) {
-      inflater.setInput(packed);
-      byte[] plain = new byte[pageBytes];
-      if (inflater.inflate(plain) != pageBytes) {
-        throw new DataFormatException("too short");
-      }
-      return plain;
-    } catch (DataFormatException e) {
+    try {
+      return ChangePage.parseFrom(Zstd.decompress(packed.array(), pageBytes));
+    } catch (ZstdException e) {
       throw new IOException("the block after index " + afterIndex + " cannot be unpacked", e);
     }
   }

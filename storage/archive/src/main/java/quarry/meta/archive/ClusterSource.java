@@ -1,9 +1,9 @@
 package quarry.meta.archive;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.ChangeStream;

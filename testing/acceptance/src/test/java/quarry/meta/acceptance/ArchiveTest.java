@@ -66,6 +66,10 @@ class ArchiveTest {
     client.delete(bucket, "expired");
     awaitArchived(client);
 
+    assertThat(Files.readString(Path.of("/proc/" + archivers.getFirst().pid() + "/maps")))
+        .as("the build unpacks it, since /tmp may be noexec")
+        .containsPattern("lib/native/\\w+/liblibzstd");
+
     Map<String, String> names =
         Map.of(
             "/srv/quarry-archive", folder().toString(),
