@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,31 @@ class QuarryClientTest {
     assertThat(
             lookups.stream().map(each -> (int) each.join().object().orElseThrow().size()).toList())
         .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+  }
+
+  /** The node is slow enough for writes to wait for others, and the last of each round has none. */
+  @Test
+  void writesThatWaitToShareAPacketAreAllSentInOrder() {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          seen.add(request.getWrite().getDelete().getKey().toStringUtf8());
+          LockSupport.parkNanos(200_000);
+          return Replies.ok(1);
+        };
+    List<String> keys = IntStream.range(0, 600).mapToObj(i -> "k" + i).toList();
+    try (QuarryClient one = builder().ioThreads(1).build()) {
+      for (int from = 0; from < keys.size(); from += 100) {
+        List<CompletableFuture<Receipt>> round = new ArrayList<>();
+        for (String key : keys.subList(from, from + 100)) {
+          round.add(one.async().delete("bucket", key));
+          LockSupport.parkNanos(20_000);
+        }
+        round.forEach(CompletableFuture::join);
+      }
+    }
+
+    assertThat(seen).containsSequence(keys);
   }
 
   @Test

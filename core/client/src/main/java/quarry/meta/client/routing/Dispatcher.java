@@ -211,7 +211,7 @@ public final class Dispatcher {
     switch (verdict) {
       case ANSWER -> {
         if (call.isPrompt()) {
-          remote.onServed(now);
+          remote.onServed(attempt, now);
         }
         if (call.kind == Call.Kind.QUICK_READ) {
           remote.window.onAnswered(now - attempt.sentAt, remote.owedReads(), now);

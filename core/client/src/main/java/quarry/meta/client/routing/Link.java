@@ -70,7 +70,7 @@ final class Link implements Network.Events {
     if (owed++ == 0) {
       quietSince = attempt.sentAt;
     }
-    connection.send(attempt.id, attempt.call.request);
+    connection.sendWithin(remote.gatherNanos(attempt.call), attempt.id, attempt.call.request);
   }
 
   void sendUnheeded(Request request) {

@@ -20,6 +20,11 @@ public interface Network {
     /** Sends the request under the given id, whatever id it carries. Only after {@code onOpen}. */
     void send(long id, Request request);
 
+    /** As {@link #send}, but it may wait this long for later requests to share its packet. */
+    default void sendWithin(long nanos, long id, Request request) {
+      send(id, request);
+    }
+
     /** Closes the connection. Later events are ignored. */
     void close();
   }

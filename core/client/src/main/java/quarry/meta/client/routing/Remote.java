@@ -23,6 +23,7 @@ final class Remote {
   final String address;
   final Latency latency = new Latency();
   final ReadWindow window = new ReadWindow();
+  private final WriteGathering gathering = new WriteGathering();
   private final Network network;
   private final Link.Observer observer;
   private final List<Link> links = new ArrayList<>();
@@ -131,7 +132,15 @@ final class Remote {
     load--;
   }
 
-  void onServed(long now) {
+  /** How long a call that is being sent may wait for others. */
+  long gatherNanos(Call call) {
+    return call.kind == Call.Kind.WRITE ? gathering.waitNanos(load - owedReads) : 0;
+  }
+
+  void onServed(Attempt attempt, long now) {
+    if (attempt.call.kind == Call.Kind.WRITE) {
+      gathering.onAnswered(now - attempt.sentAt);
+    }
     progressAt = now;
     silent = false;
     if (!refusals.isPausing(now)) {

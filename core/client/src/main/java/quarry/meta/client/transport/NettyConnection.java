@@ -13,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
@@ -31,6 +33,9 @@ import quarry.meta.protocol.wire.Welcome;
 final class NettyConnection extends ByteToMessageDecoder implements Network.Connection {
   private static final int FIRST_BUFFER_BYTES = 8192;
 
+  /** One TLS record. More would save little for each request. */
+  private static final int GATHERED_BYTES = 16 << 10;
+
   /** Not final, since the node may only have missed the upgrade. */
   private static final Reply NO_HISTORY =
       Replies.unavailable("it runs release 0.1.0, so cannot hold the history that this caller saw");
@@ -40,6 +45,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private final Bootstrap bootstrap;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
+
+  /** Set while what is pending waits for more. */
+  private @Nullable Future<?> timer;
+
   private boolean welcomed;
   private boolean oldNode;
   private boolean closed;
@@ -142,17 +151,37 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   @Override
   public void send(long id, Request request) {
+    sendWithin(0, id, request);
+  }
+
+  @Override
+  public void sendWithin(long nanos, long id, Request request) {
     Reply refusal = oldNode ? refusalByOldNode(request) : null;
     if (refusal != null) {
       Reply reply = refusal.toBuilder().setId(id).build();
       bootstrap.config().group().execute(() -> events.onReply(reply));
       return;
     }
+    boolean first = pending == null;
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(FIRST_BUFFER_BYTES);
-      flushSoon.accept(this);
     }
     Frames.writeWithId(pending, request, id);
+    if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
+      if (first) {
+        timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);
+      }
+    } else if (first || timer != null) {
+      stopTimer();
+      flushSoon.accept(this);
+    }
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
   }
 
   /** What an old node would answer if it understood the request. */
@@ -162,6 +191,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   }
 
   void flush() {
+    stopTimer();
     ByteBuf frames = pending;
     pending = null;
     if (frames != null && channel != null) {

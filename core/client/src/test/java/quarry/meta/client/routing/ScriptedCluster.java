@@ -34,6 +34,9 @@ final class ScriptedCluster implements Network {
     boolean dead;
     int pings;
 
+    /** How long the last request was allowed to wait for others. */
+    long lastWaitNanos;
+
     /** If above 1, it answers everything, pings included, only at multiples of this time. */
     int answersEveryMs = 1;
 
@@ -236,6 +239,12 @@ final class ScriptedCluster implements Network {
         if (reply != null) {
           node.answers.add(() -> events.onReply(reply.toBuilder().setId(id).build()));
         }
+      }
+
+      @Override
+      public void sendWithin(long nanos, long id, Request request) {
+        node.lastWaitNanos = nanos;
+        send(id, request);
       }
 
       @Override
