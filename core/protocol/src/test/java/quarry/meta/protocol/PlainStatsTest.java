@@ -30,7 +30,7 @@ class PlainStatsTest {
     for (byte[] frame : new byte[][] {asTheClientSends(), NUMBERED.toByteArray()}) {
       assertThat(PlainStats.parse(frame, frame.length)).isEqualTo(NUMBERED);
       assertThat(ParseCost.of(Request.getDescriptor()).cost(CodedInputStream.newInstance(frame)))
-          .isEqualTo(Costs.partsOfCommon(NUMBERED) * Costs.PART_BYTES);
+          .isEqualTo((long) Costs.partsOfCommon(NUMBERED) * Costs.PART_BYTES);
     }
   }
 

@@ -163,7 +163,7 @@ public final class PendingWrite {
    * those objects, so each is a wait for memory, and in a tight loop the waits overlap.
    */
   long touch() {
-    long sum = request.getWriteId().getSequence() + request.getWrite().getKindCase().ordinal();
+    long sum = request.getWriteId().getSequence() + request.getWrite().getKindCase().getNumber();
     if (isSingle()) {
       byte[] record = records[0];
       sum += ops.getFirst().getPut().getIfVersion() + (record == null ? 0 : touch(record));

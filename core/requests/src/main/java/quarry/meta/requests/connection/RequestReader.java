@@ -136,7 +136,7 @@ final class RequestReader {
 
   private void finishWhole(byte[] bytes) throws IOException {
     Request request = length <= SHORT_FRAME_BYTES ? parse(bytes) : null;
-    int parts = request == null ? 0 : Costs.partsOfCommon(request);
+    long parts = request == null ? 0 : Costs.partsOfCommon(request);
     long cost = Costs.ofFrame(length) + (parts > 0 ? parts * Costs.PART_BYTES : costOfParts(bytes));
     boolean paid = budget.requests.take(cost);
     if (paid && request != null) {
