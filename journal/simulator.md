@@ -84,3 +84,4 @@ back to an address that it has left. Random runs still move no machine that is a
 
 One of the next 9,000 was the checker's fault. In seed 4003633 clock steps left the log's time a minute ahead, so the idle leader logged nothing, and a meter that had skipped
 entries waited for one. The run now goes on writing while most clocks are behind the log. In production such a meter waits for a write or for `reset-time`.
+At `f9a03e25`, 10,000 more such seeds failed twice in that way, and both pass with the mended check. At `42c5ea9c`, 6,000 ordinary seeds passed.
