@@ -91,7 +91,7 @@ public final class Node {
 
   private static void run(Node node, boolean trustDisk) throws IOException {
     Sizing sizing = new Sizing(node.firstConfig);
-    ThreadPlacement.start(sizing.isVoter() ? 0 : sizing.requestLoops());
+    ThreadPlacement.start(sizing.isVoter(), sizing.isVoter() ? 0 : sizing.requestLoops());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +42,14 @@ public final class ThreadPlacement {
           new Priority(12, List.of("merge")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
+          // Nobody counts the milliseconds of a large batch.
+          new Priority(7, List.of("read-for-bulk")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
+
+  /** A voter stands in for listeners with what its writes leave, on up to 112 threads. */
+  private static final Priority READS_ON_A_VOTER =
+      new Priority(15, List.of("read-stat", "read-list"));
 
   private record Slice(int micros, List<String> namePrefixes) {}
 
@@ -69,10 +76,12 @@ public final class ThreadPlacement {
   private static final Path TASKS = Path.of("/proc/self/task");
 
   private final LinuxScheduler scheduler;
+  private final boolean isVoter;
   private final int loopsToPin;
   private int lastCore = -1;
 
-  private ThreadPlacement(LinuxScheduler scheduler, int loopsToPin) {
+  private ThreadPlacement(LinuxScheduler scheduler, boolean isVoter, int loopsToPin) {
+    this.isVoter = isVoter;
     this.scheduler = scheduler;
     this.loopsToPin = loopsToPin;
   }
@@ -83,14 +92,14 @@ public final class ThreadPlacement {
    * @param loopsToPin how many request loops there are, or 0 to leave them free. They are also left
    *     free if the process may run on more cores than that, as under a container's CPU quota.
    */
-  public static void start(int loopsToPin) {
-    Thread.ofPlatform().name("placement").daemon().start(() -> run(loopsToPin));
+  public static void start(boolean isVoter, int loopsToPin) {
+    Thread.ofPlatform().name("placement").daemon().start(() -> run(isVoter, loopsToPin));
   }
 
-  private static void run(int loopsToPin) {
+  private static void run(boolean isVoter, int loopsToPin) {
     long started = System.nanoTime();
     try {
-      ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), loopsToPin);
+      ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), isVoter, loopsToPin);
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
         if (System.nanoTime() - started < COMPILING.toNanos()) {
@@ -122,8 +131,8 @@ public final class ThreadPlacement {
     }
   }
 
-  private static @Nullable Priority priorityOf(String name) {
-    return PRIORITIES.stream()
+  private @Nullable Priority priorityOf(String name) {
+    return Stream.concat(Stream.ofNullable(isVoter ? READS_ON_A_VOTER : null), PRIORITIES.stream())
         .filter(priority -> priority.namePrefixes.stream().anyMatch(name::startsWith))
         .findFirst()
         .orElse(null);

@@ -43,6 +43,9 @@ final class RowBuffer {
   /** Some number of the oldest keys, in key order. Threads that race here only repeat work. */
   private volatile int[] order = {};
 
+  /** Held for a long sort, which dozens of readers must not each repeat on the leader's cores. */
+  private final Object longSort = new Object();
+
   // For the group that is being added.
   private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
 
@@ -155,6 +158,15 @@ final class RowBuffer {
     }
 
     SortedRows all() {
+      if (addedCount - order.length <= MAX_KEYS_SORTED_AT_ONCE) {
+        return sortNewer();
+      }
+      synchronized (longSort) {
+        return sortNewer();
+      }
+    }
+
+    private SortedRows sortNewer() {
       int[] sorted = order;
       if (sorted.length < addedCount) {
         int[] newer = KeySort.sort(arena, Arrays.copyOfRange(added, sorted.length, addedCount));
