@@ -31,8 +31,8 @@ import quarry.meta.protocol.wire.BucketRecord;
  * holds their count and digest. Ranges are copied in parallel, and appended in turn.
  */
 public final class BackupWriter {
-  /** A node scans on up to eight threads, and so is busy while these compress. */
-  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 12);
+  /** Each waits for its next page two thirds of the time. A node scans on up to eight threads. */
+  private static final int THREADS = Math.min(3 * Runtime.getRuntime().availableProcessors(), 12);
 
   /** Ranges that are being copied or await their turn. Each takes room on the disk. */
   private static final int RANGES_AHEAD = 2 * THREADS;
@@ -141,9 +141,7 @@ public final class BackupWriter {
                 threads.submit(() -> copy(next, Files.newOutputStream(target.rangeFile(next)))));
           }
           Tally tally = await(started.remove());
-          Path waiting = target.rangeFile(range);
-          Files.copy(waiting, target.append());
-          Files.delete(waiting);
+          target.appendRange(range);
           onAppended(range, tally);
         }
       } finally {

@@ -27,6 +27,9 @@ import quarry.meta.files.DurableFiles;
 public final class PartialBackup implements AutoCloseable {
   private static final int VERSION = 1;
 
+  /** A node that shares the disk would have its log's syncs wait behind a whole range. */
+  private static final long SYNC_EVERY_BYTES = 4 << 20;
+
   /**
    * What the first {@code bytes} of the backup hold.
    *
@@ -100,6 +103,17 @@ public final class PartialBackup implements AutoCloseable {
 
   Path rangeFile(int range) {
     return folder.resolve("range-" + range);
+  }
+
+  /** Moves a range's file to the end of the backup. */
+  void appendRange(int range) throws IOException {
+    try (FileChannel waiting = FileChannel.open(rangeFile(range))) {
+      for (long at = 0; at < waiting.size(); ) {
+        at += waiting.transferTo(at, SYNC_EVERY_BYTES, channel);
+        channel.force(false);
+      }
+    }
+    Files.delete(rangeFile(range));
   }
 
   /** Makes everything so far durable, and records what it holds. */
