@@ -62,7 +62,8 @@ class Study:
             "bench", "--keys", self.options.keys, "--ledgerview", "none", "--reads", reads,
             "--writes", self.options.writes, "--warm-up", WARM_UP_SECONDS, "--seconds", self.options.seconds,
             "--timeline", self.options.folder / "timeline.csv", *arguments)
-        self.voter.await_metric("writes_total", before + WARM_UP_SECONDS * self.options.writes)
+        self.voter.await_metric("writes_total", before + 100)
+        time.sleep(WARM_UP_SECONDS)
         self.usage()
         return writer
 
