@@ -117,7 +117,7 @@ public final class BackgroundSendRate {
       fullAt = bytesPerSecond;
       bytesPerSecond = Math.max(LEAST, bytesPerSecond * FALL);
     }
-    noiseNanos = Math.min(MAX_NOISE_NANOS, Math.max(queuedNanos, noiseNanos / 2));
+    noiseNanos = Math.max((double) Math.min(MAX_NOISE_NANOS, queuedNanos), noiseNanos / 2);
     pausedForNanos = 0;
     queued = false;
   }
