@@ -61,6 +61,28 @@ quarter. A child may always have as many bytes as the log grows by, so pacing ne
 writes 1.2 times, where it had cost 6. The links carried at most 250 Mbit/s, so on busy machines the rule errs low, and fills take longer.
 Reads sent on to voters, up to 95,000 a second, are limited only by the client; a voter does not refuse them for its link's sake.
 
+### Busy processors looked like a full link
+
+The fault runs then found voters sending copies at the floor of 1 MiB/s, which is 35 hours at two billion keys. A ping waits for two core threads, so
+a busy machine lengthens all of them, as a queue does. The rate collapsed once about 36% of the looks were late. The kernel's own round trip would leave out
+our threads, but not a busy host or tunnel, so we did not try it. A floor tied to the configured limit would fill a narrow link.
+
+The rule now asks whether the delay is its own doing (`f853f09`). It stops sending until the delay has stopped shrinking. What is left is noise, up to 50 ms, and
+is allowed for, fading over a few seconds. These figures are from the model in `BackgroundSendRateTest`: a link of 125 MB/s, a tenth of it replication.
+
+| Delay that is not the link's | Before: MB/s | With the pause: MB/s; mean queue, ms | **And a slow rise near the last full rate** | That rise at 2.5% a look, not 1.5 |
+|---|---|---|---|---|
+| None | 88; 2.2 ms | 86; 3.1 | 94; 0.7 | 91; 1.2 |
+| Always 10 ms | 1.0 | 71; 3.3 | 69; 2.3 | 69; 2.5 |
+| 12 ms at half of the looks | 1.5 | 69; 1.9 | 19; 0.2 | 41; 0.6 |
+| Exponential, 8 ms on average | 1.1 | 70; 5.9 | 59; 1.8 | 65; 3.9 |
+| 5 to 30 ms for half of each second | 1.3 | 77; 9.6 | 83; 3.9 | 81; 6.9 |
+
+Noise that ends by chance during a pause still lowers the rate, which is the third row. We took the shorter queues, since replication comes first. The test's
+limits were set after these runs. A link that replication alone fills gives a copy 0.5 MiB/s.
+
+### The tree's shape
+
 | Twenty listeners, in the model at 400,000 reads/s | Busiest follower's streams, to the leader's 4 | Read p50, p99 ms |
 |---|---|---|
 | Up to six to a follower, by chance (before) | 6 | As the next |

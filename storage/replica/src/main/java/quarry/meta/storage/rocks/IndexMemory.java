@@ -12,11 +12,12 @@ import quarry.meta.storage.UnusableFolderException;
 /**
  * Bounds the memory for indexes and filters. Every write looks at a dozen filters, so an open table
  * holds its own, where no lock guards it: 1.25 bytes a key, of any length. Indexes grow with the
- * keys' length, so they are in parts, and a table holds only the list of those. The parts live in
- * the system's page cache, which gives way when memory is short.
+ * keys' length, so they are in parts, and a table holds only the list of those. The parts are in a
+ * bounded cache, which takes no rows and so is only as full as the indexes make it. Parts that do
+ * not fit are read from the file.
  *
- * <p>What is held cannot give way, and past a container's limit the kernel would end the process
- * without a word. So as it grows this warns, then asks for no new keys, and last refuses to open.
+ * <p>Filters cannot give way, and past a container's limit the kernel would end the process without
+ * a word. So as it grows this warns, then asks for no new keys, and last refuses to open.
  */
 final class IndexMemory {
   private static final Logger LOG = LoggerFactory.getLogger(IndexMemory.class);
@@ -24,11 +25,8 @@ final class IndexMemory {
   /** The list of parts is at worst a thirtieth of an index, with keys of 1 KiB. */
   static final int PART_BYTES = 32 << 10;
 
-  /**
-   * Enough for the indexes of the newest tables. RocksDB cannot cache a part without the rows that
-   * it led to, so a larger cache would fill with copies of the page cache.
-   */
-  private static final long MAX_CACHE_BYTES = 32 << 20;
+  /** The cache's share of what the filters leave. The rest is for their growth, and for rows. */
+  private static final int CACHE_DIVISOR = 3;
 
   // Of the room. The last tenth is for tables that compaction has replaced and a cursor still uses.
   private static final int FIRST_WARNING_PERCENT = 75;
@@ -49,7 +47,7 @@ final class IndexMemory {
 
   /** Returns the size of the cache, given what the open tables hold beside it. */
   static long cacheBytes(long roomBytes, long heldBytes) {
-    return Math.min(MAX_CACHE_BYTES, (roomBytes - heldBytes) / 16);
+    return (roomBytes - heldBytes) / CACHE_DIVISOR;
   }
 
   /** Returns what the tables hold once they are open, without loading it. */
@@ -74,7 +72,8 @@ final class IndexMemory {
 
   /** Returns whether new keys must stop. Warns at each step of growth. One thread at a time. */
   boolean isFull() throws RocksDBException {
-    long percent = 100 * db.getLongProperty("rocksdb.estimate-table-readers-mem") / roomBytes;
+    long held = db.getLongProperty("rocksdb.estimate-table-readers-mem");
+    long percent = 100 * (held + db.getLongProperty("rocksdb.block-cache-usage")) / roomBytes;
     if (percent >= nextWarningPercent) {
       nextWarningPercent = percent + PERCENT_PER_WARNING;
       LOG.warn(

@@ -49,7 +49,7 @@ final class RocksCursor implements StoreCursor {
 
   RocksCursor(RocksDB db, CursorPool pool) {
     this.pool = pool;
-    // A scan would fill the cache with rows that no write wants.
+    // The cache is for indexes; see IndexMemory.
     options = new ReadOptions().setIterateUpperBound(bound).setFillCache(false);
     iterator = db.newIterator(options);
   }

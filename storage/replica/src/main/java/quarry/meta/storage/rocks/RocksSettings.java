@@ -24,9 +24,6 @@ final class RocksSettings {
   /** RocksDB adds a level above the others once the first would be larger than this. */
   private static final long FIRST_LEVEL_BYTES = 256 * MIB;
 
-  /** Rows are evicted before indexes, as long as those take no more than this. */
-  private static final double INDEX_SHARE_OF_CACHE = 0.95;
-
   /** Each shard of the cache has a lock of its own, and up to 144 threads read at once. */
   private static final int MAX_SHARDS = 64;
 
@@ -51,7 +48,7 @@ final class RocksSettings {
     long shards = Math.clamp(cacheBytes / MIN_SHARD_BYTES, 1, MAX_SHARDS);
     int shardBits = Long.numberOfTrailingZeros(Long.highestOneBit(shards));
     // The options keep the cache alive.
-    try (Cache cache = new LRUCache(cacheBytes, shardBits, false, INDEX_SHARE_OF_CACHE)) {
+    try (Cache cache = new LRUCache(cacheBytes, shardBits)) {
       return options(store, tables().setBlockCache(cache));
     }
   }
@@ -96,7 +93,6 @@ final class RocksSettings {
         .setMetadataBlockSize(IndexMemory.PART_BYTES)
         // A part is read whole for one key.
         .setEnableIndexCompression(false)
-        .setCacheIndexAndFilterBlocksWithHighPriority(true)
         // A search ends by reading a few cache lines in a row, instead of four more at random.
         .setIndexBlockRestartInterval(16)
         .setFilterPolicy(FILTER);
@@ -109,6 +105,8 @@ final class RocksSettings {
     tables.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
     // The namespace remembers its gaps only for a while, so RocksDB has to be rid of deletes soon.
     tables.setProperty("memtable_op_scan_flush_trigger", Integer.toString(DENSE_DELETES));
+    // The index of a table that is gone leaves the cache at once, and its memory is used again.
+    tables.setProperty("uncache_aggressiveness", "300");
     try (DBOptions database = new DBOptions();
         ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(tables);
         TablePropertiesCollectorFactory compactEarly =

@@ -47,8 +47,10 @@ public final class RocksStore implements DiskStore {
   private final CursorPool cursors;
   private final CompactionPace compaction;
   private final IndexMemory indexes;
+  private final @Nullable IndexPreload preload;
   private final Object measuring = new Object();
-  private final ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
+  private final ReadOptions flushedOnly =
+      new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER).setFillCache(false);
   private final FlushOptions inBackground =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
   private final BatchWriter writer;
@@ -72,6 +74,7 @@ public final class RocksStore implements DiskStore {
     this.db = opened.db();
     this.cursors = new CursorPool(db, opened.readOnly());
     this.indexes = new IndexMemory(db, store.indexBytes());
+    this.preload = opened.readOnly() ? null : new IndexPreload(db, opened.options());
     this.compaction = new CompactionPace(db, opened.limiter());
     this.writer = new BatchWriter(db, opened.options());
     this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
@@ -238,6 +241,9 @@ public final class RocksStore implements DiskStore {
     if (!closed) {
       synchronized (measuring) {
         closed = true;
+      }
+      if (preload != null) {
+        preload.close();
       }
       compaction.close();
       recent.close();

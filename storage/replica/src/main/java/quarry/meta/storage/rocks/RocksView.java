@@ -19,7 +19,8 @@ final class RocksView implements StoreView {
     this.db = db;
     this.cursors = cursors;
     this.snapshot = db.getSnapshot();
-    this.options = new ReadOptions().setSnapshot(snapshot);
+    // The cache is for indexes; see IndexMemory. The system caches rows, and compressed.
+    this.options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
   }
 
   @Override

@@ -3,6 +3,7 @@ package quarry.meta.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,6 +52,30 @@ class IndexMemoryTest {
     }
   }
 
+  @Test
+  void theCacheHoldsTheIndexesOfTheLiveTablesAndNoRows() throws IOException, RocksDBException {
+    StoreOptions roomy = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, 256 << 20);
+    try (RocksStore store = RocksStore.create(folder, roomy)) {
+      store.write(IntStream.range(0, ROWS).mapToObj(row -> new Row(key(row), VALUE)).toList());
+    }
+
+    try (StoreFolder.Opened opened = StoreFolder.open(folder, roomy);
+        IndexPreload _ = new IndexPreload(opened.db(), opened.options())) {
+      RocksDB db = opened.db();
+      awaitOnlyIndexesInCache(db);
+      try (RocksView view = new RocksView(db, new CursorPool(db, false))) {
+        for (int row = 0; row < ROWS; row += 7) {
+          assertThat(view.get(key(row))).isEqualTo(VALUE);
+        }
+      }
+      awaitOnlyIndexesInCache(db);
+
+      db.put(key(ROWS / 2), VALUE);
+      db.compactRange();
+      awaitOnlyIndexesInCache(db);
+    }
+  }
+
   /** A filter has 1.25 bytes a key. */
   @Test
   void filtersThatOutgrowTheirRoomStopNewKeysAndThenTheStart() throws IOException {
@@ -95,10 +120,21 @@ class IndexMemoryTest {
     }
     StoreOptions store = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, held + held / 4);
     try (StoreFolder.Opened opened = StoreFolder.open(folder, store)) {
-      assertThat(opened.db().getLongProperty("rocksdb.block-cache-capacity")).isEqualTo(held / 64);
+      assertThat(opened.db().getLongProperty("rocksdb.block-cache-capacity"))
+          .isEqualTo(held / 4 / 3);
       assertThat(opened.db().getLongProperty("rocksdb.estimate-table-readers-mem"))
           .isCloseTo(held, withinPercentage(5));
     }
+  }
+
+  private static void awaitOnlyIndexesInCache(RocksDB db) throws RocksDBException {
+    long indexes =
+        db.getPropertiesOfAllTables().values().stream().mapToLong(t -> t.getIndexSize()).sum();
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(db.getLongProperty("rocksdb.block-cache-usage"))
+                    .isCloseTo(indexes, withinPercentage(10)));
   }
 
   private static void addShortKeys(RocksStore store, int from, int to) {
