@@ -22,6 +22,11 @@ The test then failed in two runs of seven, with new keys refused at 27 to 29 MB.
 the moment of the refusal showed otherwise: in one measurement, a compaction of a 26.6 MB store took free space from 41.7 MB to 9.0, under the floor
 of 12.6, and a dip under the floor was never overlooked. Now only the floor's last quarter counts at once.
 
+On a loaded machine it went on failing, in two ways. A merge did outlast the second, and new keys were refused at 28 MB. And voters ran out of room: they turned
+short with 44 MiB free and 32 MiB of tables, but 10 MB was still unflushed, so the next compaction rewrote 43. Overlooking a second had also let that second's writes in.
+Both came from guessing by time what can be measured. The log beyond the flushed index now counts as store, and what unfinished merges have written counts as reserve
+in use. Files that a pin or a checkpoint holds are not excused, since no merge will free them.
+
 A share of the disk, such as 5%, was rejected: it refuses writes with 50 GB free on a terabyte.
 
 ## Who can stop new keys

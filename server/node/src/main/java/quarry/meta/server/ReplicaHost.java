@@ -125,6 +125,7 @@ final class ReplicaHost {
             new SpaceWatch(
                 storage,
                 new LogRetention(config.tuning().logRetentionBytes()),
+                applier::flushedIndex,
                 replica,
                 config.self()));
     openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));

@@ -3,6 +3,7 @@ package quarry.meta.storage;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 import quarry.meta.consensus.DiskAllowance;
 
 /** Decides from measurements how much of a disk must stay free, and whether it is short of that. */
@@ -15,8 +16,8 @@ public final class DiskReserve {
    */
   private static final long MAX_MERGE_BYTES = 2L << 30;
 
-  /** The dip that a merge causes is overlooked for this many measurements. */
-  private static final int RECENT_MEASUREMENTS = 10;
+  /** A merge may end between the parts of one measurement, so the best of this many counts. */
+  private static final int RECENT_MEASUREMENTS = 3;
 
   /**
    * One measurement.
@@ -55,13 +56,22 @@ public final class DiskReserve {
 
   DiskReserve() {}
 
-  Reading judge(long totalBytes, long freeBytes, long storeBytes) {
+  /**
+   * Adds a measurement.
+   *
+   * @param storeBytes what the store will hold once it has flushed
+   * @param mergingBytes what merges under way have written. That part of the reserve is in use
+   */
+  Reading judge(long totalBytes, long freeBytes, long storeBytes, LongSupplier mergingBytes) {
     long floor = floorOf(totalBytes);
-    long reserve = floor + Math.min(storeBytes, MAX_MERGE_BYTES);
+    long mergeRoom = Math.min(storeBytes, MAX_MERGE_BYTES);
+    long reserve = floor + mergeRoom;
+    // Finding that out means listing the store's files, so it is left until it can matter.
+    long inUse = freeBytes < reserve + floor ? Math.min(mergingBytes.getAsLong(), mergeRoom) : 0;
     if (recentlySpare.size() == RECENT_MEASUREMENTS) {
       recentlySpare.removeFirst();
     }
-    recentlySpare.add(freeBytes - reserve);
+    recentlySpare.add(freeBytes + inUse - reserve);
     long spare =
         isNearlyFull(totalBytes, freeBytes) ? freeBytes - reserve : Collections.max(recentlySpare);
     // A node stays short until it has a margin, or it would change its mind at every flush.

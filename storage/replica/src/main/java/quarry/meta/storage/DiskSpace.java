@@ -5,6 +5,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.storage.DiskReserve.Reading;
@@ -27,7 +28,7 @@ public final class DiskSpace {
   DiskSpace(Path ballast, IntSupplier formatLevel) throws IOException {
     this.fileSystem = Files.getFileStore(ballast.getParent());
     this.ballast = new Ballast(ballast, formatLevel);
-    measure(0);
+    measure(0, () -> 0);
     reserve.forgetRecent();
   }
 
@@ -36,10 +37,11 @@ public final class DiskSpace {
     return latest;
   }
 
-  /** Looks at the disk again, and may wait for it. */
-  public Reading measure(long storeBytes) throws IOException {
+  /** Looks at the disk again. {@link DiskReserve#judge} describes the arguments. */
+  Reading measure(long storeBytes, LongSupplier mergingBytes) throws IOException {
     Reading reading =
-        reserve.judge(fileSystem.getTotalSpace(), fileSystem.getUsableSpace(), storeBytes);
+        reserve.judge(
+            fileSystem.getTotalSpace(), fileSystem.getUsableSpace(), storeBytes, mergingBytes);
     if (reading.isShort() != latest.isShort()) {
       LOG.warn(
           "The disk is {} short of space, with {} MiB free",

@@ -28,6 +28,9 @@ public interface DiskStore extends OrderedStore {
   /** The size of its live files. Any thread, even once it is closed. */
   long bytes();
 
+  /** The same, with the replaced files that readers still hold. */
+  long finishedBytes();
+
   /** Says that the disk is short of space, or no longer is. Any thread, even once it is closed. */
   default void setShortOfSpace(boolean isShort) {}
 

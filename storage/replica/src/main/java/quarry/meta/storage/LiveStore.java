@@ -1,7 +1,9 @@
 package quarry.meta.storage;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.StateMetadata;
@@ -73,6 +75,14 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
 
   DiskStore store() {
     return store;
+  }
+
+  /** About how much unfinished merges and flushes have written. Any thread. */
+  long mergingBytes() {
+    File[] files = folder.live().toFile().listFiles();
+    // A file that has just been deleted has a length of 0.
+    long all = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    return Math.max(0, all - store.finishedBytes());
   }
 
   /** The index at which the store stood when it was first opened. */

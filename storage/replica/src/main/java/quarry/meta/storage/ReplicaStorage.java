@@ -136,6 +136,12 @@ public final class ReplicaStorage implements AutoCloseable {
     return space;
   }
 
+  /** Looks at the disk again, and may wait for it. The log after the index will join the store. */
+  public DiskReserve.Reading measureSpace(long flushedIndex) throws IOException {
+    long unflushed = log.bytesUpTo(Long.MAX_VALUE) - log.bytesUpTo(flushedIndex);
+    return space.measure(store().bytes() + unflushed, state::mergingBytes);
+  }
+
   public FileLog log() {
     return log;
   }

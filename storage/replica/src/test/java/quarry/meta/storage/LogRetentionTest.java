@@ -36,7 +36,7 @@ class LogRetentionTest {
       for (int node = 0; node < held.length; node++) {
         held[node] += SEGMENT;
         long free = roomBytes - LongStream.of(held).sum();
-        DiskReserve.Reading disk = new DiskReserve().judge(500 * GIB, free, 0);
+        DiskReserve.Reading disk = new DiskReserve().judge(500 * GIB, free, 0, () -> 0);
         held[node] = Math.min(held[node], retention.coldBytes(disk, held[node], GIB / 2));
       }
     }
@@ -55,7 +55,7 @@ class LogRetentionTest {
   @Test
   void aSmallSettingLeavesNoColdLogAndOnlyTheDefaultEndsAfterADay() {
     LogRetention small = new LogRetention(64 << 10);
-    DiskReserve.Reading roomy = new DiskReserve().judge(500 * GIB, 400 * GIB, 0);
+    DiskReserve.Reading roomy = new DiskReserve().judge(500 * GIB, 400 * GIB, 0, () -> 0);
     assertThat(small.coldBytes(roomy, 0, small.replayableBytes(GIB, FormatLevel.SECOND))).isZero();
 
     Instant now = Instant.ofEpochSecond(1_000_000);

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class SpaceWatch implements AutoCloseable {
 
   private final ReplicaStorage storage;
   private final LogRetention retention;
+  private final LongSupplier flushedIndex;
   private final LogStart logStart;
   private final Replica replica;
   private final Peer self;
@@ -51,7 +53,13 @@ public final class SpaceWatch implements AutoCloseable {
   private volatile String problem = "";
   private int periodsShortAlone;
 
-  public SpaceWatch(ReplicaStorage storage, LogRetention retention, Replica replica, Peer self) {
+  public SpaceWatch(
+      ReplicaStorage storage,
+      LogRetention retention,
+      LongSupplier flushedIndex,
+      Replica replica,
+      Peer self) {
+    this.flushedIndex = flushedIndex;
     this.self = self;
     this.storage = storage;
     this.retention = retention;
@@ -93,7 +101,7 @@ public final class SpaceWatch implements AutoCloseable {
   private void measure(Executor core) {
     try {
       long storeBytes = storage.store().bytes();
-      DiskReserve.Reading disk = storage.space().measure(storeBytes);
+      DiskReserve.Reading disk = storage.measureSpace(flushedIndex.getAsLong());
       long logBytes = retention.replayableBytes(storeBytes, storage.requiredLevel());
       boolean isShortOfMemory = storage.store().isShortOfMemory();
       core.execute(() -> act(disk, logBytes, isShortOfMemory));

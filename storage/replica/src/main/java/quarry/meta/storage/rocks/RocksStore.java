@@ -125,9 +125,18 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public long bytes() {
+    return sizeOfFiles("rocksdb.live-sst-files-size");
+  }
+
+  @Override
+  public long finishedBytes() {
+    return sizeOfFiles("rocksdb.total-sst-files-size");
+  }
+
+  private long sizeOfFiles(String property) {
     synchronized (measuring) {
       try {
-        return closed ? 0 : db.getLongProperty("rocksdb.live-sst-files-size");
+        return closed ? 0 : db.getLongProperty(property);
       } catch (RocksDBException e) {
         throw failure("measure its files", e);
       }

@@ -82,6 +82,12 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
+  public long finishedBytes() {
+    RunStore.Usage usage = usage();
+    return usage.liveBytes() + usage.deadBytes();
+  }
+
+  @Override
   public void flush() {
     runs.flush();
   }

@@ -1,0 +1,39 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The disk has 80 MiB, so the floor is 10. */
+class DiskReserveTest {
+  private final DiskReserve reserve = new DiskReserve();
+
+  @Test
+  void aMergeThatUsesItsRoomMakesNoNodeShortHoweverLongItTakes() {
+    for (int written = 0; written <= 30; written++) {
+      assertThat(isShort(41 - written, 30, written)).isFalse();
+    }
+  }
+
+  @Test
+  void aNodeIsShortOnceOtherFilesTakeTheRoomOfAMergeUnderWay() {
+    assertThat(isShort(19, 30, 20)).isTrue();
+  }
+
+  @Test
+  void unfinishedFilesExcuseNoMoreThanTheRoomForAMerge() {
+    assertThat(isShort(9, 5, 60)).isTrue();
+  }
+
+  @Test
+  void oneMeasurementThatMissesAMergeIsOverlookedButThreeAreNot() {
+    assertThat(isShort(11, 30, 30)).isFalse();
+    assertThat(isShort(11, 30, 0)).isFalse();
+    assertThat(isShort(11, 30, 0)).isFalse();
+    assertThat(isShort(11, 30, 0)).isTrue();
+  }
+
+  private boolean isShort(long freeMib, long storeMib, long mergingMib) {
+    return reserve.judge(80 << 20, freeMib << 20, storeMib << 20, () -> mergingMib << 20).isShort();
+  }
+}
