@@ -1,6 +1,5 @@
 package quarry.meta.server.request;
 
-import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.Loop;
 import quarry.meta.requests.Read;
 import quarry.meta.requests.RequestCounters;
 
@@ -19,7 +19,7 @@ import quarry.meta.requests.RequestCounters;
 final class ReadBatcher {
   private static final Reply OVERLOADED = Replies.overloaded("this node's readers are overloaded");
 
-  private final EventExecutor loop;
+  private final Loop loop;
   private final Executor workers;
   private final int batchSize;
   private final Function<Request, Reply> reader;
@@ -28,7 +28,7 @@ final class ReadBatcher {
   private List<Read> gathered = new ArrayList<>();
 
   ReadBatcher(
-      EventExecutor loop,
+      Loop loop,
       Executor workers,
       int batchSize,
       Function<Request, Reply> reader,

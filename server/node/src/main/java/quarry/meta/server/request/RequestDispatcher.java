@@ -63,7 +63,7 @@ public final class RequestDispatcher implements RequestHandler {
     this.clusterId = clusterId;
     this.parts = parts;
     for (EventExecutor loop : loops) {
-      ReadRoute workers = new WorkerRoute(loop, parts);
+      ReadRoute workers = new WorkerRoute(new NettyLoop(loop), parts);
       ReadRoute route =
           parts.pool() == null ? workers : ListenerReads.route(loop, parts, parts.pool(), workers);
       ReadPath path =

@@ -1,8 +1,8 @@
 package quarry.meta.server.request;
 
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
 import quarry.meta.requests.FairQueue;
+import quarry.meta.requests.Loop;
 import quarry.meta.requests.Read;
 import quarry.meta.requests.ReadRoute;
 
@@ -17,7 +17,7 @@ final class WorkerRoute implements ReadRoute {
   private final FairQueue toLists;
   private final FairQueue toScans;
 
-  WorkerRoute(EventExecutor loop, RequestDispatcher.Parts parts) {
+  WorkerRoute(Loop loop, RequestDispatcher.Parts parts) {
     this.toStats = queueFor(loop, parts, parts.workers().stats(), STATS_PER_BATCH);
     this.toLists = queueFor(loop, parts, parts.workers().lists(), LISTS_PER_BATCH);
     this.toScans = queueFor(loop, parts, parts.workers().scans(), 1);
@@ -33,7 +33,7 @@ final class WorkerRoute implements ReadRoute {
   }
 
   private static FairQueue queueFor(
-      EventExecutor loop, RequestDispatcher.Parts parts, Executor workers, int batchSize) {
+      Loop loop, RequestDispatcher.Parts parts, Executor workers, int batchSize) {
     ReadBatcher batcher =
         new ReadBatcher(loop, workers, batchSize, parts.state()::read, parts.counters());
     return new FairQueue(parts.gate(), batcher::add);
