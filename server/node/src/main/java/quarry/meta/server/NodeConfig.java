@@ -2,7 +2,12 @@ package quarry.meta.server;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.NetUtil;
@@ -12,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
@@ -52,6 +58,9 @@ public record NodeConfig(
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
           .build();
 
@@ -126,6 +135,11 @@ public record NodeConfig(
       require(voter != null && voter.address() != null, "each of \"voters\" needs an \"address\"");
       Addresses.parse(voter.address());
     }
+    require(
+        role != Role.VOTER
+            || voters.stream().map(Peer::id).filter(Objects::nonNull).distinct().count()
+                == voters.size(),
+        "each of \"voters\" needs an \"id\" of its own");
     voters = List.copyOf(voters);
     advertise = Objects.requireNonNullElse(advertise, listen);
     for (Peer voter : voters) {
@@ -148,12 +162,29 @@ public record NodeConfig(
       return JSON.readValue(Files.readAllBytes(file), NodeConfig.class)
           .resolveAgainst(file.toAbsolutePath());
     } catch (JsonProcessingException e) {
-      String cause =
-          e.getCause() instanceof IllegalArgumentException invalid
-              ? invalid.getMessage()
-              : e.getOriginalMessage();
-      throw new IOException(file + " is not a valid node configuration: " + cause, e);
+      throw new IOException(file + " is not a valid node configuration: " + describe(e), e);
     }
+  }
+
+  /** Jackson's own words name Java's classes, and neither the field nor the line. */
+  private static String describe(JsonProcessingException e) {
+    if (e.getCause() instanceof IllegalArgumentException invalid) {
+      return String.valueOf(invalid.getMessage());
+    }
+    if (e instanceof MismatchedInputException wrong && !wrong.getPath().isEmpty()) {
+      String field =
+          wrong.getPath().stream()
+              .map(JsonMappingException.Reference::getFieldName)
+              .filter(Objects::nonNull)
+              .collect(Collectors.joining(".", "\"", "\""));
+      if (wrong instanceof UnrecognizedPropertyException) {
+        return "there is no setting " + field;
+      }
+      boolean isNumber = wrong.getTargetType() != null && wrong.getTargetType().isPrimitive();
+      return field + (isNumber ? " must be a whole number, with no unit" : " has a wrong value");
+    }
+    String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
+    return line + e.getOriginalMessage();
   }
 
   public void write(Path file) throws IOException {

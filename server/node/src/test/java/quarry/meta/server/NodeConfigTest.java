@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigTest {
   @TempDir private Path dir;
@@ -31,14 +32,47 @@ class NodeConfigTest {
         .withMessageContaining("set \"advertise\"");
   }
 
-  private NodeConfig read(String id, String listen) throws IOException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "dataDir": "other",                | line 2: Duplicate field 'dataDir'
+          "tuning": {"memoryBytes": "1GiB"}, | "tuning.memoryBytes" must be a whole number, with no unit
+          "tuning": {"maxLagMs": 0.5},       | "tuning.maxLagMs" must be a whole number, with no unit
+          "tuning": {"memory": 5},           | there is no setting "tuning.memory"
+          "hosts": "a.test",                 | "hosts" has a wrong value
+          "votersAdded": 1                   | line 3: Unexpected character
+          """)
+  void aMistakeInEditingIsNamed(String added, String message) {
+    String json = json("voter-1", "one.test:7000").replace("\".\",", "\".\", " + added + "\n");
+
+    assertThatIOException().isThrownBy(() -> read(json)).withMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"id\": \"voter-1\",", ""})
+  void eachVoterNeedsAnIdOfItsOwn(String id) {
     String json =
-        """
+        json("voter-1", "one.test:7000").replace("}]", "}, {" + id + "\"address\": \"two:1\"}]");
+
+    assertThatIOException().isThrownBy(() -> read(json)).withMessageContaining("of its own");
+  }
+
+  private NodeConfig read(String id, String listen) throws IOException {
+    return read(json(id, listen));
+  }
+
+  private static String json(String id, String listen) {
+    return """
         {"version": 1, "id": "%s", "role": "voter", "clusterId": "c", "dataDir": "data",
          "credentials": ".", "listen": "%s",
          "voters": [{"id": "voter-1", "address": "one.test:7000"}]}
         """
             .formatted(id, listen);
+  }
+
+  private NodeConfig read(String json) throws IOException {
     return NodeConfig.read(Files.writeString(dir.resolve("node.json"), json));
   }
 }
