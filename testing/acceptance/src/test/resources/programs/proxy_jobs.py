@@ -126,6 +126,7 @@ def routes(style):
     call("head_object", "a part", Key=key, PartNumber=1)
     call("head_object", "unsigned", anonymous, Key=key)
     call("list_objects_v2", "temporary key", temporary)
+    call("list_objects_v2", "expected owner", ExpectedBucketOwner="admin")
     call("list_multipart_uploads", Prefix="a")
     call("get_bucket_acl")
     call("delete_object", Key="missing")

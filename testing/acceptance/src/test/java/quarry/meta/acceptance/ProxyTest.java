@@ -88,6 +88,7 @@ class ProxyTest {
             head_object, a part: store 200
             head_object, unsigned: store 403
             list_objects_v2, temporary key: store 403
+            list_objects_v2, expected owner: store 200
             list_multipart_uploads: store 200
             get_bucket_acl: store 200
             delete_object: store 204
