@@ -60,7 +60,10 @@ public final class AdoptedKeys {
   /** Reads an operator's lines of {@code NAME ACCESS_KEY SECRET}, given the valid credentials. */
   static AdoptedKeys parse(String list, Map<String, Holder> holders) {
     Map<String, AccessKeys.Key> keys = new TreeMap<>();
-    List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(String::strip).toList();
+    List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(AdoptedKeys::trim).toList();
+    require(
+        !lines.stream().allMatch(String::isEmpty),
+        "the list is empty, as after a failed export; to drop every key, give the line '# none'");
     for (int i = 0; i < lines.size(); i++) {
       if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) {
         continue;
@@ -74,6 +77,11 @@ public final class AdoptedKeys {
       }
     }
     return new AdoptedKeys(keys, List.of());
+  }
+
+  /** A spreadsheet saves its empty cells as commas. */
+  private static String trim(String line) {
+    return line.replaceFirst("[\\s,]+$", "").strip();
   }
 
   private static AccessKeys.Key parseLine(String[] words, Map<String, Holder> holders) {

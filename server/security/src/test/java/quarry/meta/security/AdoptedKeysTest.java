@@ -54,11 +54,18 @@ class AdoptedKeysTest {
   void aNewListReplacesTheOldOneAndMayComeFromASpreadsheet() throws IOException {
     assertThat(node.reloadAdoptedKeys()).isFalse();
     authority.adopt(
-        "\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two\r\nadmin\tAKIA3\thush-three");
+        "\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two,\r\n,,,\r\nadmin\tAKIA3\thush-three");
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(node.adoptedKeys().find("AKIA1")).isNull();
     assertThat(key("AKIA2").secret()).isEqualTo("hush-two");
     assertThat(key("AKIA3").grant().role()).isEqualTo(Role.WRITE);
+  }
+
+  @Test
+  void anEmptyFileDropsNoKeyButACommentAloneDoes() throws IOException {
+    assertThatThrownBy(() -> authority.adopt("\n")).hasMessageContaining("the list is empty");
+    assertThat(node.reloadAdoptedKeys()).isFalse();
+    assertThat(authority.adopt("# none\n").count()).isZero();
   }
 
   @Test
