@@ -18,3 +18,7 @@ allowed to sign another. Three steps with a bundle in `ca.pem` need only that ea
 
 A company's root is never put in `ca.pem`. A certificate's subject gives its role, so anyone who could get any certificate under that root
 with the right subject would be an admin. Nodes trust the intermediate alone, send the chain for HTTPS clients, and refuse a certificate that names another cluster.
+
+That broke HTTPS clients that were given `ca.pem`, as the manual first said: OpenSSL accepts no path that stops at an intermediate unless asked to. curl asks,
+and the test trusted the root itself, so neither showed it. HAProxy marked every listener down and sent all listings to Quarry, and the AWS CLI failed. So each
+step also writes `https-ca.pem`, with the roots, and a chain that lacks its root is refused.

@@ -16,6 +16,10 @@ import quarry.meta.security.AuthorityChange;
     sortOptions = false,
     description = "Replace the certificate authority of a running cluster, in three steps.")
 final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
+  private static final String COPY_AUTHORITIES =
+      "From %s, copy every node and Java client its ca.pem. Give proxies and other HTTPS clients"
+          + " https-ca.pem in its place.";
+
   enum Step {
     TRUST,
     ISSUE,
@@ -28,7 +32,7 @@ final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
         names = "--certificate",
         required = true,
         paramLabel = "FILE",
-        description = "For trust: your own authority's certificate, then its chain, in PEM.")
+        description = "For trust: your own authority's certificate, then its chain to the root, in PEM.")
     Path certificate;
 
     @Option(
@@ -64,7 +68,7 @@ final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
             } else {
               change.trust(company.certificate, company.key);
             }
-            yield "From %s, copy every node and client its ca.pem. Then run the issue step.";
+            yield COPY_AUTHORITIES + " Then run the issue step.";
           }
           case ISSUE -> {
             change.issue(certificates.lifetime());
@@ -73,7 +77,7 @@ final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
           }
           case RETIRE -> {
             change.retire();
-            yield "From %s, copy every node and client its ca.pem. That completes the replacement.";
+            yield COPY_AUTHORITIES + " That completes the replacement.";
           }
         };
     printPath(advice, folder);

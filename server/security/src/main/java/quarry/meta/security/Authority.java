@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -122,12 +123,11 @@ public final class Authority {
     Path folder = certify(holder, key.getPublic(), hosts, lifetime);
     PrivateFiles.write(folder, KEY_FILE, Certificates.pem(key.getPrivate()));
     copy(AUTHORITY_FILE, folder);
+    copyIfPresent(AuthorityChange.HTTPS_FILE, folder);
     if (role.isNode()) {
       copy(AccessKeys.FILE, folder);
       copy(Revocations.FILE, folder);
-      if (Files.exists(own.path().resolve(AdoptedKeys.FILE))) {
-        copy(AdoptedKeys.FILE, folder);
-      }
+      copyIfPresent(AdoptedKeys.FILE, folder);
     } else {
       writeKeys(holder);
     }
@@ -220,6 +220,17 @@ public final class Authority {
     return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
   }
 
+  /** The host names of the newest credential that has had a name, revoked or not. */
+  public List<String> hostsOf(String name) throws IOException {
+    Optional<Issued> newest =
+        issued().stream()
+            .filter(credential -> credential.holder().name().equals(name))
+            .max(Comparator.comparing((Issued c) -> !c.revoked()).thenComparing(Issued::expires));
+    return newest.isEmpty()
+        ? List.of()
+        : Certificates.hosts(record(newest.get().holder().keyId()).certificate());
+  }
+
   /** Returns the new list, which the nodes still have to be sent. Safe to repeat. */
   public Revocations revoke(String name) throws IOException {
     List<Issued> named = issued().stream().filter(c -> c.holder().name().equals(name)).toList();
@@ -294,6 +305,12 @@ public final class Authority {
 
   void copy(String name, Path folder) throws IOException {
     PrivateFiles.write(folder, name, Files.readString(own.path().resolve(name)));
+  }
+
+  private void copyIfPresent(String name, Path folder) throws IOException {
+    if (Files.exists(own.path().resolve(name))) {
+      copy(name, folder);
+    }
   }
 
   private static List<Path> list(Path folder) throws IOException {

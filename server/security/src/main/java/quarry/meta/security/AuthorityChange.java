@@ -15,6 +15,12 @@ import quarry.meta.files.DurableFiles;
  * Keys, tokens and revocations stay as they are. A step that was cut short can be run again.
  */
 public final class AuthorityChange {
+  /**
+   * What HTTPS clients trust: the authorities with their chains. OpenSSL accepts only a path that
+   * ends in a root, and {@code ca.pem} must not hold a company's, which signs for others too.
+   */
+  static final String HTTPS_FILE = "https-ca.pem";
+
   private static final String NEXT_FILE = "next-" + Signer.FILE;
 
   private final Authority authority;
@@ -44,6 +50,8 @@ public final class AuthorityChange {
           "the last replacement is unfinished; run its 'retire' step");
     }
     PrivateFiles.write(own.path(), NEXT_FILE, coming.text());
+    PrivateFiles.write(
+        own.path(), HTTPS_FILE, Certificates.pem(present.chain()) + Certificates.pem(coming.chain()));
     publish(List.of(present.certificate(), coming.certificate()));
   }
 
@@ -74,6 +82,7 @@ public final class AuthorityChange {
     if (!isIssued) {
       throw new IllegalArgumentException("the old authority is still in use; run the 'issue' step");
     }
+    PrivateFiles.write(own.path(), HTTPS_FILE, Certificates.pem(Signer.of(own).chain()));
     publish(only);
     Files.deleteIfExists(own.path().resolve(CredentialFolder.KEY_FILE));
   }
@@ -84,6 +93,7 @@ public final class AuthorityChange {
       Path folder = authority.folderOf(holder);
       PrivateFiles.createFolder(folder);
       authority.copy(CredentialFolder.AUTHORITY_FILE, folder);
+      authority.copy(HTTPS_FILE, folder);
       if (holder.role().isNode()) {
         authority.copy(Revocations.FILE, folder);
       }

@@ -66,7 +66,15 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
       throw new IllegalArgumentException(
           key + " is not the RSA or EC key of the first certificate in " + certificate, e);
     }
+    if (signer.chain.stream().noneMatch(Signer::isRoot)) {
+      throw new IllegalArgumentException(
+          "add the chain up to your root to " + certificate + "; HTTPS clients need it");
+    }
     return signer;
+  }
+
+  private static boolean isRoot(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
   }
 
   X509Certificate certificate() {
@@ -84,7 +92,7 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
     Duration granted = lifetime.compareTo(left) < 0 ? lifetime : left;
     List<X509Certificate> intermediates =
         chain.stream()
-            .filter(each -> !each.getSubjectX500Principal().equals(each.getIssuerX500Principal()))
+            .filter(each -> !isRoot(each))
             .toList();
     return Certificates.issue(holder, holdersKey, hosts, granted, certificate(), key)
         + Certificates.pem(intermediates);

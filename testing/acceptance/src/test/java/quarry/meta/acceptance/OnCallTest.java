@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 
@@ -120,13 +121,14 @@ class OnCallTest {
       try (SteadyWriter writer = new SteadyWriter(client, "data");
           QuarryClient forgotten = cluster.client("forgotten")) {
         forgotten.readIndex();
-        step(
-            cluster,
-            "trust",
-            "--certificate",
-            temp.resolve("own.pem"),
-            "--key",
-            temp.resolve("own.key"));
+        Path own = temp.resolve("own.pem");
+        Object[] trust = {"trust", "--certificate", own, "--key", temp.resolve("own.key")};
+        assertThatThrownBy(() -> step(cluster, trust))
+            .hasMessageContaining("add the chain up to your root");
+        Files.writeString(own, Files.readString(own) + Files.readString(temp.resolve("root.pem")));
+        step(cluster, trust);
+        Files.copy(cluster.folder("admin").resolve("https-ca.pem"), temp.resolve("both.pem"));
+        connectTrusting(cluster, "both.pem");
         step(cluster, "issue");
         step(cluster, "retire");
         await()
@@ -136,9 +138,11 @@ class OnCallTest {
                     assertThatThrownBy(
                             () -> forgotten.withTimeout(Duration.ofSeconds(1)).readIndex())
                         .isInstanceOf(QuarryException.class));
-        openssl(
-            "s_client -verify_return_error -CAfile root.pem -connect "
-                + cluster.httpAddress("listener"));
+        cluster.credentials("add", "later", "--role=read");
+        for (String file : List.of("root.pem", "both.pem", "cluster/later/https-ca.pem")) {
+          connectTrusting(cluster, file);
+        }
+        assertThat(new CredentialFolder(cluster.folder("later")).authorities()).hasSize(1);
 
         for (String step : List.of("trust", "issue", "retire")) {
           step(cluster, step);
@@ -177,6 +181,13 @@ class OnCallTest {
             .isEqualTo(200);
       }
     }
+  }
+
+  /** As HAProxy and Python do, which accept no path that stops short of a root. */
+  private void connectTrusting(SecureCluster cluster, String file) throws Exception {
+    openssl(
+        "s_client -verify_return_error -CAfile %s -connect %s"
+            .formatted(file, cluster.httpAddress("listener")));
   }
 
   private void openssl(String arguments) throws Exception {
