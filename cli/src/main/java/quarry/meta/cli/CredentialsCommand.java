@@ -89,12 +89,17 @@ final class CredentialsCommand {
       if (!buckets.isEmpty() && role == Role.VOTER) {
         throw new IllegalArgumentException("a voter cannot be limited to buckets");
       }
+      List<String> hosts = certificate.hosts();
+      if (hosts.isEmpty() && role.isNode()) {
+        // Or callers that know the cluster by name would be refused by this node alone.
+        hosts = authority.hostsOf(InitCommand.LISTENER);
+      }
       Path issued;
       if (address == null) {
-        issued = authority.add(name, role, certificate.hosts(), buckets, certificate.lifetime());
+        issued = authority.add(name, role, hosts, buckets, certificate.lifetime());
       } else {
         NodeConfig config = voter.config(authority.clusterId(), new Peer(name, address), voters());
-        issued = VoterOptions.issue(authority, config, certificate.hosts(), certificate.lifetime());
+        issued = VoterOptions.issue(authority, config, hosts, certificate.lifetime());
       }
       if (!buckets.isEmpty() && !authority.issuesLongKeys()) {
         output.err().println("Nodes refuse it until 'quarry-meta upgrade' has been run.");

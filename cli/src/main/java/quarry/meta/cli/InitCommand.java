@@ -22,6 +22,9 @@ import quarry.meta.server.NodeConfig;
     sortOptions = false,
     description = "Create a cluster's certificate authority, credentials and configuration.")
 final class InitCommand implements Callable<Integer> {
+  /** The name of the credential that all listeners share. */
+  static final String LISTENER = "listener";
+
   @Parameters(paramLabel = "FOLDER", description = "New or empty. Keep it private.")
   private Path folder;
 
@@ -54,7 +57,7 @@ final class InitCommand implements Callable<Integer> {
     for (NodeConfig config : configs) {
       VoterOptions.issue(authority, config, hosts, lifetime);
     }
-    authority.add("listener", Role.LISTENER, hosts, lifetime);
+    authority.add(LISTENER, Role.LISTENER, hosts, lifetime);
     authority.add("admin", Role.ADMIN, List.of(), lifetime);
     output.print(() -> nextSteps(clusterId), () -> Output.object().put("clusterId", clusterId));
     return 0;

@@ -52,6 +52,7 @@ final class WatchCommand extends ClientCommand {
   int run(QuarryClient client) {
     ObjectPath filter = ObjectPath.prefix(target);
     position = start(client);
+    requireAccess(client, filter.bucket());
     output.err().println("Watching after " + position.token());
     noteShown();
     ChangeStream stream = client.changesAfter(position.cursor());
@@ -88,6 +89,17 @@ final class WatchCommand extends ClientCommand {
     }
     long index = after == null ? client.readIndex() : Long.parseLong(after);
     return new WatchPosition(new Cursor(client.clusterId(), client.historyId(), index, 0), 0);
+  }
+
+  /** The stream leaves out what a credential may not see, which would look like a quiet bucket. */
+  private void requireAccess(QuarryClient client, String bucket) {
+    try {
+      if (!bucket.isEmpty()) {
+        var _ = client.statBucket(bucket);
+      }
+    } catch (UnavailableException e) {
+      output.err().println("Still waiting: " + e.getMessage());
+    }
   }
 
   /** An outage only delays a watch, since its cursor has not moved. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -76,6 +77,34 @@ class SecureClusterTest {
     assertThat(cluster.post("stat", STAT, cluster.token("reader")).statusCode()).isEqualTo(200);
     assertThat(cluster.post("put", PUT, cluster.token("reader")).statusCode()).isEqualTo(403);
     assertThat(cluster.post("put", PUT, cluster.token("writer")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aTenantThatWatchesAnothersBucketIsRefused() {
+    cluster.credentials("add", "watcher", "--role", "read", "--bucket", "own");
+
+    assertThat(cluster.as("watcher", "watch", "own", "--limit", 0).code()).isZero();
+    assertThat(cluster.as("watcher", "watch", "photos", "--limit", 0).code()).isEqualTo(7);
+  }
+
+  @Test
+  void aNodeThatIsAddedLaterAnswersToTheListenersNamesUnlessGivenItsOwn() throws Exception {
+    cluster.credentials("renew", "listener", "--host", "meta.test");
+    Object[] addVoter = {
+      "credentials", "add", cluster.folder(""), "voter-8", "--role=voter", "--address=eight.test:7100"
+    };
+    assertThat(cluster.as("admin", addVoter).code()).isZero();
+    cluster.credentials("add", "east", "--role", "listener");
+    cluster.credentials("add", "west", "--role", "listener", "--host", "west.test");
+
+    assertThat(hostsOf("voter-8")).contains("eight.test", "meta.test");
+    assertThat(hostsOf("east")).contains("meta.test");
+    assertThat(hostsOf("west")).contains("west.test").doesNotContain("meta.test");
+  }
+
+  private Stream<String> hostsOf(String name) throws Exception {
+    return new CredentialFolder(cluster.folder(name))
+        .certificate().getSubjectAlternativeNames().stream().map(host -> host.get(1).toString());
   }
 
   @Test
