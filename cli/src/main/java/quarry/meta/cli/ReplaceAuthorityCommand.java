@@ -32,7 +32,8 @@ final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
         names = "--certificate",
         required = true,
         paramLabel = "FILE",
-        description = "For trust: your own authority's certificate, then its chain to the root, in PEM.")
+        description =
+            "For trust: your own authority's certificate, then its chain to the root, in PEM.")
     Path certificate;
 
     @Option(

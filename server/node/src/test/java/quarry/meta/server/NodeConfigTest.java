@@ -65,11 +65,11 @@ class NodeConfigTest {
 
   private static String json(String id, String listen) {
     return """
-        {"version": 1, "id": "%s", "role": "voter", "clusterId": "c", "dataDir": "data",
-         "credentials": ".", "listen": "%s",
-         "voters": [{"id": "voter-1", "address": "one.test:7000"}]}
-        """
-            .formatted(id, listen);
+    {"version": 1, "id": "%s", "role": "voter", "clusterId": "c", "dataDir": "data",
+     "credentials": ".", "listen": "%s",
+     "voters": [{"id": "voter-1", "address": "one.test:7000"}]}
+    """
+        .formatted(id, listen);
   }
 
   private NodeConfig read(String json) throws IOException {

@@ -51,7 +51,9 @@ public final class AuthorityChange {
     }
     PrivateFiles.write(own.path(), NEXT_FILE, coming.text());
     PrivateFiles.write(
-        own.path(), HTTPS_FILE, Certificates.pem(present.chain()) + Certificates.pem(coming.chain()));
+        own.path(),
+        HTTPS_FILE,
+        Certificates.pem(present.chain()) + Certificates.pem(coming.chain()));
     publish(List.of(present.certificate(), coming.certificate()));
   }
 

@@ -90,10 +90,7 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
       throws IOException {
     Duration left = Duration.between(Instant.now(), certificate().getNotAfter().toInstant());
     Duration granted = lifetime.compareTo(left) < 0 ? lifetime : left;
-    List<X509Certificate> intermediates =
-        chain.stream()
-            .filter(each -> !isRoot(each))
-            .toList();
+    List<X509Certificate> intermediates = chain.stream().filter(each -> !isRoot(each)).toList();
     return Certificates.issue(holder, holdersKey, hosts, granted, certificate(), key)
         + Certificates.pem(intermediates);
   }

@@ -91,7 +91,12 @@ class SecureClusterTest {
   void aNodeThatIsAddedLaterAnswersToTheListenersNamesUnlessGivenItsOwn() throws Exception {
     cluster.credentials("renew", "listener", "--host", "meta.test");
     Object[] addVoter = {
-      "credentials", "add", cluster.folder(""), "voter-8", "--role=voter", "--address=eight.test:7100"
+      "credentials",
+      "add",
+      cluster.folder(""),
+      "voter-8",
+      "--role=voter",
+      "--address=eight.test:7100"
     };
     assertThat(cluster.as("admin", addVoter).code()).isZero();
     cluster.credentials("add", "east", "--role", "listener");
