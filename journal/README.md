@@ -42,6 +42,8 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | Entry | Decides | In the product |
 |---|---|---|
 | [log-on-disk](log-on-disk.md) | Append-only segments that tell a torn write from damage | Yes |
+| [cold-log](cold-log.md) | A day of log for the change stream, which replicas and restarts never see | Yes |
+| [archive](archive.md) | The archive's manifest, compression and replay, and undoing a delete | Yes |
 | [listener-store](listener-store.md) | Listeners get their own store of sorted runs, read through one pool of pages | Yes |
 | [time-slices](time-slices.md) | Threads that a read waits for get short time slices | Yes |
 | [conversion](conversion.md) | A listener copies a voter's files, and converts them itself | Yes |
