@@ -52,12 +52,12 @@ record Block(
   }
 
   /** Checks and parses the bytes that follow this header. */
-  ChangePage decode(ByteBuffer packed) throws IOException {
-    if (checksum(packed.duplicate()) != checksum) {
+  ChangePage decode(byte[] packed) throws IOException {
+    if (checksum(ByteBuffer.wrap(packed)) != checksum) {
       throw new IOException("the block after index " + afterIndex + " fails its checksum");
     }
     try {
-      return ChangePage.parseFrom(Zstd.decompress(packed.array(), pageBytes));
+      return ChangePage.parseFrom(Zstd.decompress(packed, pageBytes));
     } catch (ZstdException e) {
       throw new IOException("the block after index " + afterIndex + " cannot be unpacked", e);
     }

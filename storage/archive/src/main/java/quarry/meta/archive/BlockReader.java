@@ -37,8 +37,7 @@ final class BlockReader implements Closeable {
 
   /** Reads the block that {@link #next} has just returned. Any thread may then decode it. */
   IOSupplier<ChangePage> read(Block block) throws IOException {
-    ByteBuffer packed =
-        namingTheFile(() -> readAt(offset - block.packedBytes(), block.packedBytes()));
+    byte[] packed = namingTheFile(() -> readAt(offset - block.packedBytes(), block.packedBytes()));
     return () -> namingTheFile(() -> block.decode(packed));
   }
 
@@ -49,7 +48,7 @@ final class BlockReader implements Closeable {
       }
       return null;
     }
-    Block block = Block.parseHeader(readAt(offset, Block.HEADER_BYTES));
+    Block block = Block.parseHeader(ByteBuffer.wrap(readAt(offset, Block.HEADER_BYTES)));
     if (block.afterIndex() != index) {
       throw new IOException("the block after index " + index + " is missing");
     }
@@ -58,7 +57,7 @@ final class BlockReader implements Closeable {
     return block;
   }
 
-  private ByteBuffer readAt(long position, int length) throws IOException {
+  private byte[] readAt(long position, int length) throws IOException {
     if (channel == null) {
       channel = FileChannel.open(path);
     }
@@ -68,7 +67,7 @@ final class BlockReader implements Closeable {
         throw new EOFException("it ends too soon");
       }
     }
-    return bytes.flip();
+    return bytes.array();
   }
 
   private <T extends @Nullable Object> T namingTheFile(IOSupplier<T> read) throws IOException {
