@@ -27,6 +27,9 @@ short with 44 MiB free and 32 MiB of tables, but 10 MB was still unflushed, so t
 Both came from guessing by time what can be measured. The log beyond the flushed index now counts as store, and what unfinished merges have written counts as reserve
 in use. Files that a pin or a checkpoint holds are not excused, since no merge will free them.
 
+That made the test fail every time, at 27 MB. Printing each measurement showed free space falling by 32 MB while the store's files had not grown at all: RocksDB claims a
+compaction's whole output with `fallocate` before it writes a byte, and a file's length does not show that. This was also the sudden dip above. It is now switched off.
+
 A share of the disk, such as 5%, was rejected: it refuses writes with 50 GB free on a terabyte.
 
 ## Who can stop new keys

@@ -75,6 +75,9 @@ final class RocksSettings {
         .setAvoidUnnecessaryBlockingIO(true)
         // Writes files back steadily, so that the Raft log's fsync never waits behind a whole one.
         .setBytesPerSync(MIB)
+        // Space that is claimed ahead of a file's length would look like somebody else's to
+        // DiskReserve.
+        .setAllowFAllocate(false)
         .setMaxLogFileSize(4 * MIB)
         .setKeepLogFileNum(2);
   }
