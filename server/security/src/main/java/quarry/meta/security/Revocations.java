@@ -51,7 +51,8 @@ public record Revocations(Set<String> keyIds, String text) {
   static Revocations read(Path folder) throws IOException {
     List<X509Certificate> authorities = new CredentialFolder(folder).authorities();
     try {
-      return parse(Files.readString(folder.resolve(FILE)), authorities);
+      // A copy by way of Windows changes the line ends, which the signature covers.
+      return parse(Files.readString(folder.resolve(FILE)).replace("\r\n", "\n"), authorities);
     } catch (GeneralSecurityException e) {
       throw new IOException(folder.resolve(FILE) + ": " + e.getMessage(), e);
     }

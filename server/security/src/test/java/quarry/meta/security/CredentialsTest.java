@@ -137,6 +137,18 @@ class CredentialsTest {
   }
 
   @Test
+  void aNodeStartsOnFilesWithWindowsLineEnds() throws Exception {
+    Revocations list = authority.revoke("reports");
+    Path folder = temp.resolve("ours/voter-1");
+    for (String name : List.of("ca.pem", "certificate.pem", "key.pem", Revocations.FILE)) {
+      Path file = folder.resolve(name);
+      Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+    }
+
+    assertThat(new NodeSecurity(folder).revocations()).isEqualTo(list);
+  }
+
+  @Test
   void anAuthorityRestoredFromAnOldCopyNeitherUndoesARevocationNorSeemsToMakeOne()
       throws Exception {
     Path list = temp.resolve("ours/authority/revoked.txt");
