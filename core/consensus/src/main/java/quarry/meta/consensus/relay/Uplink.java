@@ -39,15 +39,20 @@ final class Uplink {
 
   /** Why another parent is wanted. */
   private enum Motive {
-    NONE,
-    /** There is no parent, or it has no way to the voters. */
-    CUT_OFF,
-    ASKED_TO_MOVE,
-    SLOW,
+    NONE("an earlier request was granted"),
+    CUT_OFF("it had no parent with a way to the voters"),
+    ASKED_TO_MOVE("its parent asked it to move"),
+    SLOW("its parent was slow"),
     /** Checks go unanswered, as they do below a voter that has been removed. */
-    UNANSWERED,
+    UNANSWERED("its checks went unanswered"),
     /** The {@link Rebalancer} has seen a better place. */
-    BETTER
+    BETTER("this is a better place");
+
+    final String reason;
+
+    Motive(String reason) {
+      this.reason = reason;
+    }
   }
 
   private final TreeNode node;
@@ -284,7 +289,7 @@ final class Uplink {
     if (parent != null && (motive == Motive.SLOW || wantsNearer())) {
       rebalancer.shun(parent.peer(), now);
     }
-    LOG.info("{} is now fed by {} ({})", node.id(), link.peer().id(), motive);
+    LOG.info("{} is now fed by {}: {}", node.id(), link.peer().id(), motive.reason);
     leaveParent();
     parent = link;
     parentChanges++;
