@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -76,6 +78,17 @@ class ArchitectureTest {
         .haveNameMatching("java\\.util\\.concurrent\\.(Executors|.*Pool.*|ThreadLocalRandom)")
         .orShould()
         .callMethod(Thread.class, "start")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theClientChangesNoSettingOfItsHostsJvm() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("quarry.meta.client..", "quarry.meta.protocol..")
+        .should()
+        .callMethodWhere(
+            target(nameMatching("setPropert(y|ies)|setDefault.*|addProvider|addShutdownHook")))
         .check(PRODUCT);
   }
 
