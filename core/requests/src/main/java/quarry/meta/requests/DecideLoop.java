@@ -28,8 +28,8 @@ final class DecideLoop {
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** The pipeline has work to do after a raise of the format level, even if nobody writes. */
-  private static final long UPGRADE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** For what wakes nobody: a raise of the format level, or the end of the last read. */
+  private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long IDLE_POLL_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -106,7 +106,7 @@ final class DecideLoop {
     }
     // Read before the poll, so that no raise falls between the two unseen.
     boolean awaitsUpgrade = leadership != null && leadership.formatLevel() < FormatLevel.NEWEST;
-    long dueNanos = awaitsUpgrade ? now + UPGRADE_POLL_NANOS : tickIfDue(now);
+    long dueNanos = awaitsUpgrade ? now + LOOK_AGAIN_NANOS : tickIfDue(now);
     reads.deliverResults();
     if (pipeline != null && isBacklog) {
       pipeline.decideReady();
@@ -120,12 +120,23 @@ final class DecideLoop {
     return bulk.deadlineOr(now, dueNanos);
   }
 
-  /** Returns when the log's time next needs an entry. */
+  /** Whether writes are waiting to be decided. Safe on any thread. */
+  boolean isBusy() {
+    return !inbox.isEmpty() || reads.isBusy();
+  }
+
+  /**
+   * Returns when the log's time next needs an entry. None is made while writes wait: a leader that
+   * is stuck on them gives way because its log stands still.
+   */
   private long tickIfDue(long nowNanos) {
     if (pipeline == null) {
       return nowNanos + IDLE_POLL_NANOS;
     }
     if (nowNanos - tickNanos >= 0) {
+      if (isBusy()) {
+        return nowNanos + LOOK_AGAIN_NANOS;
+      }
       tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());
     }
     return tickNanos;

@@ -45,7 +45,6 @@ public final class WritePath {
   private final Threads threads;
   private final WriteInbox inbox;
   private final DisplacedLookup displaced;
-  private final OldRecordReads reads;
   private final DecideLoop loop;
   private volatile boolean leading;
 
@@ -54,8 +53,7 @@ public final class WritePath {
     this.threads = threads;
     this.inbox = new WriteInbox(() -> threads.decide(() -> {}));
     this.displaced = new DisplacedLookup(log, threads);
-    this.reads = new OldRecordReads(threads);
-    this.loop = new DecideLoop(namespace, threads, clock, limits, inbox, reads);
+    this.loop = new DecideLoop(namespace, threads, clock, limits, inbox, new OldRecordReads(threads));
   }
 
   /** Called on the core thread. */
@@ -76,7 +74,7 @@ public final class WritePath {
 
   /** Whether writes are waiting to be decided. */
   public boolean isBusy() {
-    return !inbox.isEmpty() || reads.isBusy();
+    return loop.isBusy();
   }
 
   /** Starts a validated write. A NOT_LEADER reply has no body yet. */

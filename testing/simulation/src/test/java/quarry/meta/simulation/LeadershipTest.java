@@ -9,6 +9,7 @@ import java.util.List;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.AdminResult.Outcome;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.load.Requests;
 
 /** When leaders must change, how soon, and when they must not. All times are simulated. */
 class LeadershipTest {
@@ -130,6 +131,18 @@ class LeadershipTest {
     node(story.leader()).stallReads(100 * SECONDS);
 
     assertThat(story.write()).isLessThan(2500 * MILLIS);
+  }
+
+  /** Only a log that stands still shows this, so no entry for the time may pass for progress. */
+  @OnManySeeds
+  void aLeaderWhoseReadForALargeBatchHangsGivesWay(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine old = story.leader();
+    node(old).stallReads(100 * SECONDS);
+    node(old).handle(Requests.bulk(), _ -> {});
+    story.world.runFor(2500 * MILLIS);
+
+    assertThat(story.leader()).isNotEqualTo(old);
   }
 
   @OnManySeeds

@@ -120,6 +120,16 @@ final class WritePort implements WritePath.Threads, Leadership {
   @Override
   public void read(Runnable task) {
     reads.begin();
+    readBulk(
+        () -> {
+          task.run();
+          reads.end();
+        });
+  }
+
+  /** As in a node, these are not timed. */
+  @Override
+  public void readBulk(Runnable task) {
     node.process()
         .after(
             Math.max(0, readsStalledUntil - world.now()) + readDelay(),
@@ -127,7 +137,6 @@ final class WritePort implements WritePath.Threads, Leadership {
               isReading = true;
               task.run();
               isReading = false;
-              reads.end();
             });
   }
 

@@ -59,6 +59,12 @@ public final class Requests {
         Write.newBuilder().setBucket(BUCKET).setCreateBucket(CreateBucket.getDefaultInstance()));
   }
 
+  /** A batch that changes nothing, and is large enough that other writes may pass it. */
+  public static Request bulk() {
+    return request(
+        Write.newBuilder().setBucket(BUCKET).setBatch(Batch.newBuilder().addAllOps(BULK_PADDING)));
+  }
+
   /** A default read of everything in the main bucket. */
   public static Request list() {
     return Request.newBuilder().setListObjects(ListObjects.newBuilder().setBucket(BUCKET)).build();
