@@ -204,8 +204,9 @@ class GrowthTest {
     story.addVoter(third);
     story.write();
 
+    // An old copy, since an empty disk would be refused even without the count.
     founder.cutPower();
-    founder.disk().wipe();
+    founder.disk().restore(synced);
     story.heal();
     story.isolate(List.of(founder, abandoned));
     founder.start();

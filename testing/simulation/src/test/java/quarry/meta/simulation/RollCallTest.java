@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
@@ -52,6 +53,42 @@ class RollCallTest {
     assertThat(story.term()).isEqualTo(term);
     holder.start();
     story.write();
+  }
+
+  /** By the survivor's log, the emptied disks are only half of the voters. */
+  @ParameterizedTest
+  @CsvSource({"3, 2, false", "5, 2, false", "3, 1, false", "3, 2, true", "5, 2, true"})
+  void anAbandonedChangeDoesNotHideThatMostDisksWereEmptied(int voters, int level, boolean adds) {
+    Story story = new Story(1, Setup.plain(voters, 0), level);
+    Machine survivor = story.leader();
+    List<Machine> emptied = story.followers().subList(0, 1 + voters / 2);
+    List<Machine> lagging = story.followers().subList(1 + voters / 2, voters - 1);
+    Machine added = story.cluster.machine("v" + (voters + 1));
+    if (adds) {
+      story.cluster.network().setExtraDelay(added.host(), 20 * MILLIS);
+      added.start();
+      story.ask(survivor, voter -> voter.addVoter(added.peer()));
+      story.await(() -> node(added).isVerified());
+      story.isolate(List.of(survivor, added));
+    } else {
+      story.isolate(List.of(survivor));
+      story.ask(survivor, voter -> voter.removeVoter(emptied.getFirst().id()));
+    }
+    story.world.runFor(100 * MILLIS);
+    assertThat(Memberships.voters(status(survivor).membership()).size()).isEven();
+    survivor.kill();
+    lagging.forEach(Machine::kill);
+    story.write();
+    long term = story.term();
+
+    emptied.forEach(Machine::kill);
+    emptied.forEach(victim -> victim.disk().wipe());
+    story.heal();
+    story.cluster.voters().forEach(Machine::start);
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    assertThat(status(survivor).obstacle()).contains("majority of the voters have lost data");
   }
 
   @Test

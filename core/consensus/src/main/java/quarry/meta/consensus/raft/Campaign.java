@@ -68,7 +68,8 @@ final class Campaign {
   }
 
   boolean meets(RollCall rollCall) {
-    return rollCall.isMet(membership(), this::granting);
+    return rollCall.isMet(membership(), this::granting)
+        && !RollCall.haveMostEarlierVotersLostData(voter.log().beforeOpenChange(), this::granting);
   }
 
   /** The silent members of the roll, if a majority answers and yet too few are verified. */
@@ -84,7 +85,8 @@ final class Campaign {
 
   /** Why the members that answer cannot elect this one, and what to do about it; or empty. */
   String obstacle() {
-    if (RollCall.haveTooManyLostData(membership(), this::answering)) {
+    if (RollCall.haveTooManyLostData(membership(), this::answering)
+        || RollCall.haveMostEarlierVotersLostData(voter.log().beforeOpenChange(), this::answering)) {
       return (membership().getChangeAnnounced()
               ? "Half of the voters or more have lost data since a change of voters began,"
               : "A majority of the voters have lost data,")

@@ -52,6 +52,11 @@ public final class Memberships {
     return membership.getMembersList().stream().filter(Memberships::isVoter).toList();
   }
 
+  static boolean haveSameVoters(Membership one, Membership other) {
+    return voters(one).size() == voters(other).size()
+        && voters(one).stream().allMatch(voter -> isVoter(other, voter.getId()));
+  }
+
   /** The voters, as a configuration lists them. */
   public static List<Peer> voterPeers(Membership membership) {
     return voters(membership).stream().map(Memberships::peer).toList();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
@@ -81,6 +82,17 @@ final class RaftLog {
 
   boolean isMembershipCommitted() {
     return memberships.lastKey() <= commitIndex;
+  }
+
+  /** The membership before the last change of voters, unless that is known to have committed. */
+  @Nullable Membership beforeOpenChange() {
+    for (Membership earlier :
+        memberships.tailMap(memberships.floorKey(commitIndex), true).reversed().values()) {
+      if (!earlier.equals(startupMembership) && !Memberships.haveSameVoters(earlier, membership())) {
+        return earlier;
+      }
+    }
+    return null;
   }
 
   /** The newest membership that is both committed and on this voter's disk. */

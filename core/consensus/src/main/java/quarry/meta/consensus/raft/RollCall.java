@@ -79,13 +79,28 @@ final class RollCall {
    */
   static boolean haveTooManyLostData(
       Membership membership, Function<String, @Nullable Incarnation> answering) {
-    List<Member> voters = Memberships.voters(membership);
-    long lost =
-        voters.stream()
-            .map(voter -> answering.apply(voter.getId()))
-            .filter(incarnation -> incarnation != null && incarnation.getLost())
-            .count();
-    return 2 * lost > voters.size() - (membership.getChangeAnnounced() ? 1 : 0);
+    return lostLessKept(membership, answering) >= (membership.getChangeAnnounced() ? 0 : 1);
+  }
+
+  /**
+   * Whether most of the voters before a change have lost data. If the change never committed, they
+   * may have gone on without it, though they are only half of the voters after it. If it did, a
+   * minority of the voters and one that is leaving are still at most half of them.
+   *
+   * @param beforeChange null if the candidate knows that its newest change of voters has committed
+   */
+  static boolean haveMostEarlierVotersLostData(
+      @Nullable Membership beforeChange, Function<String, @Nullable Incarnation> answering) {
+    return beforeChange != null && lostLessKept(beforeChange, answering) > 0;
+  }
+
+  /** The voters that are known to have lost data, less the others. */
+  private static int lostLessKept(
+      Membership membership, Function<String, @Nullable Incarnation> answering) {
+    return Memberships.voters(membership).stream()
+        .map(voter -> answering.apply(voter.getId()))
+        .mapToInt(incarnation -> incarnation != null && incarnation.getLost() ? 1 : -1)
+        .sum();
   }
 
   /**

@@ -90,7 +90,10 @@ record ModelElections(
   private boolean win(ModelState state, int c) {
     ModelNode node = state.nodes[c];
     ModelRules.Answers votes = ModelProtocol.answers(state, c, 0);
-    if (!rules.elects(node.log.membership, votes)) {
+    // The worst case for safety: it knows of every commit.
+    ModelLog change = node.log.upToLastChange();
+    boolean isOpen = change != null && !state.committed.holds(change);
+    if (!rules.elects(node.log.membership, votes) || (isOpen && rules.failsBefore(change, votes))) {
       if (!rules.isMajority(node.log.membership, votes)) {
         return false;
       }

@@ -52,6 +52,16 @@ final class ModelLog {
         new Entry(entryTerm, leader, next), entry -> new ModelLog(this, entry));
   }
 
+  /** The log up to and including its last change of voters, or null if it has none. */
+  @Nullable ModelLog upToLastChange() {
+    for (int index = length; index > 1; index--) {
+      if (!Memberships.haveSameVoters(prefixes[index - 1].membership, membership)) {
+        return prefixes[index];
+      }
+    }
+    return null;
+  }
+
   ModelLog upTo(int index) {
     return prefixes[index];
   }

@@ -33,6 +33,11 @@ enum ModelRules {
     }
 
     @Override
+    boolean failsBefore(@Nullable ModelLog change, Answers votes) {
+      return false;
+    }
+
+    @Override
     boolean commitsByRoll(Membership called, Membership membership, Answers acks) {
       return elects(membership, acks);
     }
@@ -173,6 +178,13 @@ enum ModelRules {
     }
   },
 
+  TAKES_EVERY_CHANGE_FOR_COMMITTED {
+    @Override
+    boolean failsBefore(@Nullable ModelLog change, Answers votes) {
+      return false;
+    }
+  },
+
   ALWAYS_REFUSES_HALF_LOST {
     @Override
     Membership called(Membership membership) {
@@ -213,6 +225,12 @@ enum ModelRules {
   /** Whether votes win by a roll call. */
   boolean elects(Membership membership, Answers votes) {
     return meetsRoll(membership, membership, votes);
+  }
+
+  /** Whether a roll call fails for the voters before the change that ends this log, if any. */
+  boolean failsBefore(@Nullable ModelLog change, Answers votes) {
+    return RollCall.haveMostEarlierVotersLostData(
+        change == null ? null : change.upTo(change.length - 1).membership, heard(votes));
   }
 
   /** Takes the membership under which the roll was called, and the newest. */

@@ -142,9 +142,11 @@ final class ModelSearch {
             ModelNode node = state.nodes[n];
             return up[n] && node.log.isNoNewerThan(log) ? node.start.incarnation(true) : null;
           };
+      // The worst case for progress: it does not know that its last change has committed.
       if (up[c]
           && rules.mayCampaign(log.membership, ModelState.id(c))
-          && rules.elects(log.membership, votes)) {
+          && rules.elects(log.membership, votes)
+          && !rules.failsBefore(log.upToLastChange(), votes)) {
         return true;
       }
     }

@@ -23,6 +23,7 @@ class QuorumModelTest {
   private static final String HALF_REMOVES = "voters=2 remove=1 wipe=1 terms=3 log=6 visible";
   private static final String HALF_PROMOTES =
       "voters=2 spares=1 add=1 wipe=2 terms=2 log=7 visible";
+  private static final String OPEN_REMOVAL = "voters=3 remove=1 wipe=2 terms=3 log=5 visible";
   private static final String HALF_OF_FOUR = "voters=4 remove=1 wipe=2 terms=2 log=5 visible";
   private static final String ONE_TO_THREE =
       "voters=1 spares=2 add=2 grown=2 record=3 harm=1 terms=2 log=8";
@@ -45,7 +46,8 @@ class QuorumModelTest {
         TWO_TO_THREE,
         ONE_TO_THREE,
         HALF_REMOVES,
-        HALF_PROMOTES
+        HALF_PROMOTES,
+        OPEN_REMOVAL
       })
   void noScheduleBreaksAPromise(String bounds) {
     ModelSearch.Result result = ModelSearch.run(bounds, ModelRules.PRODUCT);
@@ -67,6 +69,7 @@ class QuorumModelTest {
     "IGNORES_LOST_DISKS, " + WIPES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,
+    "TAKES_EVERY_CHANGE_FOR_COMMITTED, " + OPEN_REMOVAL + ", " + FORK,
     "ALWAYS_REFUSES_HALF_LOST, " + REMOVAL + ", " + STRANDED,
     "LEAVES_JOINING_MEMBERS_OFF_THE_ROLL, " + TWO_TO_THREE + " visible, " + FORK,
     "IGNORES_CONFIGURATIONS, " + ONE_TO_THREE + " visible, " + FORK,
