@@ -53,7 +53,8 @@ public final class WritePath {
     this.threads = threads;
     this.inbox = new WriteInbox(() -> threads.decide(() -> {}));
     this.displaced = new DisplacedLookup(log, threads);
-    this.loop = new DecideLoop(namespace, threads, clock, limits, inbox, new OldRecordReads(threads));
+    this.loop =
+        new DecideLoop(namespace, threads, clock, limits, inbox, new OldRecordReads(threads));
   }
 
   /** Called on the core thread. */

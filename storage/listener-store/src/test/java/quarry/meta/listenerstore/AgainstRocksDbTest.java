@@ -148,8 +148,12 @@ class AgainstRocksDbTest {
       byte[] to = random.nextBoolean() ? Changes.end() : changes.key();
       int limit = random.nextInt(1, 25);
       int depth = random.nextInt(8);
+      List<String> theirs = listRocks(view.theirs, from, to, limit, depth);
       List<String> ours = read(view, rows -> list(rows, from, to, limit, depth));
-      assertThat(ours).isEqualTo(listRocks(view.theirs, from, to, limit, depth));
+      assertThat(ours).isEqualTo(theirs);
+      if (!view.lasting) {
+        assertThat(listInTurns(view.ours, from, to, limit, depth)).isEqualTo(theirs);
+      }
     }
 
     <T extends @Nullable Object> T read(Held view, Function<StoreView, T> read) {
@@ -171,16 +175,40 @@ class AgainstRocksDbTest {
       return found;
     }
 
+    /** As a node lists: each entry that it has is kept, and a new cursor goes on after it. */
+    List<String> listInTurns(StoreView view, byte[] from, byte[] to, int limit, int depth) {
+      List<String> found = new ArrayList<>();
+      byte[][] next = {from};
+      return loop.read(
+          view,
+          rows -> {
+            for (boolean more = true; more && found.size() < limit; ) {
+              try (StoreCursor cursor = rows.cursor(next[0], to)) {
+                more = cursor.next();
+                if (more) {
+                  found.add(Changes.text(cursor));
+                  next[0] = after(cursor.copyKey(), depth);
+                }
+              }
+            }
+            return found;
+          });
+    }
+
     List<String> listRocks(ReadOptions view, byte[] from, byte[] to, int limit, int depth) {
       List<String> found = new ArrayList<>();
       try (RocksIterator rows = rocks.newIterator(view)) {
         rows.seek(from);
         while (rows.isValid() && Keys.isBelow(rows.key(), to) && found.size() < limit) {
           found.add(Changes.text(rows.key(), rows.value()));
-          rows.seek(Objects.requireNonNullElse(skip(rows.key(), depth), Keys.after(rows.key())));
+          rows.seek(after(rows.key(), depth));
         }
       }
       return found;
+    }
+
+    static byte[] after(byte[] key, int depth) {
+      return Objects.requireNonNullElse(skip(key, depth), Keys.after(key));
     }
 
     static byte @Nullable [] skip(byte[] key, int depth) {

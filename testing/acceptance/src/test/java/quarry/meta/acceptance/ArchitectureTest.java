@@ -93,6 +93,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void ofTheStateMachinesOnlyAConnectionHoldsNettysBuffers() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .and()
+        .resideOutsideOfPackage("quarry.meta.requests.connection")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void stateMachinesReadNoClock() {
     noClasses()
         .that()

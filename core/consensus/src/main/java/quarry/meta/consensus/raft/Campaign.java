@@ -86,7 +86,8 @@ final class Campaign {
   /** Why the members that answer cannot elect this one, and what to do about it; or empty. */
   String obstacle() {
     if (RollCall.haveTooManyLostData(membership(), this::answering)
-        || RollCall.haveMostEarlierVotersLostData(voter.log().beforeOpenChange(), this::answering)) {
+        || RollCall.haveMostEarlierVotersLostData(
+            voter.log().beforeOpenChange(), this::answering)) {
       return (membership().getChangeAnnounced()
               ? "Half of the voters or more have lost data since a change of voters began,"
               : "A majority of the voters have lost data,")

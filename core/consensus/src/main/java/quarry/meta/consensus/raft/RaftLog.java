@@ -88,7 +88,8 @@ final class RaftLog {
   @Nullable Membership beforeOpenChange() {
     for (Membership earlier :
         memberships.tailMap(memberships.floorKey(commitIndex), true).reversed().values()) {
-      if (!earlier.equals(startupMembership) && !Memberships.haveSameVoters(earlier, membership())) {
+      if (!earlier.equals(startupMembership)
+          && !Memberships.haveSameVoters(earlier, membership())) {
         return earlier;
       }
     }

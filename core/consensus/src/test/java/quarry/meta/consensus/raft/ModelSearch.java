@@ -84,8 +84,7 @@ final class ModelSearch {
     Folder voter = new Folder(founded, 1, true, new Start(1, true, false, 0, 0, 0));
     Folder spare = new Folder(empty, 0, false, new Start(1, false, true, 0, 0, 0));
     ModelNode[] nodes = new ModelNode[bounds.voters() + bounds.spares()];
-    Arrays.setAll(
-        nodes, n -> new ModelNode(n < bounds.voters() ? voter : spare, nodes.length));
+    Arrays.setAll(nodes, n -> new ModelNode(n < bounds.voters() ? voter : spare, nodes.length));
     nodes[0].role = Role.LEADER;
     nodes[0].commit = 1;
     ModelState state = new ModelState(nodes, founded);

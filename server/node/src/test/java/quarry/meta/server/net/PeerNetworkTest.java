@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.Transport.Lane;
@@ -42,9 +41,10 @@ class PeerNetworkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aListenerTakesAnothersLevelAlongWithItsData(boolean checkpoint) {
-    PeerNetwork network = network(true);
+  @CsvSource({"true, false, 2", "true, true, 2", "false, false, 1", "false, true, 1"})
+  void onlyAListenerTakesAListenersLevelAlongWithItsData(
+      boolean onListener, boolean checkpoint, int expected) {
+    PeerNetwork network = network(onListener);
     PeerLink link =
         new PeerLink(network, new Peer("other", "127.0.0.1:2"), Lane.STREAM, FormatLevel.NEWEST);
     PeerMessage.Builder follow = PeerMessage.newBuilder();
@@ -60,7 +60,7 @@ class PeerNetworkTest {
     network.received(link, true, follow.build());
     assertThat(stored).hasValue(FormatLevel.FIRST);
     network.received(link, true, data.build());
-    assertThat(stored).hasValue(FormatLevel.SECOND);
+    assertThat(stored).hasValue(expected);
   }
 
   @Test
