@@ -56,3 +56,37 @@ Views do not read the archive. A day of it is 1.7 billion changes, which takes l
 
 Following a new cluster id by itself would let wrong seeds wipe a database's views. Copying periods into a new database would make keeping them a step that
 can be forgotten. So the mirror still refuses, and `adopt` turns the same database, given the old id.
+
+## Speed
+
+10 million keys and 116,000 accounts, on 12 cores that had two to five times as much work as they could do, with the databases in memory.
+
+The first pages repeated each bucket's and class's name, and took 4.6 MB a second, which PostgreSQL also compressed. Naming each once gives 2.5 MB.
+Sums became a long with a BigInteger for what overflows it. The page was chosen by the hash's low bits, the same that each page's map goes by, which
+showed in the profile as tree bins. With that, and batches of 1.5 s and 250,000 rows where views do not share a writer, a PostgreSQL backlog of 4.2 million
+changes went as follows, in three alternate runs:
+
+| | Changes/s | Mirror's CPU, s | The meter's thread | Collector | Server's CPU, s |
+|---|---|---|---|---|---|
+| Before | 85,000 to 138,000 | 52 to 63 | 9.6 to 12.7 | 6.8 to 7.6 | 24 to 32 |
+| After | 129,000 to 168,000 | 43 to 46 | 6.0 to 6.4 | 3.0 to 3.2 | 19 to 21 |
+
+What is left is flat: 26% of the mirror's samples parse pages, once for each view, and 31% fold. `size_histogram` ends last, and alternates between 7 s of its
+own and 9 s of the server's. Folding the next batch during a commit would nearly halve that, and was not built.
+
+On SQLite with a close every 5 s, the lag p99 of `bucket_usage` was 148 and 502 ms, against 65 without billing. It waited behind three other writers in turn, and
+116,000 row objects survived into collections of 30 to 56 ms. It now goes first at the writer, and rows are made as they are staged: 97 and 204 ms, against 55.
+Other work moves these figures more than the change did, so its gain is not proved.
+
+## Do the tests notice?
+
+Each was put into the code in turn, on SQLite.
+
+| Fault | Tests that failed |
+|---|---|
+| The counter is not compared | `PeriodsTest`, `SeededPeriodsTest` |
+| Staged rows are visible | Those, `KillTest` and `BillTest` |
+| Staged rows are not discarded at a load | Those two, and `KillTest` |
+| A gap's time is counted | Those two |
+| Pages that a close has reset are not stored | `SeededPeriodsTest` |
+| An entry at a period's very end does not close it | `SeededPeriodsTest`, `BillTest` |

@@ -24,7 +24,7 @@ public record Pacing(long fetchIntervalMs, long batchMs, int batchRows) {
     if (table.kind() == Table.Kind.PER_OBJECT) {
       return new Pacing(FETCH_INTERVAL_MS, 1000, 10_000);
     }
-    // With its commit, a batch must stay short of the silence that shows a view as stalled.
+    // Longer ones would, with their commits, pass the silence that shows a view as stalled.
     return sharesWriter
         ? new Pacing(FETCH_INTERVAL_MS, 1000, 100_000)
         : new Pacing(FETCH_INTERVAL_MS, 1500, 250_000);
