@@ -1,6 +1,5 @@
 package quarry.meta.consensus.check;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -24,11 +23,6 @@ final class CheckPacer {
   /** More would shorten the wait for a check to start, and lengthen the queue at the leader. */
   private static final int CHECKS_PER_ROUND_TRIP = 2;
 
-  /** Reads come in bunches, so a share of the leader may be saved up for this many checks. */
-  private static final int BURST_CHECKS = 4;
-
-  private static final long BURST_GAP_NANOS = MICROSECONDS.toNanos(250);
-
   /** With this many unanswered, more would not help, and only retries start. */
   private static final int MAX_UNANSWERED = 12;
 
@@ -38,10 +32,6 @@ final class CheckPacer {
   private final long idleIntervalNanos;
   private final long paceNanos;
   private long lastStartNanos;
-
-  /** When the next check would start, had all kept the gap. */
-  private long dueNanos;
-
   private long lastStartedId;
   private long awaitedId;
   private long answeredId;
@@ -93,19 +83,13 @@ final class CheckPacer {
       return now;
     }
     if (requested && lastStartedId - answeredId < MAX_UNANSWERED) {
-      return savesUp()
-          ? Math.max(lastStartNanos + BURST_GAP_NANOS, dueNanos - (BURST_CHECKS - 1) * gapNanos())
-          : lastStartNanos + gapNanos();
+      return lastStartNanos + gapNanos();
     }
     return lastStartNanos + (isAwaited() ? RETRY_NANOS + 4 * paceNanos : idleIntervalNanos);
   }
 
   void started(CheckStart check) {
     lastStartNanos = check.nanos();
-    dueNanos =
-        Math.min(
-            Math.max(dueNanos, lastStartNanos) + gapNanos(),
-            lastStartNanos + BURST_CHECKS * gapNanos());
     lastStartedId = check.id();
     if (requested) {
       awaitedId = check.id();
@@ -126,10 +110,5 @@ final class CheckPacer {
   private long gapNanos() {
     long gap = Math.max(leastGapNanos, roundTripNanos / CHECKS_PER_ROUND_TRIP);
     return paceNanos > 0 ? leastGapNanos : Math.clamp(gap, MIN_GAP_NANOS, MAX_GAP_NANOS);
-  }
-
-  /** Whether the gap is a share of the leader, and so need hold only on average. */
-  private boolean savesUp() {
-    return paceNanos == 0 && leastGapNanos > MIN_GAP_NANOS;
   }
 }

@@ -31,7 +31,7 @@ class CheckPacerTest {
   }
 
   @Test
-  void aBusyNodeKeepsToItsShareOfTheLeaderOnAverage() {
+  void aBusyNodeKeepsToItsShareOfTheLeader() {
     pacer.keepApart(MILLISECONDS.toNanos(3));
     pacer.request();
     assertThat(pacer.isBusy()).isFalse();
@@ -44,7 +44,7 @@ class CheckPacerTest {
       startMicros.add(start(id, pacer.nextStartNanos(1)).nanos() / 1000);
       pacer.request();
     }
-    assertThat(startMicros).containsExactly(250L, 500L, 750L, 3_000L, 6_000L, 9_000L);
+    assertThat(startMicros).containsExactly(3_000L, 6_000L, 9_000L, 12_000L, 15_000L, 18_000L);
   }
 
   @Test
