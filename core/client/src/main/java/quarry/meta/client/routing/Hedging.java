@@ -17,17 +17,24 @@ final class Hedging {
   /** The mean covers about the last 256 reads. */
   private static final int MEAN_SHIFT = 8;
 
+  /** Where reads take much the same time, a straggler shows sooner. TCP uses the same multiple. */
+  private static final int DEVIATIONS = 4;
+
+  /** The deviation covers about 2,000 reads, since those of one burst all take about as long. */
+  private static final int DEVIATION_SHIFT = 11;
+
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
 
-  /** For reads that are slow on a node that is working. */
-  private final Budget stragglers = new Budget(50, 200);
+  /** For reads that are slow on a node that is working. A loss of 1% of packets delays about 4%. */
+  private final Budget stragglers = new Budget(20, 200);
 
   /** Saved up for a node that stops, with all that it then holds. */
   private final Budget rescues = new Budget(25, 4000);
 
   private final boolean enabled;
   private long meanNanos = MIN_DELAY_NANOS;
+  private long deviationNanos = MIN_DELAY_NANOS;
   private long searchedAt;
 
   Hedging(boolean enabled, long now) {
@@ -37,7 +44,9 @@ final class Hedging {
 
   void onAnswered(long latencyNanos) {
     // A few reads that sat out an election should not make the next failure slow to notice.
-    meanNanos += (Math.min(latencyNanos, 2 * delayNanos()) - meanNanos) >> MEAN_SHIFT;
+    long error = Math.min(latencyNanos, 2 * delayNanos()) - meanNanos;
+    meanNanos += error >> MEAN_SHIFT;
+    deviationNanos += (Math.abs(error) - deviationNanos) >> DEVIATION_SHIFT;
     stragglers.earn();
     rescues.earn();
   }
@@ -49,6 +58,12 @@ final class Hedging {
 
   long delayNanos() {
     return Math.max(MIN_DELAY_NANOS, meanNanos * SLOW_FACTOR);
+  }
+
+  /** When a read gets a second attempt: once it is slow, or sooner if it is clearly unusual. */
+  long hedgeAfterNanos() {
+    long unusual = meanNanos + Math.max(DEVIATIONS * deviationNanos, meanNanos / 2);
+    return Math.min(delayNanos(), Math.max(MIN_DELAY_NANOS, unusual));
   }
 
   /** Whether the node has answered nothing for as long as makes a read slow. */
@@ -73,7 +88,7 @@ final class Hedging {
     return true;
   }
 
-  /** Whether an attempt older than {@link #delayNanos} should get another beside it. */
+  /** Whether an attempt older than {@link #hedgeAfterNanos} should get another beside it. */
   boolean wants(Attempt attempt, long now) {
     Call call = attempt.call;
     if (call.done || !call.isRead() || call.node != null) {
