@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,30 @@ class DeletesTest {
             Changes.text(key(survivor), new byte[40]), Changes.text(key(KEYS - 1), new byte[40]));
     // Stepping would read over 3,000.
     assertThat(pool.pagesRead().sum() - before).isLessThan(400);
+  }
+
+  @Test
+  void aListThatWaitsAmongDeletesEndsThoughWritesGoOn() {
+    RunStore store = open(64 << 20);
+    store.write(IntStream.range(0, KEYS).mapToObj(DeletesTest::put).toList());
+    store.flush();
+    store.write(IntStream.range(0, KEYS - 1).mapToObj(DeletesTest::delete).toList());
+    AtomicInteger attempts = new AtomicInteger();
+
+    // Each later change makes a search of this view dearer, and so stepping more attractive.
+    List<String> listed =
+        new TestLoop(pool, random)
+            .read(
+                store.view(),
+                rows -> {
+                  int first = KEYS + 500 * attempts.incrementAndGet();
+                  assertThat(attempts).hasValueLessThan(60);
+                  store.write(
+                      IntStream.range(first, first + 500).mapToObj(DeletesTest::put).toList());
+                  return Changes.text(rows);
+                });
+
+    assertThat(listed).containsExactly(Changes.text(key(KEYS - 1), new byte[40]));
   }
 
   @Test

@@ -15,6 +15,27 @@ final class LayerCursor implements StoreCursor {
   /** About how many times a search asks each layer for a weight. */
   private static final int PROBES = 8;
 
+  /** Deleted keys in a row. A read that waits among them must not start them again. */
+  private static final class DeadStretch {
+    final byte[] from;
+
+    /** No live key lies from the first up to here. */
+    byte[] reached;
+
+    /** Since the last search. */
+    long steps;
+
+    /** Steps that wait for the disk cost more than any search. */
+    boolean hasWaited;
+
+    @Nullable LiveKeySearch search;
+
+    DeadStretch(byte[] from) {
+      this.from = from;
+      this.reached = from;
+    }
+  }
+
   private final List<Layer> layers;
   private final byte[] from;
   private final byte[] to;
@@ -23,6 +44,7 @@ final class LayerCursor implements StoreCursor {
   private final MergedEntries merged;
   private final Runnable onClose;
   private @Nullable LayerCursor earlier;
+  private @Nullable DeadStretch stretch;
 
   /** Where its first move went. */
   private byte @Nullable [] start;
@@ -105,6 +127,7 @@ final class LayerCursor implements StoreCursor {
 
   private void resumeEarlier(byte[] target) {
     if (earlier != null && earlier.start != null && Arrays.equals(earlier.to, to)) {
+      stretch = earlier.stretch;
       int order = Arrays.compareUnsigned(earlier.start, target);
       if (order <= 0) {
         merged.resume(earlier.merged, order == 0);
@@ -114,15 +137,16 @@ final class LayerCursor implements StoreCursor {
   }
 
   private boolean settle(boolean found) {
-    for (long dead = 1; found && !pages.isIncomplete() && merged.entry().isBelow(to); dead++) {
+    DeadStretch dead = null;
+    while (found && !pages.isIncomplete() && merged.entry().isBelow(to)) {
       if (!merged.entry().isDelete) {
         return onlyHeads ? merged.entry().loadHead() : merged.entry().loadValue();
       }
-      if (dead % deadRows != 0 || dead < searchCost()) {
-        found = merged.next();
+      if (dead == null) {
+        dead = stretchHere();
+        found = jump(dead);
       } else {
-        found = skipDeleted();
-        dead = 0;
+        found = step(dead);
       }
     }
     return false;
@@ -132,11 +156,39 @@ final class LayerCursor implements StoreCursor {
     return PROBES * layers.stream().mapToLong(Layer::extraCost).sum();
   }
 
-  private boolean skipDeleted() {
-    byte[] resume = LiveKeySearch.skipDeleted(layers, copyKey(), to, pages);
-    if (pages.isIncomplete() || !Keys.isBelow(resume, to)) {
-      return false;
+  private DeadStretch stretchHere() {
+    byte[] key = copyKey();
+    if (stretch == null || Keys.isBelow(key, stretch.from) || Keys.isBelow(stretch.reached, key)) {
+      stretch = new DeadStretch(key);
+    } else {
+      stretch.hasWaited = true;
     }
-    return merged.entry().isBelow(resume) ? merged.seek(resume) : merged.next();
+    return stretch;
+  }
+
+  private boolean step(DeadStretch dead) {
+    if (++dead.steps % deadRows != 0) {
+      return merged.next();
+    }
+    dead.reached = copyKey();
+    if (dead.hasWaited || dead.steps >= searchCost()) {
+      dead.search = new LiveKeySearch(layers, dead.reached, to, pages);
+    }
+    return jump(dead);
+  }
+
+  /** Moves past all that is known of a stretch, once any search of it has ended. */
+  private boolean jump(DeadStretch dead) {
+    if (dead.search != null) {
+      byte[] end = dead.search.advance();
+      if (end == null) {
+        return false;
+      }
+      dead.reached = end;
+      dead.search = null;
+      dead.steps = 0;
+    }
+    return Keys.isBelow(dead.reached, to)
+        && (merged.entry().isBelow(dead.reached) ? merged.seek(dead.reached) : merged.next());
   }
 }

@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.read;
 
+import quarry.meta.namespace.codec.Keys;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.RunPages;
@@ -7,12 +9,15 @@ import quarry.meta.listenerstore.run.RunPages;
 /**
  * Finds the end of a stretch of deleted keys without visiting them. The layers' weights say how
  * many live keys lie below any key, so this is a search for where that number first rises. It needs
- * no upkeep, and works the moment the last key goes, in whatever order they went.
+ * no upkeep, and works the moment the last key goes, in whatever order they went. If it lacks a
+ * page, it can go on from the same probe.
  */
 final class LiveKeySearch {
   private final List<Layer> layers;
   private final RunPages pages;
-  private final long weight;
+
+  /** Of everything below the start; null until it is known. */
+  private @Nullable Long weight;
 
   /** No live key lies from the start up to here. */
   private byte[] low;
@@ -20,52 +25,67 @@ final class LiveKeySearch {
   /** One may lie below here. */
   private byte[] high;
 
-  private LiveKeySearch(List<Layer> layers, byte[] from, byte[] to, RunPages pages) {
+  /** Counts through the tiers, and in each through the layers. The first only tries the end. */
+  private int round;
+
+  /** This round's landmarks that lie from {@link #low} to {@link #high}. */
+  private List<byte[]> landmarks;
+
+  /** Doubles until it overshoots, so that a short stretch takes few probes. */
+  private long stride;
+
+  LiveKeySearch(List<Layer> layers, byte[] from, byte[] to, RunPages pages) {
     this.layers = layers;
     this.pages = pages;
     this.low = from;
     this.high = to;
-    this.weight = weightBelow(from);
+    this.landmarks = List.of(to);
   }
 
   /**
    * Returns a key below which nothing is live, and about a page of each layer from the first live
-   * key; or {@code to}. It means nothing if the read is left incomplete.
+   * key; or the end. Returns null if the read is left incomplete.
    */
-  static byte[] skipDeleted(List<Layer> layers, byte[] from, byte[] to, RunPages pages) {
-    LiveKeySearch search = new LiveKeySearch(layers, from, to, pages);
-    if (search.isEmptyBelow(to)) {
-      return to;
-    }
-    for (int tier = 0; tier < Layer.TIERS; tier++) {
-      for (Layer layer : layers.reversed()) {
-        if (!pages.isIncomplete()) {
-          search.narrow(layer.landmarks(tier, search.low, search.high, pages));
-        }
-      }
-    }
-    return search.low;
-  }
-
-  /** Doubles its stride until it overshoots, so that a short stretch takes few probes. */
-  private void narrow(List<byte[]> landmarks) {
-    int first = 0;
-    int end = landmarks.size();
-    for (long stride = 0; first < end && !pages.isIncomplete(); stride = 2 * stride + 1) {
-      int probe = first + (int) Math.min(stride, (end - first) / 2);
-      byte[] key = landmarks.get(probe);
-      if (isEmptyBelow(key)) {
-        low = key;
-        first = probe + 1;
+  byte @Nullable [] advance() {
+    while (!pages.isIncomplete()) {
+      if (!landmarks.isEmpty()) {
+        probe();
+      } else if (round == Layer.TIERS * layers.size() || !Keys.isBelow(low, high)) {
+        return low;
       } else {
-        high = key;
-        end = probe;
+        startRound();
       }
+    }
+    return null;
+  }
+
+  private void startRound() {
+    Layer layer = layers.reversed().get(round % layers.size());
+    List<byte[]> found = layer.landmarks(round / layers.size(), low, high, pages);
+    if (!pages.isIncomplete()) {
+      landmarks = found;
+      stride = 0;
+      round++;
     }
   }
 
-  private boolean isEmptyBelow(byte[] key) {
-    return weightBelow(key) == weight;
+  private void probe() {
+    int position = (int) Math.min(stride, landmarks.size() / 2);
+    byte[] key = landmarks.get(position);
+    long atStart = weight == null ? weightBelow(low) : weight;
+    boolean isEmptyBelow = weightBelow(key) == atStart;
+    if (pages.isIncomplete()) {
+      return;
+    }
+    weight = atStart;
+    stride = 2 * stride + 1;
+    if (isEmptyBelow) {
+      low = key;
+      landmarks = landmarks.subList(position + 1, landmarks.size());
+    } else {
+      high = key;
+      landmarks = landmarks.subList(0, position);
+    }
   }
 
   private long weightBelow(byte[] key) {
