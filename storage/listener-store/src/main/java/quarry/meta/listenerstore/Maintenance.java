@@ -147,7 +147,12 @@ final class Maintenance {
           }
           Manifest.of(levels).write(folder, Manifest.NAME);
           contents.advance(files.setOf(levels), reading.buffers().size());
-          LOG.debug("{} into level {}", sinking.isEmpty() ? "Flushed" : "Merged a run", level);
+          LOG.debug(
+              "{} into level {}, in the place of {} KiB; the levels hold {}",
+              sinking.isEmpty() ? "Flushed" : "Merged a run",
+              level,
+              touched.bytes() >> 10,
+              levels.stream().map(each -> each.bytes() >> 10).toList());
         });
   }
 

@@ -1,10 +1,10 @@
 package quarry.meta.listenerstore.read;
 
-import quarry.meta.namespace.codec.Keys;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.RunPages;
+import quarry.meta.namespace.codec.Keys;
 
 /**
  * Finds the end of a stretch of deleted keys without visiting them. The layers' weights say how
