@@ -43,6 +43,13 @@ class ArchiverTest extends ArchiveFixture {
   }
 
   @Test
+  void aFileInPlaceOfTheFolderIsRefusedAsSuch() throws IOException {
+    Files.createFile(folder());
+    assertThatThrownBy(this::archiver).hasMessageContaining("is a file");
+    assertThatThrownBy(() -> Archive.open(folder())).hasMessageContaining("is a file");
+  }
+
+  @Test
   void anotherHistoryIsRefusedAndChangesNothing() throws IOException {
     try (Archiver archiver = archiver()) {
       churn(archiver, 3);
