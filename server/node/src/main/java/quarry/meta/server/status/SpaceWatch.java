@@ -38,10 +38,6 @@ public final class SpaceWatch implements AutoCloseable {
   /** Long enough to hear whether the other voters are short too. */
   private static final int PERIODS_BEFORE_HANDOVER = 20;
 
-  private static final String SHORT_OF_MEMORY =
-      "New keys are refused, since the leader, %s, is short of memory for their filters. Reads and"
-          + " deletes go on. Give the voters more memory.";
-
   private final ReplicaStorage storage;
   private final LogRetention retention;
   private final LongSupplier flushedIndex;
@@ -128,7 +124,7 @@ public final class SpaceWatch implements AutoCloseable {
     if (clusterIsShort || disk.isShort()) {
       problem = describe(nodes);
     } else {
-      problem = isShortOfMemory ? SHORT_OF_MEMORY.formatted(self.id()) : "";
+      problem = isShortOfMemory ? describeMemory() : "";
     }
     periodsShortAlone = disk.isShort() && !clusterIsShort ? periodsShortAlone + 1 : 0;
     if (periodsShortAlone >= PERIODS_BEFORE_HANDOVER) {
@@ -153,6 +149,13 @@ public final class SpaceWatch implements AutoCloseable {
   /** No fault of a listener may block a write (P1). One that fills up stops by itself. */
   private static Stream<NodeInfo> votersAmong(List<NodeInfo> nodes) {
     return nodes.stream().filter(node -> node.getRole() != NodeInfo.Role.LISTENER);
+  }
+
+  private String describeMemory() {
+    return "New keys are refused, since the leader, "
+        + self.id()
+        + ", is short of memory for their filters. Reads and deletes go on. Give the voters more"
+        + " memory.";
   }
 
   private static String describe(List<NodeInfo> nodes) {
