@@ -4,6 +4,7 @@
 # a new memory cgroup, and runs 'bench' once for each further argument. Needs jq, curl, and the right
 # to make a cgroup under the current one, or under PARENT_GROUP (with cgroup v2: a delegated folder
 # that holds no process). UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
+# WORKLOAD is loaded and run in place of the mix.
 # Usage: testing/bench/capped.sh FOLDER KEYS '--reads 20000 --writes 20000 --seconds 60' ...
 set -euo pipefail
 
@@ -11,14 +12,14 @@ dir=${1:?give a folder for the cluster}
 keys=${2:?give the number of keys}
 shift 2
 quarry=${QUARRY:-$(dirname "$0")/../../quarry-meta}
-: "${CAP_MIB:=800}" "${VOTER_CORES:=0-1}" "${LISTENER_CORES:=2-3}" "${BENCH_CORES:=4-7}"
+: "${WORKLOAD:=mix}" "${CAP_MIB:=800}" "${VOTER_CORES:=0-1}" "${LISTENER_CORES:=2-3}" "${BENCH_CORES:=4-7}"
 : "${PARENT_GROUP:=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)}"
 group=$PARENT_GROUP/quarry-meta-$$
 listener=$dir/listener-1
 
 node() { jq -r ".nodes[] | select(.role == \"$1\") | .$2" "$dir/cluster.json"; }
 metric() { curl -sf "$(node "$1" http)/metrics" | awk -v name="quarry_meta_$2" '$1 == name { printf "%d", $2 }'; }
-bench() { taskset -c "$BENCH_CORES" "$quarry" bench --dir "$dir" --keys "$keys" "$@"; }
+bench() { taskset -c "$BENCH_CORES" "$quarry" bench --dir "$dir" --keys "$keys" --workload "$WORKLOAD" "$@"; }
 
 mkdir -p "$dir"
 rm -f "$dir/cluster.json"

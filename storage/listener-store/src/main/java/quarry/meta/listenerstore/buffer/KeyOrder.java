@@ -103,9 +103,11 @@ final class KeyOrder {
     synchronized (this) {
       int position = leafOf(key);
       leaf = leaves.get(position);
-      weight =
-          Arrays.stream(weights, 0, position).asLongStream().sum()
-              + weigh(leaf, leaf.countBelow(key), end);
+      weight = weigh(leaf, leaf.countBelow(key), end);
+      // No stream, here or below: the first list behind deletes would wait for it to be linked.
+      for (int i = 0; i < position; i++) {
+        weight += weights[i];
+      }
       log = changes;
       changesNow = changeCount;
     }
@@ -122,7 +124,11 @@ final class KeyOrder {
     int first = leafOf(from) + 1;
     int last = leafOf(to);
     int end = Arrays.equals(leaves.get(last).start, to) ? last : last + 1;
-    return leaves.subList(first, Math.max(first, end)).stream().map(leaf -> leaf.start).toList();
+    List<byte[]> starts = new ArrayList<>();
+    for (int i = first; i < end; i++) {
+      starts.add(leaves.get(i).start);
+    }
+    return starts;
   }
 
   private int leafOf(byte[] key) {

@@ -153,7 +153,11 @@ final class LayerCursor implements StoreCursor {
   }
 
   private long searchCost() {
-    return PROBES * layers.stream().mapToLong(Layer::extraCost).sum();
+    long cost = 0;
+    for (Layer layer : layers) {
+      cost += layer.extraCost();
+    }
+    return PROBES * cost;
   }
 
   private DeadStretch stretchHere() {
