@@ -177,6 +177,11 @@ public final class VoterReplica extends AbstractReplica {
     latencyMonitor.setLoss(loss);
   }
 
+  /** Says whether other programs fill this machine's cores. It affects only who leads. */
+  public void setCpuContended(boolean contended) {
+    latencyMonitor.setCpuContended(contended);
+  }
+
   @Override
   public long poll() {
     long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);

@@ -3,6 +3,7 @@ package quarry.meta.server;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Says once a second whether this machine is short of processor time. It counts the whole machine,
@@ -36,6 +37,17 @@ final class LoadWatch implements AutoCloseable {
           observer.onSample(load, busy);
         };
     var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
+  }
+
+  /** Also tells whether there is {@link CpuContention}, several times a second. */
+  void watchContention(Consumer<Boolean> observer) {
+    CpuContention contention = new CpuContention();
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> observer.accept(contention.sample()),
+            0,
+            CpuContention.INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override

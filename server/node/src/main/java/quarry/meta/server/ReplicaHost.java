@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,8 +129,11 @@ final class ReplicaHost {
                 applier::flushedIndex,
                 replica,
                 config.self()));
-    openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
+    LoadWatch loadWatch =
+        openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
     if (voter != null) {
+      Consumer<Boolean> tell = voter::setCpuContended;
+      loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
       PacketLoss.watch(peers, core, voter::setLoss);
     }
   }

@@ -8,9 +8,10 @@ class UrgentLoadTest {
   @Test
   void theShareIsOfTheTimeSinceTheLastReading() {
     UrgentLoad load = new UrgentLoad();
-    load.niceShare("cpu  900 900 100 5000 0 0 0 0 0 0");
+    load.niceShare(CpuTicks.parse("cpu  900 900 100 5000 0 0 0 0 0 0"));
 
-    assertThat(load.niceShare("cpu  930 925 110 5015 0 0 10 10 7 7")).isEqualTo(0.25);
-    assertThat(load.niceShare("cpu  930 925 110 5015 0 0 10 10 7 7")).isZero();
+    assertThat(load.niceShare(CpuTicks.parse("cpu  930 925 110 5015 0 0 10 10 7 7")))
+        .isEqualTo(0.25);
+    assertThat(load.niceShare(CpuTicks.parse("cpu  930 925 110 5015 0 0 10 10 7 7"))).isZero();
   }
 }

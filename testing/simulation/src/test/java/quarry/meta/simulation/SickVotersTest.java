@@ -69,6 +69,7 @@ class SickVotersTest {
     "SLOW_SYNC,0",
     "SLOW_APPLY,0",
     "STARVED,0",
+    "CONTENDED,0",
     "SLOW_READS,1"
   })
   void votersThatAreEquallySickKeepTheirLeader(Sickness sickness, int moves) {

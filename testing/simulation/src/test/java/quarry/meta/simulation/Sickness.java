@@ -18,7 +18,8 @@ enum Sickness {
   SLOW_SYNC,
   SLOW_APPLY,
   SLOW_READS,
-  STARVED;
+  STARVED,
+  CONTENDED;
 
   void strike(Story story, Machine machine) {
     Network network = story.cluster.network();
@@ -35,6 +36,10 @@ enum Sickness {
       case SLOW_READS -> {
         story.every(400 * MILLIS, () -> node(machine).stallReads(390 * MILLIS));
         story.every(50 * MILLIS, () -> putNewKey(story, machine));
+      }
+      case CONTENDED -> {
+        network.setExtraDelay(machine.host(), 4 * MILLIS);
+        node(machine).voter().setCpuContended(true);
       }
       case STARVED -> story.every(41 * MILLIS, () -> node(machine).process().work(40 * MILLIS));
     }

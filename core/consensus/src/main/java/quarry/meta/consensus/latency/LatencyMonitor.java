@@ -53,13 +53,19 @@ public final class LatencyMonitor {
    */
   private static final long NANOS_IF_ALL_ARE_LOST = SECONDS.toNanos(4);
 
+  /**
+   * What is timed here is short work, which the scheduler favours. Where other programs fill the
+   * cores, deciding writes suffers far more than that shows.
+   */
+  private static final int CONTENDED_WEIGHT = 4;
+
   private static final class Other {
     final RoundTrips trips = new RoundTrips();
     Pong report = Pong.getDefaultInstance();
     long heardNanos;
   }
 
-  private record Rival(String id, long cost, boolean shortOfSpace) {}
+  private record Rival(String id, long cost, boolean shortOfSpace, boolean cpuContended) {}
 
   private final String selfId;
   private final long heartbeatNanos;
@@ -108,6 +114,10 @@ public final class LatencyMonitor {
 
   public void setLoss(LossRange range) {
     loss = range;
+  }
+
+  public void setCpuContended(boolean contended) {
+    report.setCpuContended(contended);
   }
 
   public void setShortOfSpace(boolean isShort) {
@@ -231,9 +241,16 @@ public final class LatencyMonitor {
             .filter(follower -> follower.verified() && follower.reachable())
             .flatMap(follower -> asRival(follower, unsynced).stream())
             .filter(rival -> !rival.shortOfSpace() || report.getShortOfSpace() || hung)
-            .min(Comparator.comparing(Rival::shortOfSpace).thenComparingLong(Rival::cost))
+            .min(
+                Comparator.comparing(Rival::shortOfSpace)
+                    .thenComparing(Rival::cpuContended)
+                    .thenComparingLong(Rival::cost))
             .orElse(null);
-    if (best != null && slowLeaderRule.shouldGiveWay(own.cost(), best.cost(), hung)) {
+    if (best == null) {
+      return;
+    }
+    int weight = report.getCpuContended() && !best.cpuContended() ? CONTENDED_WEIGHT : 1;
+    if (slowLeaderRule.shouldGiveWay(weight * own.cost(), best.cost(), hung)) {
       report.setGaveWayInTerm(status.term()).setProofHeartbeats(slowLeaderRule.nextProof());
       LOG.warn(
           "This leader takes {}, and another would serve better: {}",
@@ -247,11 +264,15 @@ public final class LatencyMonitor {
     Other other = others.get(follower.id());
     if (other != null && other.report.hasOfferNanos()) {
       return Optional.of(
-          new Rival(follower.id(), other.report.getOfferNanos(), other.report.getShortOfSpace()));
+          new Rival(
+              follower.id(),
+              other.report.getOfferNanos(),
+              other.report.getShortOfSpace(),
+              other.report.getCpuContended()));
     }
     return transport.requiredLevel() < FormatLevel.SECOND
             && follower.durableIndex() >= unsyncedIndex
-        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos, false))
+        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos, false, true))
         : Optional.empty();
   }
 
