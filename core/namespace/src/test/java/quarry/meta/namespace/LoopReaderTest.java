@@ -33,6 +33,22 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   private final TestNode node =
       TestNode.with(
           IntStream.range(0, 900).mapToObj(i -> "d" + i / 3 + "/" + i).toArray(String[]::new));
+  private @Nullable Reply refusal;
+
+  @Test
+  void aReadThatOutwaitsTheLagLimitIsRefusedAndLetsTheStoreClose() {
+    List<Reply> replies = new ArrayList<>();
+    reader.add(Requests.list(Requests.listOf("", "")), replies::add, null);
+    tasks.removeFirst().run();
+
+    refusal = Replies.unavailable("cut off");
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+
+    assertThat(replies).containsExactly(refusal);
+    node.namespace.close();
+  }
 
   @Test
   void aReadThatWaitsAnyNumberOfTimesAnswersFromTheViewThatItBeganWith() {
@@ -112,6 +128,11 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   @Override
   public void later(Runnable task) {
     tasks.add(task);
+  }
+
+  @Override
+  public @Nullable Reply refusalAfterWait() {
+    return refusal;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package quarry.meta.requests;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.namespace.read.LoopReader;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -21,6 +23,11 @@ public final class ListenerRoute implements ReadRoute {
     this.reader = reader;
     this.withRoom = new FairQueue(gate, read -> reader.add(read.request(), read.done(), null));
     this.workers = workers;
+  }
+
+  /** Serves as {@link LoopReader.Host#refusalAfterWait}. */
+  public static @Nullable Reply refusalAfterWait(ReadGate gate) {
+    return gate.isServing() ? null : Freshness.LAGGING;
   }
 
   @Override

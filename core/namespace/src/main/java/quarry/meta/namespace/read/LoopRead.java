@@ -60,7 +60,7 @@ abstract class LoopRead {
         reader.host.waited();
       }
       fetch.load(
-          failure -> run(failure == null ? next : () -> reader.host.failed(request, failure)));
+          failure -> resume(failure == null ? next : () -> reader.host.failed(request, failure)));
     }
     return refusal;
   }
@@ -71,7 +71,7 @@ abstract class LoopRead {
     if (refusal == null) {
       reader.host.later(
           () -> {
-            run(next);
+            resume(next);
             reader.fetcher.submit();
           });
     }
@@ -104,6 +104,11 @@ abstract class LoopRead {
       requireNonNull(view).retain();
     }
     return refusal;
+  }
+
+  private void resume(Supplier<@Nullable Reply> next) {
+    Reply refusal = reader.host.refusalAfterWait();
+    run(refusal == null ? next : () -> refusal);
   }
 
   /** Takes a step such as {@link #attempt}, and sends its reply if it has one. */

@@ -29,6 +29,9 @@ public final class LoopReader {
     /** Runs a task on the loop, after those that are queued. */
     void later(Runnable task);
 
+    /** Returns null if a read that has waited may go on. It may have outlasted the lag limit. */
+    @Nullable Reply refusalAfterWait();
+
     /** Told of each read that has to wait for the disk. */
     void waited();
   }

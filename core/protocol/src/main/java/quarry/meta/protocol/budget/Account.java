@@ -47,8 +47,8 @@ public final class Account {
     held -= bytes;
     if (drawn > 0) {
       long needed = Math.max(0, held - ALLOWANCE_BYTES);
-      // An idle connection keeps nothing, since there may be thousands.
-      if (held == 0 || drawn - needed > 2 * STEP_BYTES) {
+      // A connection that is idle, or only polls, keeps nothing, since there may be thousands.
+      if (held <= ALLOWANCE_BYTES / 2 || drawn - needed > 2 * STEP_BYTES) {
         pool.give(drawn - needed);
         drawn = needed;
       }

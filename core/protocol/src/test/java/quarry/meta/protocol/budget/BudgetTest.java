@@ -62,6 +62,18 @@ class BudgetTest {
   }
 
   @Test
+  void aConnectionThatAlwaysHasAPollWaitingGivesBackWhatABurstDrew() {
+    Account polling = new Caller("a").connection.requests;
+    assertThat(polling.take(100)).isTrue();
+    assertThat(polling.take(BudgetLimits.ALLOWANCE_BYTES)).isTrue();
+    assertThat(budget.usedBytes()).isPositive();
+
+    polling.give(BudgetLimits.ALLOWANCE_BYTES);
+
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
   void aRefusalSaysWhetherWaitingCanHelp() {
     ConnectionBudget connection = new Caller("a").connection;
     assertThat(connection.refusal(52L * MIB).getCause()).isEqualTo(Cause.OVERLOADED);

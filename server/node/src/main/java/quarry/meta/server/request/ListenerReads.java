@@ -49,6 +49,11 @@ final class ListenerReads implements LoopReader.Host {
   }
 
   @Override
+  public @Nullable Reply refusalAfterWait() {
+    return ListenerRoute.refusalAfterWait(parts.gate());
+  }
+
+  @Override
   public void waited() {
     parts.counters().uncachedReads.increment();
   }

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.cluster;
 
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.read.Reads;
@@ -41,6 +42,11 @@ final class SimReads implements LoopReader.Host {
   @Override
   public void later(Runnable task) {
     node.process().after(0, task);
+  }
+
+  @Override
+  public @Nullable Reply refusalAfterWait() {
+    return ListenerRoute.refusalAfterWait(node.replica().gate());
   }
 
   @Override

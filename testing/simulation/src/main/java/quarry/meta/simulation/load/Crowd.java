@@ -21,6 +21,7 @@ import quarry.meta.simulation.world.World;
 public final class Crowd {
   private static final int MAX_CALLERS = 60;
   private static final int MAX_PADDING_BYTES = 100_000;
+  private static final long STAY_NANOS = 15 * World.SECONDS;
 
   private final World world;
   private final Dice dice;
@@ -43,10 +44,16 @@ public final class Crowd {
     arrive(dice.scale(10 * World.MILLIS, 200 * World.MILLIS));
   }
 
-  /** No more come, and those that are there mend their manners. */
+  /**
+   * No more come, and those that are there mend their manners. They may hold every connection that
+   * the node allows, so in the end those that have their answers leave.
+   */
   public void stop() {
     stopped = true;
     callers.forEach(Crowd::behave);
+    world.after(
+        STAY_NANOS,
+        () -> callers.stream().filter(c -> !c.isWaiting()).forEach(c -> c.socket().hangUp()));
   }
 
   public boolean isAnswered() {
