@@ -109,6 +109,7 @@ The reviews are model-labelled.
 | [one-machine-speed](one-machine-speed.md) | Tuning 0.1.0 on one machine | Partly. Thread priorities remain, and its listeners' store is gone |
 | [separate-machines](separate-machines.md) | What real networks changed in checks, pacing and failover | Yes, though its figures are of 0.1.0 |
 | [fifty-million-on-machines](fifty-million-on-machines.md) | Crossed links, the ahead-of-time cache, and whether each adaptive rule earns its place | Yes |
+| [trained-caches](trained-caches.md) | Who makes the JVM's ahead-of-time caches, and why the script must check them | Yes |
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/performance.md) has the current figures |
 
 ## Older names

@@ -85,3 +85,15 @@ back to an address that it has left. Random runs still move no machine that is a
 One of the next 9,000 was the checker's fault. In seed 4003633 clock steps left the log's time a minute ahead, so the idle leader logged nothing, and a meter that had skipped
 entries waited for one. The run now goes on writing while most clocks are behind the log. In production such a meter waits for a write or for `reset-time`.
 At `f9a03e25`, 10,000 more such seeds failed twice in that way, and both pass with the mended check. At `42c5ea9c`, 6,000 ordinary seeds passed.
+
+## The million again
+
+At `e6748c7b`, seeds 0 to 799,999 and, with `--voters`, 800,000 to 999,999 covered 29 billion events. None lost a write, forked the log or gave a wrong value. Ten failed.
+Each was replayed on that commit with only its fix, since any other change moves every seed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 648019, 991206 | A listener let a read in while it was fresh. The read waited for a page, the process was paused, and it answered past the lag limit. The value was right for the read's time, but P5 says that such a node refuses | A read that has waited for the disk asks the gate again, as one that has waited for its turn already did |
+| 367387, 375882, 788774 | A connection gave back its last 32 KiB of the budget only when it held nothing. One with overlapping polls never does, and thousands of them could have kept the pool | It gives all back once it is within half its allowance |
+| 428946 | The simulator's fault. Its greedy callers stayed connected for good, in every place that the leader has for clients, so the client was rightly refused | Those that have their answers leave 15 s after the healing |
+| 31191, 424272, 697712, 985592 | A billing meter never caught up | [The review of bills](review-of-archive-and-bills.md) |
