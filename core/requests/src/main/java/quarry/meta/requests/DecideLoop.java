@@ -94,7 +94,7 @@ final class DecideLoop {
     // idle until all of it was decided, and then this thread would.
     List<PendingWrite> part = inbox.takePart();
     boolean isBacklog = part.size() == WriteInbox.WRITES_PER_PART;
-    int gathered = admit(part, now);
+    int gathered = pipeline == null ? admitLater(part) : admit(part, now);
     long pauseNanos = isBacklog ? 0 : Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
     pauseEndNanos = now + pauseNanos;
     bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
@@ -140,6 +140,14 @@ final class DecideLoop {
       tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());
     }
     return tickNanos;
+  }
+
+  /** The start of their epoch may be queued already, and then they must not be refused. */
+  private int admitLater(List<PendingWrite> part) {
+    if (!part.isEmpty()) {
+      threads.decide(() -> admit(part, clock.nanos()));
+    }
+    return 0;
   }
 
   /** Returns how many of them are not bulk writes. */

@@ -100,6 +100,32 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   }
 
   @Test
+  void aPollThatComesBeforeAnEpochStartsRefusesNoneOfItsWrites() {
+    path.stepDown();
+    run();
+    path.lead(2, this);
+    CompletableFuture<Reply> early = new CompletableFuture<>();
+    path.write(put(2, "second"), early::complete);
+
+    path.poll();
+    run();
+
+    assertThat(early).isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.OK);
+  }
+
+  @Test
+  void aWriteThatTheEndOfItsEpochOvertakesIsRefused() {
+    CompletableFuture<Reply> late = new CompletableFuture<>();
+    path.write(put(2, "second"), late::complete);
+    path.stepDown();
+
+    run();
+
+    assertThat(late)
+        .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.NOT_LEADER);
+  }
+
+  @Test
   void aRetryIsToldWhenThePreviousRecordHasLeftTheLog() throws Exception {
     Reply first = send(put(2, "second")).join();
     log.compact(first.getIndex(), 0);
