@@ -100,8 +100,36 @@ final class ArchiveWriter implements Closeable {
     return begun;
   }
 
-  /** Adds the entries that follow the archive's end. */
+  /**
+   * Adds the entries that follow the archive's end. A search by time needs times that rise within a
+   * file, so an entry of {@code reset-time} is the last of its file.
+   */
   void append(ChangePage page) throws IOException {
+    List<ChangeEntry> entries = page.getEntriesList();
+    long timeMs = current().end().timeMs();
+    int from = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      ChangeEntry entry = entries.get(i);
+      if (entry.getTimeMs() < timeMs) {
+        ChangePage.Builder part = withEntries(page, from, i + 1).setLastIndex(entry.getIndex());
+        part.getCursorBuilder().setIndex(entry.getIndex()).setHash(entry.getHash());
+        appendBlock(part.build(), true);
+        from = i + 1;
+      }
+      timeMs = entry.getTimeMs();
+    }
+    if (from == 0) {
+      appendBlock(page, false);
+    } else if (page.getLastIndex() != current().end().index()) {
+      appendBlock(withEntries(page, from, entries.size()).build(), false);
+    }
+  }
+
+  private static ChangePage.Builder withEntries(ChangePage page, int from, int to) {
+    return page.toBuilder().clearEntries().addAllEntries(page.getEntriesList().subList(from, to));
+  }
+
+  private void appendBlock(ChangePage page, boolean endsFile) throws IOException {
     Manifest.Builder manifest = edit();
     ChangeFile.Builder file = manifest.getFilesBuilder(manifest.getFilesCount() - 1);
     Point start = Point.of(file.getEnd());
@@ -111,8 +139,7 @@ final class ArchiveWriter implements Closeable {
     file.setEnd(end.toStored())
         .setBytes(file.getBytes() + block.limit())
         .setChanges(file.getChanges() + countChanges(page));
-    // A search by time needs times that rise within a file, and `reset-time` makes them fall.
-    if (file.getBytes() >= MAX_FILE_BYTES || end.timeMs() < start.timeMs()) {
+    if (endsFile || file.getBytes() >= MAX_FILE_BYTES) {
       manifest.addFiles(emptyFile(end));
     }
     commit(manifest);

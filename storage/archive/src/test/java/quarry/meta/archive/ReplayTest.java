@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.ModelCluster.State;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -67,6 +69,32 @@ class ReplayTest extends ArchiveFixture {
       Archive archive = churn(archiver, 5);
 
       assertThat(archive.indexAt(cluster.logTimeMs - 200)).isEqualTo(cluster.index() - 2);
+      assertExact(archive);
+    }
+  }
+
+  /** An archiver that catches up writes hours of a quiet log as one block. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesAfterAResetInTheMiddleOfABlockAreFound(boolean jumpIsArchivedFirst) throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 2);
+      cluster.logTimeMs += 1_000_000;
+      cluster.churn(2);
+      if (jumpIsArchivedFirst) {
+        catchUp(archiver);
+      }
+      long beforeReset = cluster.index();
+      cluster.logTimeMs -= 1_000_000;
+      Archive archive = churn(archiver, 12);
+
+      for (ChangeEntry entry : cluster.entries) {
+        long index = entry.getIndex();
+        if (index <= 2 || (index > beforeReset && index < cluster.index())) {
+          assertThat(archive.indexAt(entry.getTimeMs())).isEqualTo(index);
+        }
+      }
       assertExact(archive);
     }
   }
