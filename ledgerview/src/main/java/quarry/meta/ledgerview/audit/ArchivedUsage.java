@@ -52,7 +52,7 @@ public final class ArchivedUsage implements Closeable {
   /** Of the last entry that is in the totals. */
   private long index;
 
-  /** When they last changed; 0 if that was before the base. */
+  /** When they last changed, or the time that the log was reset to since; 0 if before the base. */
   private long timeMs;
 
   ArchivedUsage(Archive archive) {
@@ -123,7 +123,7 @@ public final class ArchivedUsage implements Closeable {
       }
     }
     index = entry.getIndex();
-    timeMs = entry.getChangesCount() > 0 ? entry.getTimeMs() : timeMs;
+    timeMs = entry.getChangesCount() > 0 ? entry.getTimeMs() : Math.min(timeMs, entry.getTimeMs());
   }
 
   private void add(

@@ -1,0 +1,28 @@
+package quarry.meta.archive;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import quarry.meta.client.ChangePages;
+import quarry.meta.client.Cursor;
+import quarry.meta.files.DurableFiles;
+import quarry.meta.protocol.wire.ChangePage;
+
+/** Writes a real archive with no cluster. It is in this package to reach the writer. */
+public final class ArchiveOfPage {
+  private ArchiveOfPage() {}
+
+  /** The page must begin with the log's first entry, since the archive gets no base. */
+  public static Archive write(Path folder, String clusterId, ChangePage page) throws IOException {
+    try (ArchiveWriter writer = new ArchiveWriter(folder, new DurableFiles())) {
+      Cursor identity = new Cursor(clusterId, page.getCursor().getHistoryId(), 0, 0);
+      writer.create(identity, new Point(0, 0, 0), ArchiveOptions.UNCHANGED);
+      writer.append(
+          page.toBuilder()
+              .clearEntries()
+              .clearTimeEntries()
+              .addAllEntries(ChangePages.allEntries(page))
+              .build());
+      return writer.current();
+    }
+  }
+}

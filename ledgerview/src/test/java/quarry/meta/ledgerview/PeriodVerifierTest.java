@@ -1,0 +1,59 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchiveOfPage;
+import quarry.meta.ledgerview.audit.PeriodVerifier;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.StoredPeriod;
+import quarry.meta.ledgerview.view.BucketUsage;
+
+/** The meter and the verifier share no arithmetic, so each checks the other. */
+class PeriodVerifierTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyCompletePeriodIsProvedThoughTheTimeJumpsAndIsReset(long seed) throws Exception {
+    try (Rig rig = new Rig(Engine.SQLITE, folder, seed)) {
+      rig.stopCheckingPeriods();
+      FakeCluster cluster = rig.cluster;
+      for (int round = 0; round < 6; round++) {
+        long aheadMs = rig.random.nextLong(200, 6000);
+        cluster.clockMs += aheadMs;
+        cluster.writeRandom(rig.random.nextInt(1, 10));
+        cluster.clockMs -= aheadMs;
+        for (int idle = rig.random.nextInt(30); idle > 0; idle--) {
+          cluster.write();
+        }
+        cluster.writeRandom(rig.random.nextInt(20));
+      }
+      rig.settlePeriods(
+          rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(1000), null));
+      Archive archive =
+          ArchiveOfPage.write(
+              folder.resolve("archive"), cluster.clusterId(), cluster.changePage(0, cluster.head()));
+
+      try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect());
+          PeriodVerifier verifier = new PeriodVerifier(archive)) {
+        List<StoredPeriod> complete =
+            snapshot.periods().between(0, Long.MAX_VALUE).stream()
+                .filter(stored -> stored.period().complete())
+                .toList();
+        assertThat(complete).hasSizeGreaterThan(20).anyMatch(StoredPeriod::closedEarly);
+        for (StoredPeriod stored : complete) {
+          assertThat(verifier.verify(stored, snapshot.periods().rows(stored.period())))
+              .as("%s", stored)
+              .isEqualTo(new PeriodVerifier.Outcome(null, null, List.of()));
+        }
+      }
+    }
+  }
+}
