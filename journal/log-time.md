@@ -31,8 +31,13 @@ of the expected time, as after the other's step back, or is nearer to the last e
 A new leader knows only the last entry's time. After a long idle spell it may choose a clock that is behind by less than
 that spell. Entries that only advance the time close this gap, down to the length of the election.
 
-A clock that runs slow, or has stopped, is still followed while only two are heard. To the leader it looks the same as its own oscillator
-running fast. Of the two mistakes, closing billing periods late can be mended and closing them early cannot.
+A wall clock that ran slow, or had stopped, was at first still followed, since to the leader it looks the same as its own oscillator running fast.
+But the slow machine can tell: its wall clock loses time against its own monotonic clock. Acks now carry that loss, and the leader adds it back, never
+beyond the other clock. With one faulty voter the result is then never ahead of the sound one. A loss that only brought a clock back to the others, or that
+the leader did not watch, is not added: a clock that was once a day ahead and was set right would otherwise vouch for the next one that goes ahead.
+
+A machine on which both clocks are slow is still followed, and `status` says that this may be so. No rule can tell it from the other running fast, and of the two
+mistakes, closing billing periods late can be mended and closing them early cannot.
 
 ## Entries that only carry the time
 

@@ -39,7 +39,9 @@ class PeriodVerifierTest {
           rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(1000), null));
       Archive archive =
           ArchiveOfPage.write(
-              folder.resolve("archive"), cluster.clusterId(), cluster.changePage(0, cluster.head()));
+              folder.resolve("archive"),
+              cluster.clusterId(),
+              cluster.changePage(0, cluster.head()));
 
       try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect());
           PeriodVerifier verifier = new PeriodVerifier(archive)) {

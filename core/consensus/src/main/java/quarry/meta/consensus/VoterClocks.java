@@ -5,14 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -40,10 +38,11 @@ public final class VoterClocks {
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(10);
 
   /** Empty from a voter of release 0.1.0. */
-  private record Reading(OptionalLong wallMillis, long heardAt) {}
+  private record Reading(OptionalLong wallMillis, long lostMillis, long heardAt) {}
 
   private final String self;
   private final Clock clock;
+  private final LostTime lostTime;
   private final Map<String, Reading> readings = new TreeMap<>();
   private Set<String> others = Set.of();
 
@@ -58,6 +57,7 @@ public final class VoterClocks {
   public VoterClocks(String self, Clock clock) {
     this.self = self;
     this.clock = clock;
+    this.lostTime = new LostTime(clock, MAX_AGE_NANOS);
     this.expectedAt = clock.nanos();
   }
 
@@ -66,9 +66,7 @@ public final class VoterClocks {
     return new Transport() {
       @Override
       public void send(Peer to, Lane lane, PeerMessage message) {
-        boolean isAck = message.getRaft().hasAck();
-        transport.send(
-            to, lane, isAck ? message.toBuilder().setWallMs(clock.wallMillis()).build() : message);
+        transport.send(to, lane, message.getRaft().hasAck() ? stamped(message) : message);
       }
 
       @Override
@@ -76,6 +74,13 @@ public final class VoterClocks {
         return transport.requiredLevel();
       }
     };
+  }
+
+  private synchronized PeerMessage stamped(PeerMessage ack) {
+    return ack.toBuilder()
+        .setWallMs(clock.wallMillis())
+        .setWallLostMs(lostTime.ownMillis())
+        .build();
   }
 
   synchronized void setVoters(Membership membership) {
@@ -92,7 +97,7 @@ public final class VoterClocks {
       OptionalLong wall =
           message.hasWallMs() ? OptionalLong.of(message.getWallMs()) : OptionalLong.empty();
       long now = clock.nanos();
-      readings.put(from.id(), new Reading(wall, now));
+      readings.put(from.id(), new Reading(wall, message.getWallLostMs(), now));
       // Keeps the expected time current while nobody writes.
       if (now - expectedAt > SECONDS.toNanos(1)) {
         logMillis(0);
@@ -106,17 +111,35 @@ public final class VoterClocks {
     expectedAt += Duration.ofMillis(elapsed).toNanos();
     expectedMillis += Math.min(elapsed, NANOSECONDS.toMillis(MAX_AGE_NANOS));
     long own = clock.wallMillis();
-    long[] clocks = sortedClocks(own);
+    Map<String, Long> byVoter = clocksByVoter(own);
+    long[] clocks = byVoter.values().stream().mapToLong(Long::longValue).sorted().toArray();
     if (clocks.length == 1) {
       // Any readings that are left come from voters that do not tell the time.
       return others.isEmpty() || !readings.isEmpty() ? own : lastMillis;
     }
+    long earliestMadeUp = earliestMadeUp(byVoter, clocks[clocks.length / 2]);
     if (clocks.length == 2 && clocks[1] - clocks[0] > TOLERANCE_MILLIS) {
-      return settleDispute(clocks[0], clocks[1], lastMillis);
+      return laterWins(clocks[0], clocks[1], lastMillis) ? clocks[1] : earliestMadeUp;
     }
     long median = clocks[(clocks.length - 1) / 2];
     expectedMillis = Math.abs(own - median) <= NEAR_MILLIS ? own : median;
     return expectedMillis;
+  }
+
+  /**
+   * The earliest clock, once each has back what it has lost, up to the given time. That keeps a
+   * stopped clock from stalling the log, and a sound voter's clock is still an upper bound.
+   */
+  private long earliestMadeUp(Map<String, Long> byVoter, long upToMillis) {
+    long earliest = Long.MAX_VALUE;
+    for (Map.Entry<String, Long> voter : byVoter.entrySet()) {
+      Reading reading = readings.get(voter.getKey());
+      long lost = reading == null ? lostTime.ownMillis() : reading.lostMillis;
+      long wall = voter.getValue();
+      earliest =
+          Math.min(earliest, wall + lostTime.toMakeUp(voter.getKey(), lost, upToMillis - wall));
+    }
+    return earliest;
   }
 
   /**
@@ -125,20 +148,20 @@ public final class VoterClocks {
    * oscillator, as its wall clock does. It then stays a whole tolerance behind the later one, which
    * so loses.
    */
-  private long settleDispute(long earlier, long later, long lastMillis) {
+  private boolean laterWins(long earlier, long later, long lastMillis) {
     boolean isExpected = Math.abs(later - expectedMillis) <= TOLERANCE_MILLIS / 2;
     if (isExpected || later - lastMillis < lastMillis - earlier) {
       expectedMillis = later;
-      return later;
+      return true;
     }
-    return earlier;
+    return false;
   }
 
   /** Returns the time now, if a majority of all voters agrees on it. */
   public synchronized OptionalLong majorityMillis() {
     long now = logMillis(0);
     long agreeing =
-        LongStream.of(sortedClocks(clock.wallMillis())).filter(each -> agree(each, now)).count();
+        clocksByVoter(clock.wallMillis()).values().stream().filter(at -> agree(at, now)).count();
     return 2 * agreeing > others.size() + 1 ? OptionalLong.of(now) : OptionalLong.empty();
   }
 
@@ -158,8 +181,7 @@ public final class VoterClocks {
   public synchronized String problem(long lastMillis) {
     OptionalLong agreed = majorityMillis();
     long now = agreed.orElseGet(() -> logMillis(lastMillis));
-    Map<String, Long> byVoter = othersClocks();
-    byVoter.put(self, clock.wallMillis());
+    Map<String, Long> byVoter = clocksByVoter(clock.wallMillis());
     List<String> wrong =
         byVoter.entrySet().stream()
             .filter(voter -> !agree(voter.getValue(), now))
@@ -170,6 +192,11 @@ public final class VoterClocks {
       problem =
           "The voters' clocks disagree: %s, but the log goes by %s. Set the wrong clocks. "
               .formatted(String.join(", ", wrong), Instant.ofEpochMilli(now));
+      if (byVoter.size() == 2) {
+        problem +=
+            "With only two voters up, the log may be going by the wrong one, and billing periods"
+                + " then close late. Start another voter. ";
+      }
     }
     if (agreed.isPresent() && lastMillis - now > TOLERANCE_MILLIS) {
       problem +=
@@ -180,12 +207,9 @@ public final class VoterClocks {
     return problem.strip();
   }
 
-  private long[] sortedClocks(long own) {
-    long[] clocks =
-        LongStream.concat(
-                LongStream.of(own), othersClocks().values().stream().mapToLong(Long::longValue))
-            .toArray();
-    Arrays.sort(clocks);
+  private Map<String, Long> clocksByVoter(long own) {
+    Map<String, Long> clocks = othersClocks();
+    clocks.put(self, own);
     return clocks;
   }
 

@@ -3,6 +3,9 @@ package quarry.meta.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -101,6 +104,58 @@ class VoterClocksTest implements Clock {
     assertThat(clocks.logMillis(NOW)).isEqualTo(wallMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 500", "true, 900", "false, 0", "false, 500", "false, 900"})
+  void aWallClockThatStopsOrRunsSlowDoesNotStallTheLogThoughOnlyOneOtherIsLeft(
+      boolean isLeaders, long millisPerSecond) {
+    Follower b = new Follower();
+    long last = 0;
+    for (int second = 0; second <= 1000; second++) {
+      long right = NOW + 1000L * second;
+      long slow = NOW + millisPerSecond * second;
+      monotonicMillis = 1000L * second;
+      wallMillis = isLeaders ? slow : right;
+      b.ack(isLeaders ? right : slow, monotonicMillis);
+      last = Math.max(last, clocks.logMillis(last));
+      assertThat(last).isBetween(right - 5000, right);
+    }
+
+    assertThat(last).isEqualTo(NOW + 1_000_000);
+    assertThat(clocks.problem(last)).contains(isLeaders ? ": a reads" : ": b reads");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClockThatWasOnceSetRightLendsNothingToOneThatGoesAhead(boolean leaderSawIt) {
+    Follower b = new Follower();
+    b.ack(NOW + DAY, 0);
+    monotonicMillis += leaderSawIt ? 2000 : 60_000;
+    if (leaderSawIt) {
+      b.ack(NOW, 0);
+    }
+    monotonicMillis += 2000;
+    wallMillis += DAY;
+    b.ack(NOW, 0);
+
+    assertThat(clocks.logMillis(NOW)).isEqualTo(NOW);
+  }
+
+  /** To the leader, this is the same as its own oscillator running fast. */
+  @Test
+  void theOnlyOtherVotersSlowOscillatorIsFollowedAndThatIsSaid() {
+    Follower b = new Follower();
+    long last = 0;
+    for (int second = 0; second <= 100; second++) {
+      monotonicMillis = 1000L * second;
+      wallMillis = NOW + monotonicMillis;
+      b.ack(NOW + 500L * second, 500L * second);
+      last = Math.max(last, clocks.logMillis(last));
+    }
+
+    assertThat(last).isEqualTo(NOW + 50_000);
+    assertThat(clocks.problem(last)).contains("only two voters", "close late");
+  }
+
   @Test
   void aNewLeaderPassesOverAClockThatIsFarBehindTheLastEntry() {
     hear("b", NOW - DAY);
@@ -123,6 +178,34 @@ class VoterClocksTest implements Clock {
 
     assertThat(clocks.logMillis(0)).isEqualTo(NOW);
     assertThat(clocks.problem(NOW)).isEmpty();
+  }
+
+  /** Voter "b", which stamps its acks as a real one does. */
+  private final class Follower implements Clock, Transport {
+    private final Transport stamping = new VoterClocks("b", this).stamping(this);
+    private long ownWallMillis;
+    private long ownMonotonicMillis;
+
+    void ack(long wall, long monotonic) {
+      ownWallMillis = wall;
+      ownMonotonicMillis = monotonic;
+      stamping.send(new Peer("a", "a"), Lane.CONTROL, VoterClocksTest.ack().build());
+    }
+
+    @Override
+    public void send(Peer to, Lane lane, PeerMessage message) {
+      clocks.onMessage(new Peer("b", "b"), message);
+    }
+
+    @Override
+    public long nanos() {
+      return ownMonotonicMillis * 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+      return ownWallMillis;
+    }
   }
 
   private void hear(String id, long millis) {
