@@ -5,6 +5,7 @@ import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,18 @@ class SickVotersTest {
       story.world.runFor(8 * SECONDS);
       assertThat(story.term()).isEqualTo(term + 1);
     }
+  }
+
+  @Test
+  void aFarVoterWithSpareCoresDoesNotHideNearOnesWithout() {
+    Story story = busy(new Story(1, 5, 0));
+    List<Machine> near = story.followers().subList(1, 4);
+    near.forEach(voter -> node(voter).voter().setCpuContended(true));
+    Sickness.FAR.strike(story, story.followers().getFirst());
+    Sickness.FAR.strike(story, story.leader());
+    story.world.runFor(2500 * MILLIS);
+
+    assertThat(story.leader()).isIn(near);
   }
 
   @Test

@@ -65,7 +65,11 @@ public final class LatencyMonitor {
     long heardNanos;
   }
 
-  private record Rival(String id, long cost, boolean shortOfSpace, boolean cpuContended) {}
+  private record Rival(String id, long cost, boolean shortOfSpace, boolean cpuContended) {
+    long weighedCost() {
+      return cpuContended ? CONTENDED_WEIGHT * cost : cost;
+    }
+  }
 
   private final String selfId;
   private final long heartbeatNanos;
@@ -241,10 +245,7 @@ public final class LatencyMonitor {
             .filter(follower -> follower.verified() && follower.reachable())
             .flatMap(follower -> asRival(follower, unsynced).stream())
             .filter(rival -> !rival.shortOfSpace() || report.getShortOfSpace() || hung)
-            .min(
-                Comparator.comparing(Rival::shortOfSpace)
-                    .thenComparing(Rival::cpuContended)
-                    .thenComparingLong(Rival::cost))
+            .min(Comparator.comparing(Rival::shortOfSpace).thenComparingLong(Rival::weighedCost))
             .orElse(null);
     if (best == null) {
       return;
@@ -272,7 +273,9 @@ public final class LatencyMonitor {
     }
     return transport.requiredLevel() < FormatLevel.SECOND
             && follower.durableIndex() >= unsyncedIndex
-        ? Optional.of(new Rival(follower.id(), PRESUMED_COST * heartbeatNanos, false, true))
+        ? Optional.of(
+            new Rival(
+                follower.id(), PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
         : Optional.empty();
   }
 
