@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,6 +33,10 @@ final class BatchWriter implements AutoCloseable {
 
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
+
+  // A table's writer reads these in place. It would allocate a copy of each array.
+  private ByteBuffer key = ByteBuffer.allocateDirect(0);
+  private ByteBuffer value = ByteBuffer.allocateDirect(0);
 
   BatchWriter(RocksDB db, Options options) {
     this.db = db;
@@ -89,16 +94,25 @@ final class BatchWriter implements AutoCloseable {
     }
   }
 
+  private static ByteBuffer holding(ByteBuffer old, byte[] bytes) {
+    boolean fits = bytes.length < old.capacity();
+    return (fits ? old.clear() : ByteBuffer.allocateDirect(2 * bytes.length + 1)).put(bytes).flip();
+  }
+
   private void writeTable(List<Row> sorted) throws RocksDBException {
     try (DBOptions database = new DBOptions(options);
         EnvOptions files = new EnvOptions(database);
         SstFileWriter table = new SstFileWriter(files, options)) {
       table.open(incoming.toString());
+      
+      
       for (Row row : sorted) {
         if (row.value() == null) {
           table.delete(row.key());
         } else {
-          table.put(row.key(), row.value());
+          key = holding(key, row.key());
+          value = holding(value, row.value());
+          table.put(key, value);
         }
       }
       table.finish();
