@@ -1,9 +1,9 @@
 package quarry.meta.storage.rocks;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -104,8 +104,7 @@ final class BatchWriter implements AutoCloseable {
         EnvOptions files = new EnvOptions(database);
         SstFileWriter table = new SstFileWriter(files, options)) {
       table.open(incoming.toString());
-      
-      
+
       for (Row row : sorted) {
         if (row.value() == null) {
           table.delete(row.key());
