@@ -95,5 +95,5 @@ Each was replayed on that commit with only its fix, since any other change moves
 |---|---|---|
 | 648019, 991206 | A listener let a read in while it was fresh. The read waited for a page, the process was paused, and it answered past the lag limit. The value was right for the read's time, but P5 says that such a node refuses | A read that has waited for the disk asks the gate again, as one that has waited for its turn already did |
 | 367387, 375882, 788774 | A connection gave back its last 32 KiB of the budget only when it held nothing. One with overlapping polls never does, and thousands of them could have kept the pool | It gives all back once it is within half its allowance |
-| 428946 | The simulator's fault. Its greedy callers stayed connected for good, in every place that the leader has for clients, so the client was rightly refused | Those that have their answers leave 15 s after the healing |
+| 428946 | The simulator's fault. Its greedy callers stayed connected for good, in every place that the leader has for clients, so the client was rightly refused | If they still do 15 s after the healing, those that have their answers leave |
 | 31191, 424272, 697712, 985592 | A billing meter never caught up | [The review of bills](review-of-archive-and-bills.md) |

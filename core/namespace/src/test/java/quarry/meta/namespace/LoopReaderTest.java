@@ -34,6 +34,20 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
       TestNode.with(
           IntStream.range(0, 900).mapToObj(i -> "d" + i / 3 + "/" + i).toArray(String[]::new));
   private @Nullable Reply refusal;
+  private @Nullable StoreException damage;
+
+  @Test
+  void aDamagedPageIsReportedThoughItsReadHasOutwaitedTheLagLimit() {
+    refusal = Replies.unavailable("cut off");
+    damage = new StoreException("a page fails its checksum", true, null);
+    reader.add(Requests.list(Requests.listOf("", "")), _ -> {}, null);
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+
+    assertThat(failures).containsExactly(damage);
+    node.namespace.close();
+  }
 
   @Test
   void aReadThatOutwaitsTheLagLimitIsRefusedAndLetsTheStoreClose() {
@@ -174,7 +188,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     @Override
     public void load(Consumer<@Nullable StoreException> done) {
       incomplete = false;
-      tasks.add(() -> done.accept(null));
+      tasks.add(() -> done.accept(damage));
     }
 
     @Override

@@ -60,7 +60,13 @@ abstract class LoopRead {
         reader.host.waited();
       }
       fetch.load(
-          failure -> resume(failure == null ? next : () -> reader.host.failed(request, failure)));
+          failure -> {
+            if (failure == null) {
+              resume(next);
+            } else {
+              run(() -> reader.host.failed(request, failure));
+            }
+          });
     }
     return refusal;
   }

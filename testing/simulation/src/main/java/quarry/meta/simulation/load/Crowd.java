@@ -2,6 +2,7 @@ package quarry.meta.simulation.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -45,15 +46,22 @@ public final class Crowd {
   }
 
   /**
-   * No more come, and those that are there mend their manners. They may hold every connection that
-   * the node allows, so in the end those that have their answers leave.
+   * No more come, and those that are there mend their manners. If they hold every connection that
+   * the node allows, in the end those that have their answers leave.
    */
   public void stop() {
     stopped = true;
     callers.forEach(Crowd::behave);
-    world.after(
-        STAY_NANOS,
-        () -> callers.stream().filter(c -> !c.isWaiting()).forEach(c -> c.socket().hangUp()));
+    world.after(STAY_NANOS, this::leaveIfInTheWay);
+  }
+
+  /** Otherwise they stay, so that memory which an idle connection keeps is still noticed. */
+  private void leaveIfInTheWay() {
+    Node node = machine.node();
+    Budget budget = node == null ? null : node.clients().budget();
+    if (budget != null && budget.connections() >= budget.limits().clientConnections()) {
+      callers.stream().filter(c -> !c.isWaiting()).forEach(c -> c.socket().hangUp());
+    }
   }
 
   public boolean isAnswered() {
