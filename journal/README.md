@@ -49,7 +49,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [conversion](conversion.md) | A listener copies a voter's files, and converts them itself | Yes |
 | [catch-up](catch-up.md) | Spool the log first, so that one checkpoint is always enough | Yes |
 | [disk-reserve](disk-reserve.md) | How much disk stays free, and who can stop new keys | Yes |
-| [voter-memory](voter-memory.md) | Bounds on RocksDB's indexes, and pacing its compaction | Yes |
+| [voter-memory](voter-memory.md) | A cache for RocksDB's indexes alone, running out of memory, and pacing compaction and the audit | Yes |
 | [apply-step](apply-step.md) | Flat write buffers that RocksDB takes as whole tables | On voters |
 | [rocksdb-settings](rocksdb-settings.md) | RocksDB's blocks, compression and buffers | Partly, on voters. The two entries above changed its buffers and indexes |
 | [reads-from-memory](reads-from-memory.md) | Listeners copy every row into a B+-tree | No. The listener store replaced it |

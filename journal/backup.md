@@ -67,3 +67,8 @@ Interleaving pages would have spared that second write, and made every restore a
 
 A resumed backup must stay at one index. Bringing finished ranges forward from the log would survive the node's restart, but the log lasts four
 minutes at 20,000 writes/s. A pin can be leased for ten, so the checkpoint names the pin, and a restarted node means starting again.
+
+At 300 million keys it still copied only 650,000 rows a second from two cores, with neither side busy: each of two threads waited for its page, then worked on it. Syncing each
+appended range of 25 to 70 MB also held up the log of a voter on the same disk, for a write p99 of 37 ms. With three threads a core and a sync every 4 MiB (`b610cd1`), it copied 1,150,000, and the p99 was
+14 ms. The command's own cores are then the limit, at 1.4 µs a row: parsing 0.4, LZ4 0.3, the digest 0.25, encoding again 0.2. The voter takes 0.8 µs. Writing the pages' bytes as they come, and summing the digest from
+those, might halve the command's share, at the price of a second parser for records. It was not built.

@@ -51,6 +51,33 @@ The two large p99s are probably the second in which the rate doubles. So reading
 Our first stall test stalled nothing: read-ahead had fetched the block, and later LZ4 folded the marker into a neighbour's name.
 The script now counts the stalls.
 
+## At 300 million keys
+
+A cold write's read is bound by the processor, and not by the disk or the 128 threads. At 30,000 writes/s all four cores were full at 26,000, with the disk answering in 0.13 ms.
+[Caching only indexes](voter-memory.md#at-300-million-keys-a-cache-that-takes-no-rows) nearly halved that cost. Of the 70 µs that are left, 21 are the two sleeps and wake-ups, 15 are
+the kernel filling and emptying the page cache and ringing the disk, and 19 are RocksDB. Asking for many blocks in one call would spare most of the first two, but RocksDB does not tell
+where a key's block lies.
+
+The benchmark doubles its rate for one second in thirty, which is 6% of the writes. So the p99 is that of 40,000 cold writes a second, which is about all that four of these cores can do.
+
+### Reads that a voter stands in for
+
+While a sole listener restarted, its reads went to the voter, and the write p99 passed 500 ms. We found two causes in the code, and did not isolate their shares.
+
+- A voter gathers up to 128 MiB of rows unsorted. When lists arrive, each of 24 threads could sort the whole buffer for itself. One now sorts, and the others wait.
+- Those threads had the priority of the reads that decide writes. They now run at niceness 15 (`b98f640`).
+
+| 20 million keys in 700 MiB, offered 60,000 reads/s, one run each | Reads answered a second | Write p99; slowest |
+|---|---|---|
+| Niceness 3 | 33,600 | 26; 56 ms |
+| **Niceness 15** | 30,600 | 19; 42 ms |
+
+Their replies are not paced on the voter's link. Tying them to [the rate for copies](sick-voters.md#replication-first) would make a cluster with no listeners pause its reads
+for 100 ms at each burst of noise.
+
+A bulk load fills the row cache with its own keys. Admitting those only at their second miss took the other writes' readers from 71% of a core to 54%, but the write p99 was
+105 ms against 53, in one noisy run each. We did not keep it.
+
 ## The stalls of 450 to 510 ms on separate machines
 
 At 0.1.0, the writes of one or two of four generators stalled while the others' did not. That rules out a slow read, a compaction

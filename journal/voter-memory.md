@@ -33,6 +33,44 @@ Indexes have priority over those. The lock-free clock cache was rejected on pape
 
 0.1.0 reads tables with indexes in parts, at 14.0 and 1.6 µs in the driver. `UpgradeTest` takes a voter back.
 
+## At 300 million keys: a cache that takes no rows
+
+Three things were wrong with that choice. Rows filled the cache, so the process grew by half. The worst keys, 1,023 bytes that differ at both ends, left a quarter of their
+index outside it, and their test had been given milder keys. And a voter whose filters outgrew its memory was killed without a word.
+
+Parts are now 32 KiB, where they were 4, which leaves a thirtieth outside. They are not compressed. These runs are `voter.py slow` under a cap of 2,460 MiB, once each,
+on four cores of a host whose other cores were busy. The readers' time includes the shim's sleep, about 12 µs.
+
+| | Readers' CPU for a cold write | Resident MiB | Write p99 in the second at 40,000 writes/s |
+|---|---|---|---|
+| A cache of 600 MB that also takes rows, as before | 125 µs | 1,740 | 565 ms |
+| A cache of 32 MiB, and the page cache for the rest (`0fd5cfc`) | 138 µs | 1,200 | 745 ms; 244 in another run |
+| **A cache for indexes alone** (`8d9f49f`) | 70 to 80 µs | 1,450 | 68 ms |
+
+We expected the second to cost 3 to 5 µs more, as a throwaway driver with 5 million keys had shown (14.1 µs a read against 8.9). At size, copying, summing and allocating each part took 24 µs.
+The first pays for an insert and an eviction on every read, in memory that no processor cache holds.
+
+RocksDB has no switch for "cache indexes only". So every read passes `fill_cache=false`, and indexes get in by another way: RocksDB loads those of each new table, and `IndexPreload` opens
+each older table a second time, which loads its parts under the same cache keys. `uncache_aggressiveness` drops those of dead tables. The cache's use then equals the indexes' size, and
+`IndexMemoryTest` fails if a later RocksDB changes any of the three. A part that has been evicted never comes back, which happens only when the indexes do not fit.
+
+| Not built | Why |
+|---|---|
+| Pin every part | As fast, but unbounded, and the Java binding cannot change that setting in an open store |
+| Direct I/O for rows | The page cache costs about 13 µs a cold read. But the mix's recent rows would all come from the disk |
+| Blocks of 8 or 16 KiB | In the driver they halved and quartered the index, and saved 4 and 6% of the disk, for 3 and 5 µs more a read |
+
+### Running out
+
+Filters cannot give way. From 75% of the room the voter warns, from 90% a leader refuses new keys as it does when the disk is short, and past 100% it does not start. Stopping at
+the refusal to start, as 0.1.0 did, would let equal voters be killed together and all stay down. With these 300 million keys, a cap of 880 MiB refused a put and took a delete,
+and one of 780 MiB refused to start. A follower with less memory than its leader only warns.
+
+## The audit
+
+It worked 5% of the time, or 25% when it would miss four hours, in steps of 500 rows. Each step began with a seek into every table, and with no read-ahead. A voter now takes
+10,000 rows a step, and keeps up 300,000 a second whatever its size (`b777c8f`), so a run at one size tells the time at another. That costs 17% of a core. Listeners keep the short steps.
+
 ## The creep
 
 Trimming the native heap by hand had freed 479 MiB, so the JVM now does that every 20 s. The C library may also make an arena for
