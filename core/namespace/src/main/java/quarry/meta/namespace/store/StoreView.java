@@ -1,10 +1,16 @@
 package quarry.meta.namespace.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The store's rows at one moment. Any number of threads may read it at once. */
 public interface StoreView extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
+
+  /** Returns each key's value, or null. Cheaper than one by one if most of them are absent. */
+  default byte[] @Nullable [] getAll(List<byte[]> keys) {
+    return keys.stream().map(this::get).toArray(byte[][]::new);
+  }
 
   /** Returns a cursor placed before the first row from {@code from} and below {@code to}. */
   StoreCursor cursor(byte[] from, byte[] to);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Keys;
@@ -185,13 +186,25 @@ public final class PendingWrite {
   /** Reads the rows from one position up to another, and returns their size. */
   long readStored(RowCache cache, NamespaceView view, int from, int to) {
     if (isBulk()) {
-      cache.prefetch(Arrays.asList(keys).subList(from, to));
-      readCached(cache, view.index(), from, to);
-    }
-    for (int i = from; i < to; i++) {
-      values[i] = resolved[i] ? values[i] : cache.load(view.rows(), view.index(), keys[i]);
+      readTogether(cache, view, from, to);
+    } else {
+      for (int i = from; i < to; i++) {
+        values[i] = resolved[i] ? values[i] : cache.load(view.rows(), view.index(), keys[i]);
+      }
     }
     return storedBytes(from, to);
+  }
+
+  /** Keeps nothing in the cache, where a load would push out the rows that other writes need. */
+  private void readTogether(RowCache cache, NamespaceView view, int from, int to) {
+    cache.prefetch(Arrays.asList(keys).subList(from, to));
+    readCached(cache, view.index(), from, to);
+    int[] missing = IntStream.range(from, to).filter(i -> !resolved[i]).toArray();
+    byte[] @Nullable [] stored =
+        view.rows().getAll(Arrays.stream(missing).mapToObj(i -> keys[i].bytes()).toList());
+    for (int i = 0; i < missing.length; i++) {
+      values[missing[i]] = stored[i];
+    }
   }
 
   /**

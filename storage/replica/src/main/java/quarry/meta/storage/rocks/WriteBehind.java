@@ -224,14 +224,38 @@ final class WriteBehind implements AutoCloseable {
   private record View(Base base, List<RowBuffer.Snapshot> buffers) implements StoreView {
     @Override
     public byte @Nullable [] get(byte[] key) {
+      Row row = buffered(key);
+      return row != null ? row.value() : await(base.rows).get(key);
+    }
+
+    @Override
+    public byte[] @Nullable [] getAll(List<byte[]> keys) {
+      byte[] @Nullable [] values = new byte[keys.size()][];
+      List<Integer> below = new ArrayList<>(keys.size());
+      for (int i = 0; i < values.length; i++) {
+        Row row = buffered(keys.get(i));
+        if (row == null) {
+          below.add(i);
+        } else {
+          values[i] = row.value();
+        }
+      }
+      byte[] @Nullable [] stored = await(base.rows).getAll(below.stream().map(keys::get).toList());
+      for (int i = 0; i < stored.length; i++) {
+        values[below.get(i)] = stored[i];
+      }
+      return values;
+    }
+
+    private @Nullable Row buffered(byte[] key) {
       long hash = RowKey.hash(key, key.length);
       for (int i = buffers.size() - 1; i >= 0; i--) {
         Row row = buffers.get(i).get(key, hash);
         if (row != null) {
-          return row.value();
+          return row;
         }
       }
-      return await(base.rows).get(key);
+      return null;
     }
 
     @Override
