@@ -37,13 +37,13 @@ public final class ThreadPlacement {
   private static final List<Priority> PRIORITIES =
       List.of(
           // Work that can wait for a minute gets only what reads leave.
-          new Priority(19, List.of("rocksdb:low", "audit")),
+          new Priority(19, List.of("audit")),
+          // A large batch must give way to the compactions that keep its own reads cheap.
+          new Priority(15, List.of("read-for-bulk")),
           // Merges can wait for seconds.
-          new Priority(12, List.of("merge")),
+          new Priority(12, List.of("merge", "rocksdb:low")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
-          // Nobody counts the milliseconds of a large batch.
-          new Priority(7, List.of("read-for-bulk")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 

@@ -7,11 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ByteBufferGetStatus;
-import org.rocksdb.Status;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
@@ -50,7 +50,8 @@ final class RocksView implements StoreView {
       return values;
     }
     try (Arena arena = Arena.ofConfined()) {
-      ByteBuffer all = arena.allocate(1 + keys.stream().mapToLong(key -> key.length).sum()).asByteBuffer();
+      ByteBuffer all =
+          arena.allocate(1 + keys.stream().mapToLong(key -> key.length).sum()).asByteBuffer();
       ByteBuffer ignored = all.slice(0, 1);
       all.position(1);
       List<ByteBuffer> direct = new ArrayList<>(keys.size());

@@ -129,7 +129,11 @@ class RocksStoreTest {
     try (RocksStore store = RocksStore.open(folder, StoreOptions.SMALL);
         StoreView view = store.view();
         StoreCursor cursor = view.cursor(new byte[0], new byte[] {9})) {
-      for (Runnable read : List.<Runnable>of(() -> view.get(new byte[] {1}), cursor::next)) {
+      for (Runnable read :
+          List.<Runnable>of(
+              () -> view.get(new byte[] {1}),
+              () -> view.getAll(List.of(new byte[] {1})),
+              cursor::next)) {
         assertThatThrownBy(read::run)
             .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.damaged()).isTrue());
       }
@@ -166,6 +170,9 @@ class RocksStoreTest {
   }
 
   private static void compare(StoreView actual, StoreView expected, Random random) {
+    List<byte[]> keys =
+        Stream.generate(() -> randomRow(random).key()).limit(random.nextInt(50)).toList();
+    assertThat(actual.getAll(keys)).isDeepEqualTo(expected.getAll(keys));
     for (int i = 0; i < 10; i++) {
       byte[] from = randomKey(random);
       byte[] to = randomKey(random);
