@@ -22,16 +22,7 @@ final class ReaderPool implements Executor, AutoCloseable {
   /** Half of the time for which a busy leader gathers writes, and decides none anyway. */
   private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /**
-   * With no core free, a woken thread takes its waker's, and tasks look slow for being interrupted.
-   * More threads would then starve the one that feeds them. So each gets this many times as much
-   * work as waking one has lately cost.
-   */
-  private static final int WORK_PER_WAKE = 16;
-
-  private static final long MAX_WAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  /** A mean covers about this many tasks, or wakings. */
+  /** The mean covers about this many tasks. */
   private static final int MEAN_TASKS = 32;
 
   private record Task(Runnable work, long queuedNanos) {}
@@ -48,7 +39,6 @@ final class ReaderPool implements Executor, AutoCloseable {
   private int running;
   private int awake;
   private long meanNanos = TARGET_NANOS / 8;
-  private long wakeNanos;
   private boolean isTimerSet;
 
   ReaderPool(String name, int maxThreads) {
@@ -126,7 +116,7 @@ final class ReaderPool implements Executor, AutoCloseable {
     int more;
     synchronized (this) {
       Task oldest = tasks.peek();
-      boolean isLate = oldest != null && System.nanoTime() - oldest.queuedNanos >= targetNanos();
+      boolean isLate = oldest != null && System.nanoTime() - oldest.queuedNanos >= TARGET_NANOS;
       // Those that are running may never come back for more.
       more = isLate ? claim(threadsFor(tasks.size()) - (awake - running)) : 0;
       isTimerSet = false;
@@ -136,11 +126,7 @@ final class ReaderPool implements Executor, AutoCloseable {
   }
 
   private int threadsFor(int count) {
-    return Math.clamp(Math.ceilDiv(count * meanNanos, targetNanos()), 1, count);
-  }
-
-  private long targetNanos() {
-    return Math.max(TARGET_NANOS, WORK_PER_WAKE * wakeNanos);
+    return Math.clamp(Math.ceilDiv(count * meanNanos, TARGET_NANOS), 1, count);
   }
 
   private int claim(int wanted) {
@@ -151,12 +137,7 @@ final class ReaderPool implements Executor, AutoCloseable {
 
   private void wake(int count) {
     for (int i = 0; i < count; i++) {
-      long start = System.nanoTime();
       threads.execute(this::work);
-      long nanos = Math.min(System.nanoTime() - start, MAX_WAKE_NANOS);
-      synchronized (this) {
-        wakeNanos += (nanos - wakeNanos) / MEAN_TASKS;
-      }
     }
   }
 }
