@@ -111,6 +111,7 @@ The reviews are model-labelled.
 | [separate-machines](separate-machines.md) | What real networks changed in checks, pacing and failover | Yes, though its figures are of 0.1.0 |
 | [fifty-million-on-machines](fifty-million-on-machines.md) | Crossed links, the ahead-of-time cache, and whether each adaptive rule earns its place | Yes |
 | [trained-caches](trained-caches.md) | Who makes the JVM's ahead-of-time caches, and why the script must check them | Yes |
+| [leaders-packets](leaders-packets.md) | Gathered writes, earlier hedges, each rule on checks switched off, and a new leader's first seconds | Yes |
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/performance.md) has the current figures |
 
 ## Older names

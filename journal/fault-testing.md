@@ -255,5 +255,5 @@ A lone stall of the leader's disk stopped writes for 208 ms at most, in seeds 94
 |---|---|
 | `WritePathTest`, 64 fetches to 64 waiting | As strict. It keeps the limit of 64 and the refusal past it, and now checks the 64 answers. A second test allows one fetch at a time |
 | Three 501s that became `S3IfMatchTest` | Looser: a put with a weak etag or a list was no longer sent. The test now requires 412 and no write for both |
-| `SickVotersTest`, equal loss may move the lead once | Looser than its first form, and than the aim of no move. It equals the benchmark's floor of one, but watches 15 s and one seed, not ten minutes |
-| `SickVotersTest`, a second to settle after a cut | Looser for that second, which it still limits to 600 ms a read. After it the limit is 100 ms. No target covers this cut; 600 ms is within the 1 s for a cut-off leader |
+| `SickVotersTest`, equal loss may move the lead once | Looser than its first form, and than the aim of no move. It equals the benchmark's floor of one, but watches 15 s and one seed, not ten minutes. [Since mended](sick-voters.md#loss) |
+| `SickVotersTest`, a second to settle after a cut | Looser for that second, which it still limits to 600 ms a read. After it the limit is 100 ms. No target covers this cut; 600 ms is within the 1 s for a cut-off leader. [Since mended](sick-voters.md#a-leader-that-cannot-hear) |

@@ -27,13 +27,29 @@ rows, and a quarter of its sync and apply. It adds up how much a clearly better 
 - **A candidate offers the mean of its usual and its worst disk times.** With the worst alone, a leader 30 ms late was not replaced within 2.5 s in the simulator.
 - **Status uses medians of 2 s.** With the rule's 0.25 s it named healthy voters.
 
-### Loss is still open
+### Loss
 
 | Signal | With 5% of the leader's packets lost |
 |---|---|
 | Half the third-worst ping of 5 s (6e36c09, since removed) | 7 to 11 ms against 4, since TCP mends a busy connection at once. It moved after 23 s. It also keeps a new leader's cold start on record for 5 s |
 | The kernel's share of resent segments, times 0.8 s | The share was 0.65%, not 5, and the lead never moved, with p99s of 122 and 147 ms |
-| **The same, times 4 s** | By that share it moves within about 4 s. Not run on machines |
+| The same, times 4 s | By that share it moves within about 4 s. Not run on machines |
+| **The share on the node's own links** (`430f3488`) | It reads 4 to 6%, and 1% for 1% |
+
+The kernel's share was so low because the machines' tunnels use TCP too, and their segments counted. Any other busy program would do the same. Each link's `TCP_INFO` has no such
+fault, lets us subtract segments that were resent needlessly, and tells peers apart. A leader leaves out the peer to which it loses most, since that may be the peer's fault, while a
+candidate leaves out none. Samples were a second apart, so under a shared loss the leader could notice first and move. They are now 200 ms apart, and `SickVotersTest` again allows no move.
+
+### Other programs on the leader's cores
+
+[Short time slices](time-slices.md) hid this sickness from the rule. Under 32 busy loops the leader's pings took 11 to 28 ms while its writes took 0.5 to 1.4 s, and it stayed for 9 s.
+Counting the writes' wait would move every cold leader, and every overloaded one. What differs is who has the processor. So a voter says when its machine has no idle time and others' urgent work takes
+over 40% of it, and such a leader's times count four times against a voter that is not so placed (`974a4e4b`). We first ranked contended candidates last, and a review found that one far voter with spare cores then hid
+all the near ones (`da496480`).
+
+### A full disk
+
+The rule could hand over to a voter that was short of space, which refuses new keys and hands back after 2 s. It now passes those over, unless the leader has hung or is short too (`3e606f53`).
 
 ## A leader that cannot hear
 
@@ -42,7 +58,9 @@ silence. A successor led 0.45 s after the cut. The slowest write still took 1.4 
 Stepping down sooner has not been tried.
 
 We could not reproduce a listener's 2.4 s without reads while two followers are cut from the leader. The slowest read took 373 ms on
-machines, and under 600 ms in the simulator, where a listener sometimes moves from one of the two to the other.
+machines, and under 600 ms in the simulator, where a listener sometimes moved from one of the two to the other.
+It asked a new parent only for a commit that was 100 to 200 ms old, which the other had too. It now asks for one that is 25 to 50 ms old, and looks four times as often (`3e606f53`). The test's limit
+fell from 600 ms to 250, and holds on 60 seeds. A one-core listener asks only its parent, so under such a follower it still waits over a second.
 
 ## A far site
 
