@@ -8,6 +8,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Audit;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
@@ -40,6 +42,8 @@ import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.runs.ListenerStore;
+import quarry.meta.storage.runs.RunOptions;
 
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
 class FixtureTest {
@@ -74,7 +78,7 @@ class FixtureTest {
             voter,
             LogOptions.forRetention(0, 0, voter),
             StoreOptions.SMALL,
-            null,
+            voter ? null : new RunOptions(1 << 20, StoreLimits.DEFAULT),
             temp.resolve("marks"));
     var host = new ReplicaStorage.Host(Runnable::run, store -> {}, Throwable::printStackTrace);
     try (ReplicaStorage storage = new ReplicaStorage(options, host)) {
@@ -82,6 +86,12 @@ class FixtureTest {
       if (voter) {
         assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.UNPROVEN);
         assertThat(storage.voterStore().initial().getVerified()).isTrue();
+      } else {
+        assertThat(storage.checkpoints().unfinishedConversion()).isNotNull();
+        CompletableFuture<Boolean> converted = new CompletableFuture<>();
+        storage.checkpoints().install(converted::complete);
+        assertThat(converted).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+        assertThat(storage.store()).isInstanceOf(ListenerStore.class);
       }
       try (Namespace stored = open(storage.store())) {
         assertThat(
