@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -40,11 +45,6 @@
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-storage</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.tessellate.quarry</groupId>
-      <artifactId>quarry-meta-ledgerview</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

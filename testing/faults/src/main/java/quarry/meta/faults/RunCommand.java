@@ -1,5 +1,6 @@
 package quarry.meta.faults;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -75,28 +76,52 @@ final class RunCommand implements Callable<Integer> {
       description = "Give each node a disk that can fill, stall and lose power. Needs root.")
   private boolean volumes;
 
+  @Option(
+      names = "--faketime",
+      paramLabel = "LIBRARY",
+      description = "Run the nodes under this libfaketime, and step their clocks.")
+  private @Nullable Path faketime;
+
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      description = "Give Ledgerview this empty database, by JDBC URL. Default: an SQLite file.")
+  private @Nullable String postgres;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "LIB",
+      description = "Begin on the jars of 0.1.0 in this folder, and upgrade in a run of its own.")
+  private @Nullable Path oldLib;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    validate();
-    PrintWriter out = spec.commandLine().getOut();
-    Path history = Files.createDirectories(dir).resolve("history.jsonl.gz");
-    out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
     Rig.Shape shape =
         new Rig.Shape(
-            voters, listeners, maxChildren, retentionBytes, basePort, volumes, traffic.large);
+            voters, listeners, maxChildren, retentionBytes, basePort, volumes, traffic.large, faketime, postgres, oldLib);
+    validate(shape);
+    PrintWriter out = spec.commandLine().getOut();
+    Files.createDirectories(dir);
+    out.printf("Seed %d, %d voters, %d listeners%n", traffic.seed, voters, listeners);
+    List<Path> histories = new ArrayList<>();
     boolean covered;
     try (Rig rig = new Rig(dir.toAbsolutePath(), shape);
-        Coverage coverage = new Coverage(rig);
-        Recorder recorder = new Recorder(history);
-        Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
-      workload.start(traffic.rate);
-      Nemesis nemesis = new Nemesis(rig, workload, recorder, kinds(), traffic.seed, out);
-      if (nemesis.run(traffic.duration(), minFaults)) {
-        workload.finish();
+        Coverage coverage = new Coverage(rig)) {
+      boolean well = true;
+      if (oldLib != null) {
+        histories.add(dir.resolve("upgrade.jsonl.gz"));
+        well = record(rig, histories.getLast(), kindsWhileUpgrading(shape), true);
+      }
+      if (well) {
+        histories.add(dir.resolve("history.jsonl.gz"));
+        record(rig, histories.getLast(), kinds(shape), false);
       }
       covered = coverage.report(out);
     }
-    int code = CheckCommand.check(history, out);
+    int code = 0;
+    for (Path history : histories) {
+      code = Math.max(code, CheckCommand.check(history, out));
+    }
     if (traffic.large && listeners > 1 && !covered) {
       out.println("FAILED: a large run must reach the stores' disk reads, flushes and merges");
       return 1;
@@ -104,18 +129,46 @@ final class RunCommand implements Callable<Integer> {
     return code;
   }
 
-  private List<FaultKind> kinds() {
-    return !only.isEmpty()
-        ? only
-        : Arrays.stream(FaultKind.values())
-            .filter(kind -> volumes || !kind.needsVolumes())
-            .toList();
+  /** Returns false if the cluster got stuck. */
+  private boolean record(Rig rig, Path history, List<FaultKind> kinds, boolean upgrade)
+      throws IOException, InterruptedException, SQLException {
+    try (Recorder recorder = new Recorder(history);
+        Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
+      workload.start(traffic.rate);
+      PrintWriter out = spec.commandLine().getOut();
+      Nemesis nemesis = new Nemesis(rig, workload, recorder, kinds, traffic.seed, out);
+      boolean well =
+          nemesis.run(traffic.duration(), minFaults) && (!upgrade || rig.upgrade(recorder));
+      if (well) {
+        workload.finish();
+      }
+      return well;
+    }
   }
 
-  private void validate() throws IOException {
+  private List<FaultKind> kinds(Rig.Shape shape) {
+    return (only.isEmpty() ? Arrays.stream(FaultKind.values()) : only.stream())
+        .filter(kind -> kind != FaultKind.SWAP_RELEASE && kind.missingOption(shape).isEmpty())
+        .toList();
+  }
+
+  /** Every other fault changes some nodes' release. */
+  private List<FaultKind> kindsWhileUpgrading(Rig.Shape shape) {
+    List<FaultKind> kinds = new ArrayList<>(kinds(shape));
+    kinds.removeIf(kind -> !kind.suitsOldRelease());
+    kinds.addAll(Collections.nCopies(Math.max(1, kinds.size()), FaultKind.SWAP_RELEASE));
+    return kinds;
+  }
+
+  private void validate(Rig.Shape shape) throws IOException {
     traffic.validate(spec.commandLine());
     require(voters >= 3 && listeners >= 1, "faults need at least 3 voters and 1 listener");
-    only.forEach(kind -> require(volumes || !kind.needsVolumes(), kind + " needs --volumes"));
+    for (FaultKind kind : only) {
+      require(kind.missingOption(shape).isEmpty(), kind + " needs " + kind.missingOption(shape));
+    }
+    require(!kinds(shape).isEmpty(), "--only needs a fault for after the upgrade");
+    require(faketime == null || Files.isRegularFile(faketime), faketime + " is not a file");
+    require(oldLib == null || Files.isDirectory(oldLib), oldLib + " is not a folder");
     // The run empties and damages data folders, so it never takes one that it did not make.
     require(Files.notExists(dir) || Disk.list(dir).isEmpty(), dir + " is not empty");
   }

@@ -62,6 +62,7 @@ final class WatchCommand implements Callable<Integer> {
             null,
             ledgerview,
             null,
+            null,
             lagLimitMs);
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(target, recorder, traffic.seed, traffic.large)) {

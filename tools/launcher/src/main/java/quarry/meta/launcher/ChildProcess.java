@@ -25,11 +25,12 @@ public final class ChildProcess {
   private record Life(Process process, CompletableFuture<Integer> exit) {}
 
   private final String id;
-  private final List<String> command;
+  private volatile List<String> command;
   private final Path log;
   private volatile Life life;
 
-  ChildProcess(String id, List<String> command, Path log) throws IOException {
+  /** Starts the process. */
+  public ChildProcess(String id, List<String> command, Path log) throws IOException {
     this.id = id;
     this.command = command;
     this.log = log;
@@ -42,6 +43,11 @@ public final class ChildProcess {
 
   public List<String> command() {
     return command;
+  }
+
+  /** Takes effect at the next restart. */
+  public void setCommand(List<String> next) {
+    command = List.copyOf(next);
   }
 
   /** Holds the output of every start. */

@@ -1,5 +1,6 @@
 package quarry.meta.launcher;
 
+import java.util.function.BiFunction;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -29,6 +30,7 @@ public final class ClusterSpec {
   Function<String, List<String>> jvmFlags = _ -> List.of();
   Cores cores = Cores.ANY;
   BinaryOperator<String> advertise = (_, listen) -> listen;
+  BiFunction<String, List<String>, List<String>> command = (_, usual) -> usual;
   Consumer<String> progress = _ -> {};
   UnaryOperator<NodeConfig> configure = UnaryOperator.identity();
 
@@ -137,6 +139,12 @@ public final class ClusterSpec {
    */
   public ClusterSpec advertise(BinaryOperator<String> hook) {
     advertise = hook;
+    return this;
+  }
+
+  /** Changes each node's command line, given its id. */
+  public ClusterSpec command(BiFunction<String, List<String>, List<String>> hook) {
+    command = hook;
     return this;
   }
 

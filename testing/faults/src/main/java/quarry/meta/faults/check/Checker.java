@@ -21,6 +21,11 @@ abstract class Checker {
     this.facts = facts;
   }
 
+  /** Whether the history is of a kind that it can judge. */
+  boolean applies() {
+    return true;
+  }
+
   abstract void see(Event event);
 
   /** Checks what needs the whole history. */

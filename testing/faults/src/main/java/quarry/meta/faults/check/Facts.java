@@ -1,5 +1,7 @@
 package quarry.meta.faults.check;
 
+import java.util.stream.Stream;
+import quarry.meta.faults.history.Call;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ final class Facts {
   final Frontier frontier = new Frontier();
   final List<Event.Write> writes = new ArrayList<>();
   final List<Event.Fault> faults = new ArrayList<>();
+  private final List<Event.OldRelease> oldReleases = new ArrayList<>();
   Log log = new Log(0);
   long lagLimitUs;
 
@@ -24,6 +27,28 @@ final class Facts {
       throw new IOException("the history does not begin in format " + Event.Start.FORMAT);
     }
     return facts;
+  }
+
+  /** Whether any node ran 0.1.0 during a call. */
+  boolean metOldRelease(Call call) {
+    return oldReleasesDuring(call).findAny().isPresent();
+  }
+
+  /**
+   * Whether 0.1.0 may have answered a read that it does not confirm: one of changes, or one for an
+   * index alone, among which are scans without a pin.
+   */
+  boolean isUnconfirmedByOldRelease(Event.Read read) {
+    String node = read.call().node();
+    return (read instanceof Event.Changes
+            || (read instanceof Event.Stat stat && stat.keys().isEmpty()))
+        && oldReleasesDuring(read.call())
+            .anyMatch(span -> node.isEmpty() || node.equals(span.node()));
+  }
+
+  private Stream<Event.OldRelease> oldReleasesDuring(Call call) {
+    return oldReleases.stream()
+        .filter(span -> span.startUs() <= call.endUs() && call.startUs() <= span.endUs());
   }
 
   private void add(Event event) {
@@ -41,6 +66,7 @@ final class Facts {
       case Event.Write write -> writes.add(write);
       case Event.Changes page when page.call().answered() -> log.extend(page);
       case Event.Fault fault -> faults.add(fault);
+      case Event.OldRelease span -> oldReleases.add(span);
       default -> {}
     }
   }

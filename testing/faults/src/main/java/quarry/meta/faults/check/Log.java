@@ -79,7 +79,18 @@ final class Log {
         .map(item -> requireNonNull(item));
   }
 
+  /** For each key of a bucket, in order, its last change up to an index. */
+  Stream<Change> lastChanges(String bucket, long index) {
+    return byKey.subMap(name(bucket, ""), name(bucket, "\u007f")).values().stream()
+        .flatMap(changes -> Stream.ofNullable(last(changes, index)));
+  }
+
   private static @Nullable Item at(List<Change> changes, long index) {
+    Change last = last(changes, index);
+    return last == null ? null : last.after();
+  }
+
+  private static @Nullable Change last(List<Change> changes, long index) {
     int low = 0;
     int high = changes.size();
     while (low < high) {
@@ -90,7 +101,7 @@ final class Log {
         high = middle;
       }
     }
-    return low == 0 ? null : changes.get(low - 1).after();
+    return low == 0 ? null : changes.get(low - 1);
   }
 
   private static String name(String bucket, String key) {

@@ -42,6 +42,7 @@ final class Progress extends Checker {
         require(recovery.problem().isEmpty(), "%s", recovery);
         recovered = true;
       }
+      case Event.Audit audit -> require(audit.problem().isEmpty(), "%s", audit);
       case Event.Write write -> note(write.call(), wrote);
       case Event.Read any when any.freshness().equals(Freshness.DEFAULT) -> note(any.call(), read);
       default -> {}

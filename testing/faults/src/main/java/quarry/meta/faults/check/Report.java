@@ -1,5 +1,6 @@
 package quarry.meta.faults.check;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -29,16 +30,18 @@ public final class Report {
     Facts facts = Facts.of(history);
     Replay replay = new Replay(facts);
     List<Checker> checkers =
-        List.of(
+        Stream.of(
             new DurableWrites(facts, replay),
             new FreshReads(facts),
             new StaleSessions(facts),
             new ExactViews(facts),
             new ExactPeriods(facts),
+            new ExactExports(facts),
+            new LogTime(facts),
             new LagLimit(facts),
             new RightAnswers(facts),
             new WritesOnce(facts, replay),
-            new Progress(facts));
+            new Progress(facts)).filter(Checker::applies).toList();
     history.forEach(
         event -> {
           tally.see(event);

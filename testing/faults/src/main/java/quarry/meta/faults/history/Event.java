@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Changes.class),
   @JsonSubTypes.Type(Event.View.class),
   @JsonSubTypes.Type(Event.Periods.class),
+  @JsonSubTypes.Type(Event.Export.class),
+  @JsonSubTypes.Type(Event.Audit.class),
+  @JsonSubTypes.Type(Event.OldRelease.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Recovery.class)
 })
@@ -84,6 +87,29 @@ public sealed interface Event {
 
   /** The index of {@code usage_periods}, and the run's periods that end after a time, likewise. */
   record Periods(Call call, long afterMs, List<Period> periods) implements Operation {}
+
+  /**
+   * One run of {@code export}. The call's index is the file's.
+   *
+   * @param found by bucket
+   * @param error what a run that failed printed
+   */
+  record Export(Call call, Asked asked, Map<String, Contents> found, String error)
+      implements Operation {
+    /** The command's options. */
+    public record Asked(
+        boolean archived,
+        @Nullable Long index,
+        @Nullable Long timeMs,
+        @Nullable String bucket,
+        boolean deleted) {}
+  }
+
+  /** Something that was tried once, and had to succeed. The problem is empty if it did. */
+  record Audit(String what, String problem) implements Event {}
+
+  /** A span in which a node ran release 0.1.0, which keeps fewer promises. */
+  record OldRelease(String node, long startUs, long endUs) implements Event {}
 
   /**
    * A fault that was in force for all of a span of time.

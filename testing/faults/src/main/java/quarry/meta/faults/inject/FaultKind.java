@@ -1,5 +1,6 @@
 package quarry.meta.faults.inject;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -13,6 +14,7 @@ public enum FaultKind {
   KILL_SOME,
   KILL_LISTENERS,
   KILL_LEDGERVIEW,
+  KILL_ARCHIVER,
   KILL_ALL,
   STOP_LEADER,
   STOP_SOME,
@@ -21,6 +23,7 @@ public enum FaultKind {
   PAUSE_SOME,
   PAUSE_LISTENERS,
   PAUSE_LEDGERVIEW,
+  PAUSE_ARCHIVER,
   LEFT_BEHIND,
   REBOOT_SOME,
   POWER_CUT,
@@ -54,17 +57,26 @@ public enum FaultKind {
   ABANDONED_REMOVAL,
   REGROW,
   SECOND_LEDGERVIEW,
-  CROWD;
+  CROWD,
+  FLOOD,
+  STEP_CLOCKS,
+  SWAP_RELEASE;
 
   private static final List<String> MIRROR = List.of(LocalCluster.LEDGERVIEW);
+  private static final List<String> ARCHIVER = List.of(Consumers.ARCHIVER);
 
   Injury inflict(Episode on) throws IOException, InterruptedException {
-    List<String> all = on.rig.cluster.processes().stream().map(ChildProcess::id).toList();
+    List<String> all = on.rig.processes().stream().map(ChildProcess::id).toList();
     return switch (this) {
       case KILL_LEADER -> ProcessFaults.kill(on, List.of(on.leader()));
       case KILL_SOME -> ProcessFaults.kill(on, on.someNodes());
       case KILL_LISTENERS -> ProcessFaults.kill(on, on.rig.listeners);
       case KILL_LEDGERVIEW -> ProcessFaults.kill(on, MIRROR);
+      case KILL_ARCHIVER -> ProcessFaults.kill(on, ARCHIVER);
+      case PAUSE_ARCHIVER -> ProcessFaults.pause(on, ARCHIVER);
+      case FLOOD -> Flood.inflict(on);
+      case STEP_CLOCKS -> on.rig.clocks.step(on);
+      case SWAP_RELEASE -> Objects.requireNonNull(on.rig.releases).swap(on);
       case KILL_ALL -> outage(ProcessFaults.kill(on, all));
       case STOP_LEADER -> ProcessFaults.stop(on, List.of(on.leader()));
       case STOP_SOME -> ProcessFaults.stop(on, on.someNodes());
@@ -113,13 +125,36 @@ public enum FaultKind {
     };
   }
 
-  public boolean needsVolumes() {
+  /** The option that a run needs for this fault and lacks, or else an empty string. */
+  public String missingOption(Rig.Shape shape) {
+    if (needsVolumes() && !shape.volumes()) {
+      return "--volumes";
+    } else if (this == STEP_CLOCKS && shape.faketime() == null) {
+      return "--faketime";
+    }
+    return this == SWAP_RELEASE && shape.oldLib() == null ? "--upgrade-from" : "";
+  }
+
+  /**
+   * Whether it may strike while nodes run 0.1.0, which has no archive, is not safe from harmed disks,
+   * floods or wrong clocks, and adds no voter.
+   */
+  public boolean suitsOldRelease() {
+    return this == SWAP_RELEASE
+        || this == TRANSFER
+        || EnumSet.range(ISOLATE_LEADER, HELD_WRITES).contains(this)
+        || (EnumSet.range(KILL_LEADER, POWER_CUT).contains(this)
+            && this != KILL_ARCHIVER
+            && this != PAUSE_ARCHIVER);
+  }
+
+  private boolean needsVolumes() {
     return EnumSet.range(FULL_DISK, STALL_LISTENERS).contains(this);
   }
 
   /** Whether it needs a whole cluster to itself. */
   boolean isSolitary() {
-    return this == WRONG_FOLDERS || this == ABANDONED_REMOVAL || this == REGROW;
+    return this == WRONG_FOLDERS || this == ABANDONED_REMOVAL || this == REGROW || this == FLOOD;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package quarry.meta.faults.inject;
 
+import java.util.Objects;
+import quarry.meta.faults.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +19,6 @@ import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.server.NodeConfig;
 
@@ -39,6 +40,12 @@ public final class Rig implements AutoCloseable {
   private final Shape shape;
   final Network network = new Network();
   final Disks disks;
+  final Clocks clocks;
+  private final Consumers consumers;
+
+  /** Null unless the cluster is yet to be upgraded. */
+  @Nullable Releases releases;
+
   final LocalCluster cluster;
   final QuarryClient client;
   final String clusterId;
@@ -55,6 +62,9 @@ public final class Rig implements AutoCloseable {
    * @param volumes whether each node gets a {@link Volume}
    * @param large whether the voters get every sort of {@link Memory}, and Ledgerview keeps its
    *     inventory
+   * @param faketime libfaketime, to run the nodes under
+   * @param postgres a JDBC URL for Ledgerview, in place of SQLite
+   * @param oldLib the jars of release 0.1.0, on which the cluster then begins
    */
   public record Shape(
       int voters,
@@ -63,20 +73,25 @@ public final class Rig implements AutoCloseable {
       long retentionBytes,
       @Nullable Integer basePort,
       boolean volumes,
-      boolean large) {}
+      boolean large,
+ @Nullable Path faketime, @Nullable String postgres, @Nullable Path oldLib) {}
 
   /** Starts a new cluster. */
   public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
     this.shape = shape;
     disks = new Disks(dir);
+    clocks = new Clocks(dir, shape.faketime);
+    consumers = new Consumers(dir, shape.postgres);
+    Releases old = shape.oldLib == null ? null : new Releases(shape.oldLib);
+    releases = old;
     ClusterSpec spec =
         new ClusterSpec(dir)
             .voters(shape.voters)
             .listeners(shape.listeners)
             .basePort(shape.basePort)
             .small()
-            .inventory(shape.large)
-            .billingPeriod(new PeriodLength(1000))
+            .withoutLedgerview()
+            .command((id, usual) -> old == null ? clocks.wrap(id, usual) : old.firstCommand(id, clocks.wrap(id, usual)))
             .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large))
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
@@ -85,6 +100,9 @@ public final class Rig implements AutoCloseable {
       if (shape.volumes) {
         disks.mount("voter", shape.voters);
         disks.mount("listener", shape.listeners);
+      }
+      if (old != null) {
+        LocalCluster.create(spec, voter -> old.format(dir.resolve(voter.id()).resolve("node.json")));
       }
       cluster = LocalCluster.start(spec);
     } catch (IOException | RuntimeException e) {
@@ -95,6 +113,24 @@ public final class Rig implements AutoCloseable {
     listeners = cluster.describe().listeners().stream().map(ClusterFile.Node::id).toList();
     client = QuarryClient.builder(cluster.describe().addresses()).build();
     clusterId = client.clusterId();
+    if (old == null) {
+      consumers.startArchiver(voterAddresses());
+    }
+    consumers.startMirror(voterAddresses(), shape.large);
+  }
+
+  /** Ends a rolling upgrade, and returns whether that worked. */
+  public boolean upgrade(Recorder recorder) throws IOException, InterruptedException {
+    boolean done = Objects.requireNonNull(releases).finish(this, recorder);
+    if (done) {
+      releases = null;
+      consumers.startArchiver(voterAddresses());
+    }
+    return done;
+  }
+
+  private List<String> voterAddresses() {
+    return cluster.describe().voters().stream().map(ClusterFile.Node::address).toList();
   }
 
   private static NodeConfig.Tuning tuning(Shape shape, NodeConfig node) {
@@ -110,15 +146,16 @@ public final class Rig implements AutoCloseable {
   /** The library goes through the proxies. Calls to a chosen node go around them. */
   public Target target() {
     ClusterFile file = cluster.describe();
-    String database = file.ledgerview() == null ? null : file.ledgerview().database();
     return new Target(
         voters.stream().map(advertised::get).toList(),
         file.nodes().stream().map(node -> new Target.Node(node.id(), node.address())).toList(),
-        file.voters().stream().map(ClusterFile.Node::address).toList(),
+        voterAddresses(),
         null,
-        file.s3Credentials(),
-        database,
-        shape.large ? database + "-objects" : null,
+        // Release 0.1.0 has another S3 secret.
+        releases == null ? file.s3Credentials() : null,
+        consumers.database,
+        shape.large ? consumers.inventory() : null,
+        consumers.archive,
         LAG_LIMIT_MS);
   }
 
@@ -127,7 +164,11 @@ public final class Rig implements AutoCloseable {
   }
 
   ChildProcess process(String id) {
-    return cluster.process(id);
+    return processes().stream().filter(child -> child.id().equals(id)).findAny().orElseThrow();
+  }
+
+  List<ChildProcess> processes() {
+    return Stream.concat(cluster.processes().stream(), consumers.processes.stream()).toList();
   }
 
   Optional<NodeStatus> status(String id) {
@@ -150,7 +191,7 @@ public final class Rig implements AutoCloseable {
   /** What keeps the cluster from being whole, with every node at an index or beyond. */
   List<String> problems(long index) {
     List<String> problems = new ArrayList<>();
-    for (ChildProcess child : cluster.processes()) {
+    for (ChildProcess child : processes()) {
       if (!child.isAlive()) {
         problems.add(child.id() + " ended by itself, with code " + child.onExit().join());
       }
@@ -173,6 +214,7 @@ public final class Rig implements AutoCloseable {
     try (network;
         disks;
         cluster;
+        consumers;
         client) {
       cluster.processes().forEach(ChildProcess::kill);
       for (String id : voters) {

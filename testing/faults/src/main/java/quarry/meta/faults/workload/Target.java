@@ -16,7 +16,8 @@ import quarry.meta.security.Holder;
  * @param witnesses the addresses to read the log from, or none to let the library choose
  * @param s3Keys for S3 endpoints without TLS, or null to leave S3 out
  * @param ledgerview an SQLite file or a JDBC URL
- * @param inventory the SQLite file that holds the view {@code objects}
+ * @param inventory the database that holds the view {@code objects}
+ * @param archive the folder of a running archiver
  */
 public record Target(
     List<String> seeds,
@@ -26,6 +27,7 @@ public record Target(
     @Nullable S3Credentials s3Keys,
     @Nullable String ledgerview,
     @Nullable String inventory,
+    @Nullable Path archive,
     long lagLimitMs) {
 
   /** A node, and its native address. */

@@ -23,7 +23,7 @@ final class ViewReader implements Actor, AutoCloseable {
    * A view, and how to read it.
    *
    * @param columns what tells its rows apart, and their objects and bytes
-   * @param inFolder keeps to the rows of the folder {@code ?2}; empty if rows are not by folder
+   * @param inFolder keeps to the rows of the folder {@code q.folder}; empty if rows are not by folder
    */
   private record Table(Connection connection, String view, String columns, String inFolder) {
     boolean byFolder() {
@@ -45,17 +45,21 @@ final class ViewReader implements Actor, AutoCloseable {
       Recorder recorder,
       RandomGenerator random)
       throws SQLException {
+    // PostgreSQL keeps keys and prefixes as bytes.
+    boolean postgres = database.startsWith("jdbc:postgresql:");
+    String text = postgres ? "ledgerview_text(%s)" : "%s";
+    String bytes = postgres ? "convert_to(%s, 'UTF8')" : "%s";
     Connection totals = connect(database);
     tables.add(new Table(totals, "bucket_usage", BY_CLASS, ""));
     tables.add(new Table(totals, "size_histogram", "t.min_size, t.objects, t.bytes", ""));
-    tables.add(new Table(totals, "prefix_usage", BY_CLASS, "AND t.prefix = ?2"));
+    tables.add(new Table(totals, "prefix_usage", BY_CLASS, "AND t.prefix = " + bytes.formatted("q.folder")));
     if (inventory != null) {
       tables.add(
           new Table(
               connect(inventory),
               "objects",
-              "t.key || ' ' || t.etag || ' ' || t.version, 1, t.size",
-              "AND t.key >= ?2 AND t.key < ?2 || '~'"));
+              text.formatted("t.key") + " || ' ' || t.etag || ' ' || t.version, 1, t.size",
+              "AND t.key >= %s AND t.key < %s".formatted(bytes.formatted("q.folder"), bytes.formatted("q.folder || '~'"))));
     }
     this.keyspaces = keyspaces;
     this.recorder = recorder;
@@ -93,7 +97,8 @@ final class ViewReader implements Actor, AutoCloseable {
     String sql =
         """
         SELECT p.applied_index, %s FROM view_progress p
-        LEFT JOIN %s t ON t.bucket = ?1 %s WHERE p.view_name = '%2$s'
+        CROSS JOIN (SELECT CAST(? AS text) AS bucket, CAST(? AS text) AS folder) q
+        LEFT JOIN %s t ON t.bucket = q.bucket %s WHERE p.view_name = '%2$s'
         """
             .formatted(table.columns, table.view, table.inFolder);
     long startUs = recorder.nowUs();
@@ -102,9 +107,7 @@ final class ViewReader implements Actor, AutoCloseable {
     Map<String, Usage> rows = new TreeMap<>();
     try (PreparedStatement query = table.connection.prepareStatement(sql)) {
       query.setString(1, folder.bucket());
-      if (table.byFolder()) {
-        query.setString(2, folder.name());
-      }
+      query.setString(2, folder.name());
       try (ResultSet found = query.executeQuery()) {
         while (found.next()) {
           index = found.getLong(1);

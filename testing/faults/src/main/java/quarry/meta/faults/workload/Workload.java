@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -40,6 +41,9 @@ public final class Workload implements AutoCloseable {
   private static final Duration VIEW_PERIOD = Duration.ofMillis(50);
   private static final Duration PERIODS_PERIOD = Duration.ofMillis(250);
 
+  /** Each export starts a JVM. */
+  private static final Duration EXPORT_PERIOD = Duration.ofSeconds(6);
+
   /** For the clients of the wide bucket, whose requests and answers are much larger. */
   private static final Duration WIDE_WRITE_PERIOD = Duration.ofMillis(80);
 
@@ -70,6 +74,7 @@ public final class Workload implements AutoCloseable {
   private final Witness witness;
   private final @Nullable ViewReader views;
   private final @Nullable PeriodReader periods;
+  private final @Nullable Auditor auditor;
   private int callers;
 
   /** Makes the run's buckets, among them a {@link WideKeyspace} if the run is large. */
@@ -107,6 +112,11 @@ public final class Workload implements AutoCloseable {
         database == null || !keyspace.isSecondLevel()
             ? null
             : new PeriodReader(database, buckets, recorder, witness.cursor());
+    Path archive = target.archive();
+    auditor =
+        archive == null
+            ? null
+            : new Auditor(target, archive, buckets, client.readIndex(), recorder, random.split());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */
@@ -145,6 +155,9 @@ public final class Workload implements AutoCloseable {
     if (periods != null) {
       traffic.start(periods, PERIODS_PERIOD);
     }
+    if (auditor != null) {
+      traffic.start(auditor, EXPORT_PERIOD);
+    }
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
@@ -177,6 +190,9 @@ public final class Workload implements AutoCloseable {
           () ->
               periods.readAll() >= last ? List.of() : List.of("billing is short of index " + last));
     }
+    if (auditor != null) {
+      auditor.finish();
+    }
     // Others may be writing, and a view may have got ahead of the witness.
     Patience.await(
         recorder,
@@ -184,7 +200,7 @@ public final class Workload implements AutoCloseable {
     witnesses.stop();
   }
 
-  /** Says which of the change stream and the views have not reached an index. */
+  /** Says which of the change stream, the views and the archive have not reached an index. */
   public List<String> behind(long index) throws InterruptedException {
     List<String> late = new ArrayList<>();
     if (!witness.await(index)) {
@@ -192,6 +208,9 @@ public final class Workload implements AutoCloseable {
     }
     if (views != null && views.sampleAll() < index) {
       late.add("Ledgerview is short of index " + index);
+    }
+    if (auditor != null && !auditor.hasReached(index)) {
+      late.add("the archive is short of index " + index);
     }
     return late;
   }

@@ -1,0 +1,121 @@
+package quarry.meta.faults.inject;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quarry.meta.client.QuarryException;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.workload.Patience;
+import quarry.meta.launcher.Commands;
+import quarry.meta.server.Node;
+import quarry.meta.server.NodeConfig;
+
+/** Moves a rig's nodes between release 0.1.0 and this build, as CHANGELOG.md allows. */
+final class Releases {
+  private final Path oldLib;
+  private final Map<String, List<String>> newCommands = new HashMap<>();
+
+  /** The nodes that run 0.1.0, and since when on the history's clock. */
+  private final Map<String, Long> oldSinceUs = new HashMap<>();
+
+  /** Runs with the old jars first on its class path, so the folder is the old release's. */
+  static final class Formatter {
+    private Formatter() {}
+
+    static void main(String[] arguments) throws IOException {
+      Node.format(NodeConfig.read(Path.of(arguments[0])));
+    }
+  }
+
+  Releases(Path oldLib) {
+    this.oldLib = oldLib.toAbsolutePath();
+  }
+
+  void format(Path config) throws IOException {
+    List<String> command = new ArrayList<>(asOld(Commands.small(config.toString())));
+    int classPath = command.indexOf("-cp") + 1;
+    command.set(
+        classPath,
+        command.get(classPath) + File.pathSeparator + System.getProperty("java.class.path"));
+    command.set(classPath + 1, Formatter.class.getName());
+    if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
+      throw new IOException("the release in " + oldLib + " could not create a voter");
+    }
+  }
+
+  /** Every node starts on the old release. */
+  List<String> firstCommand(String id, List<String> command) {
+    newCommands.put(id, command);
+    oldSinceUs.put(id, 0L);
+    return asOld(command);
+  }
+
+  /** Stops or kills some nodes. They come back on this build or, a third of the time, the old. */
+  Injury swap(Episode episode) throws IOException {
+    List<String> wanted = episode.someNodes();
+    Injury down =
+        episode.random.nextBoolean()
+            ? ProcessFaults.stop(episode, wanted)
+            : ProcessFaults.kill(episode, wanted);
+    for (String id : down.targets()) {
+      if (oldSinceUs.containsKey(id)) {
+        useNew(episode.rig, episode.recorder, id);
+      } else if (episode.random.nextInt(3) == 0) {
+        useOld(episode, id);
+      }
+    }
+    return down;
+  }
+
+  /** Restarts the remaining old nodes one at a time, and raises the format level. */
+  boolean finish(Rig rig, Recorder recorder) throws IOException, InterruptedException {
+    for (String id : List.copyOf(oldSinceUs.keySet())) {
+      rig.process(id).stop().join();
+      useNew(rig, recorder, id);
+      rig.process(id).restart();
+      long index = recorder.highestIndex();
+      if (!Patience.await(recorder, () -> rig.problems(index))) {
+        return false;
+      }
+    }
+    return Patience.await(
+        recorder,
+        () -> {
+          try {
+            rig.client.admin().upgrade();
+            return List.of();
+          } catch (QuarryException e) {
+            return List.of("upgrade failed: " + e);
+          }
+        });
+  }
+
+  private void useNew(Rig rig, Recorder recorder, String id) {
+    recorder.record(new Event.OldRelease(id, oldSinceUs.getOrDefault(id, 0L), recorder.nowUs()));
+    oldSinceUs.remove(id);
+    rig.process(id).setCommand(newCommands.getOrDefault(id, List.of()));
+  }
+
+  private void useOld(Episode episode, String id) throws IOException {
+    if (episode.rig.listeners.contains(id)) {
+      episode.rig.disks.empty(id);
+    }
+    oldSinceUs.put(id, episode.recorder.nowUs());
+    episode.rig.process(id).setCommand(asOld(episode.rig.process(id).command()));
+  }
+
+  private List<String> asOld(List<String> command) {
+    List<String> old = new ArrayList<>(command);
+    old.set(old.indexOf("-cp") + 1, oldLib + "/*");
+    String libraries = System.getProperty("java.library.path");
+    String architecture = Path.of(libraries).getFileName().toString();
+    old.replaceAll(
+        word -> word.replace("path=" + libraries, "path=" + oldLib + "/native/" + architecture));
+    return old;
+  }
+}

@@ -1,0 +1,193 @@
+package quarry.meta.faults.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.Gap;
+import quarry.meta.archive.Point;
+import quarry.meta.faults.history.Call;
+import quarry.meta.faults.history.Contents;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.History;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.launcher.Commands;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** Runs {@code export} in each of its forms, on an archive that is being written, and live. */
+final class Auditor implements Actor {
+  private record Output(int code, String text) {}
+
+  private final Target target;
+  private final Path folder;
+  private final Path file;
+  private final List<String> buckets;
+  private final long bucketsIndex;
+  private final Recorder recorder;
+  private final RandomGenerator random;
+  private int steps;
+
+  /**
+   * @param bucketsIndex one at which the buckets exist
+   */
+  Auditor(
+      Target target,
+      Path folder,
+      List<String> buckets,
+      long bucketsIndex,
+      Recorder recorder,
+      RandomGenerator random) {
+    this.target = target;
+    this.folder = folder;
+    this.file = folder.resolveSibling("export.jsonl");
+    this.buckets = buckets;
+    this.bucketsIndex = bucketsIndex;
+    this.recorder = recorder;
+    this.random = random;
+  }
+
+  @Override
+  public void step() {
+    Archive archive = open();
+    if (archive.bases().isEmpty()) {
+      return;
+    }
+    // Mostly the newest base, whose changes the archiver is appending to.
+    Point base =
+        random.nextBoolean() ? archive.bases().getLast() : Keyspace.any(archive.bases(), random);
+    Point reach = archive.gapAfter(base.index()).map(Gap::from).orElse(archive.end());
+    long first = Math.max(base.index(), bucketsIndex);
+    if (first > reach.index() || base.timeMs() >= reach.timeMs()) {
+      return;
+    }
+    long index = random.nextLong(first, reach.index() + 1);
+    String bucket = Keyspace.any(buckets, random);
+    long timeMs = random.nextLong(base.timeMs(), reach.timeMs());
+    export(
+        switch (steps++ % 5) {
+          case 0 -> new Event.Export.Asked(true, index, null, null, false);
+          case 1 -> new Event.Export.Asked(true, null, timeMs, null, false);
+          case 2 -> new Event.Export.Asked(true, index, null, bucket, true);
+          case 3 -> new Event.Export.Asked(true, index, null, bucket, false);
+          default -> new Event.Export.Asked(false, null, null, null, false);
+        });
+  }
+
+  /** Whether the namespace at this index, or a later one, can be had from the archive. */
+  boolean hasReached(long index) {
+    Archive archive = open();
+    return archive.end().index() >= index && archive.baseFor(archive.end().index()).isPresent();
+  }
+
+  /** Exports the end, and has the product verify its archive and views. The cluster is well. */
+  void finish() throws IOException {
+    export(new Event.Export.Asked(true, null, null, null, false));
+    export(new Event.Export.Asked(false, null, null, null, false));
+    Output verified = run(List.of("archive", folder.toString(), "--verify"));
+    // A gap is no damage. Nodes keep seconds of log, and the archiver is away for longer.
+    boolean sound = verified.code == 0 || verified.text.contains("Nothing is damaged");
+    recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text));
+    String database = target.ledgerview();
+    if (database != null) {
+      Output views = run(List.of("ledgerview", "verify", "--database", database, seeds()));
+      recorder.record(new Event.Audit("ledgerview verify", views.code == 0 ? "" : views.text));
+    }
+  }
+
+  private void export(Event.Export.Asked asked) {
+    long startUs = recorder.nowUs();
+    Map<String, Contents> found = new TreeMap<>();
+    try {
+      Output output = run(arguments(asked));
+      long endUs = recorder.nowUs();
+      boolean done = output.code == 0;
+      long index = done ? read(asked.bucket(), found) : 0;
+      ErrorCode outcome = done ? ErrorCode.OK : ErrorCode.UNAVAILABLE;
+      Call call = new Call(asked.archived() ? "archive" : "live", "", startUs, endUs, outcome, index);
+      recorder.record(new Event.Export(call, asked, found, done ? "" : output.text));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> arguments(Event.Export.Asked asked) {
+    List<String> arguments = new ArrayList<>(List.of("export", file.toString(), "--force"));
+    arguments.add(asked.archived() ? "--archive=" + folder : seeds());
+    if (asked.index() != null) {
+      arguments.add("--index=" + asked.index());
+    }
+    if (asked.timeMs() != null) {
+      arguments.add("--time=" + Instant.ofEpochMilli(asked.timeMs()));
+    }
+    if (asked.bucket() != null) {
+      arguments.add("--bucket=" + asked.bucket());
+    }
+    if (asked.deleted()) {
+      arguments.add("--deleted");
+    }
+    return arguments;
+  }
+
+  /** Fills in what the file has of the run's buckets, and returns its index. */
+  private long read(@Nullable String only, Map<String, Contents> found) throws IOException {
+    (only == null ? buckets : List.of(only)).forEach(bucket -> found.put(bucket, Contents.EMPTY));
+    try (MappingIterator<JsonNode> rows =
+        History.JSON.readerFor(JsonNode.class).readValues(file.toFile())) {
+      long index = rows.next().required("index").asLong();
+      while (rows.hasNext()) {
+        JsonNode row = rows.next();
+        String bucket = row.path("bucket").asText();
+        if (row.has("key") && buckets.contains(bucket)) {
+          found.put(bucket, found.getOrDefault(bucket, Contents.EMPTY).with(item(row)));
+        }
+      }
+      return index;
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private static Item item(JsonNode row) {
+    return new Item(
+        row.required("key").asText(),
+        row.required("etag").asText(),
+        row.required("size").asLong(),
+        row.path("storageClass").asText("STANDARD"),
+        row.path("location").asText(),
+        0);
+  }
+
+  private String seeds() {
+    return "--seeds=" + String.join(",", target.seeds());
+  }
+
+  private Archive open() {
+    try {
+      return Archive.open(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Output run(List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>(Commands.small(arguments.toArray(String[]::new)));
+    // The heap that the root script gives these commands.
+    command.add(command.indexOf("-cp"), "-Xmx1g");
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String text = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Output(process.onExit().join().exitValue(), text);
+  }
+}
