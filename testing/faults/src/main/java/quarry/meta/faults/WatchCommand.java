@@ -48,6 +48,12 @@ final class WatchCommand implements Callable<Integer> {
   @Option(names = "--max-lag-ms", description = "The nodes' lag limit. Default: 2000.")
   private long lagLimitMs = 2000;
 
+  @Option(
+      names = "--authority",
+      paramLabel = "FOLDER",
+      description = "The folder that 'init' made, to add and revoke credentials named faults-*.")
+  private @Nullable Path authority;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     traffic.validate(spec.commandLine());
@@ -67,6 +73,9 @@ final class WatchCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(target, recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
+      if (authority != null) {
+ workload.startRevoking(authority);
+}
       out.printf(
           "Recording, with %d nodes that must all serve at the end%n", target.nodes().size());
       Thread.sleep(traffic.duration());

@@ -1,7 +1,5 @@
 package quarry.meta.faults.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
@@ -24,13 +22,10 @@ import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
 import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Recorder;
-import quarry.meta.launcher.Commands;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** Runs {@code export} in each of its forms, on an archive that is being written, and live. */
 final class Auditor implements Actor {
-  private record Output(int code, String text) {}
-
   private final Target target;
   private final Path folder;
   private final Path file;
@@ -93,17 +88,17 @@ final class Auditor implements Actor {
   }
 
   /** Exports the end, and has the product verify its archive and views. The cluster is well. */
-  void finish() throws IOException {
+  void finish() {
     export(new Event.Export.Asked(true, null, null, null, false));
     export(new Event.Export.Asked(false, null, null, null, false));
-    Output verified = run(List.of("archive", folder.toString(), "--verify"));
+    Output verified = Output.of(List.of("archive", folder.toString(), "--verify"));
     // A gap is no damage. Nodes keep seconds of log, and the archiver is away for longer.
-    boolean sound = verified.code == 0 || verified.text.contains("Nothing is damaged");
-    recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text));
+    boolean sound = verified.code() == 0 || verified.text().contains("Nothing is damaged");
+    recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text()));
     String database = target.ledgerview();
     if (database != null) {
-      Output views = run(List.of("ledgerview", "verify", "--database", database, seeds()));
-      recorder.record(new Event.Audit("ledgerview verify", views.code == 0 ? "" : views.text));
+      Output views = Output.of(List.of("ledgerview", "verify", "--database", database, seeds()));
+      recorder.record(new Event.Audit("ledgerview verify", views.code() == 0 ? "" : views.text()));
     }
   }
 
@@ -111,13 +106,13 @@ final class Auditor implements Actor {
     long startUs = recorder.nowUs();
     Map<String, Contents> found = new TreeMap<>();
     try {
-      Output output = run(arguments(asked));
+      Output output = Output.of(arguments(asked));
       long endUs = recorder.nowUs();
-      boolean done = output.code == 0;
+      boolean done = output.code() == 0;
       long index = done ? read(asked.bucket(), found) : 0;
       ErrorCode outcome = done ? ErrorCode.OK : ErrorCode.UNAVAILABLE;
       Call call = new Call(asked.archived() ? "archive" : "live", "", startUs, endUs, outcome, index);
-      recorder.record(new Event.Export(call, asked, found, done ? "" : output.text));
+      recorder.record(new Event.Export(call, asked, found, done ? "" : output.text()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -180,14 +175,5 @@ final class Auditor implements Actor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static Output run(List<String> arguments) throws IOException {
-    List<String> command = new ArrayList<>(Commands.small(arguments.toArray(String[]::new)));
-    // The heap that the root script gives these commands.
-    command.add(command.indexOf("-cp"), "-Xmx1g");
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String text = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Output(process.onExit().join().exitValue(), text);
   }
 }

@@ -75,6 +75,7 @@ public final class Workload implements AutoCloseable {
   private final @Nullable ViewReader views;
   private final @Nullable PeriodReader periods;
   private final @Nullable Auditor auditor;
+  private @Nullable Revoker revoker;
   private int callers;
 
   /** Makes the run's buckets, among them a {@link WideKeyspace} if the run is large. */
@@ -160,6 +161,12 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Adds a client that issues and revokes credentials, in the folder that {@code init} made. */
+  public void startRevoking(Path authority) {
+    revoker = new Revoker(target, authority, buckets.getFirst(), recorder, random.split());
+    traffic.start(revoker, PROBE_PERIOD);
+  }
+
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
   public Crew startCrowd() {
     Crew crowd = new Crew();
@@ -175,6 +182,9 @@ public final class Workload implements AutoCloseable {
   /** Stops the traffic, and reads what every node and view ends with. */
   public void finish() throws IOException, InterruptedException {
     traffic.stop();
+    if (revoker != null) {
+      revoker.finish();
+    }
     List<Target.Node> unread = new ArrayList<>(target.nodes());
     Patience.await(
         recorder,
@@ -230,7 +240,8 @@ public final class Workload implements AutoCloseable {
         direct;
         json;
         views;
-        periods) {
+        periods;
+        Revoker _ = revoker) {
       traffic.stop();
       witnesses.stop();
     } catch (InterruptedException e) {
