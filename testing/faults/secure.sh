@@ -74,4 +74,4 @@ while ((SECONDS < seconds - 10)); do
 done
 wait $watch && code=0 || code=$?
 cat "$dir/watch.log"
-exit $code
+exit "$code"

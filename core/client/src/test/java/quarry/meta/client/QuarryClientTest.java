@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
@@ -137,6 +139,27 @@ class QuarryClientTest {
     session.changesAfter(new Cursor(StubNode.CLUSTER, 7)).next(Duration.ZERO);
 
     assertThat(session.index()).isEqualTo(30);
+  }
+
+  @Test
+  void changesFromBehindTheSessionMeanAnotherHistoryUnlessAnOldNodeGaveThem() {
+    ChangePage old = ChangePage.newBuilder().setLastIndex(20).build();
+    ChangePage confirmed = old.toBuilder().setCursor(LogCursor.newBuilder().setIndex(20)).build();
+    Iterator<Reply> replies =
+        List.of(
+                Replies.ok(30, old),
+                Replies.ok(25, old),
+                Replies.ok(31, old),
+                Replies.ok(25, confirmed))
+            .iterator();
+    node.script = request -> replies.next();
+    ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));
+
+    stream.next(Duration.ZERO);
+    stream.next(Duration.ZERO);
+
+    assertThat(stream.lag()).isEqualTo(11);
+    assertThatThrownBy(() -> stream.next(Duration.ZERO)).hasMessageContaining("another history");
   }
 
   @Test

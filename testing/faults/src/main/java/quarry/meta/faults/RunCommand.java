@@ -1,6 +1,5 @@
 package quarry.meta.faults;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,16 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     Rig.Shape shape =
         new Rig.Shape(
-            voters, listeners, maxChildren, retentionBytes, basePort, volumes, traffic.large, faketime, postgres, oldLib);
+            voters,
+            listeners,
+            maxChildren,
+            retentionBytes,
+            basePort,
+            volumes,
+            traffic.large,
+            faketime,
+            postgres,
+            oldLib);
     validate(shape);
     PrintWriter out = spec.commandLine().getOut();
     Files.createDirectories(dir);

@@ -74,8 +74,8 @@ final class WatchCommand implements Callable<Integer> {
         Workload workload = new Workload(target, recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
       if (authority != null) {
- workload.startRevoking(authority);
-}
+        workload.startRevoking(authority);
+      }
       out.printf(
           "Recording, with %d nodes that must all serve at the end%n", target.nodes().size());
       Thread.sleep(traffic.duration());

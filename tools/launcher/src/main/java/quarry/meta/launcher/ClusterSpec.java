@@ -1,8 +1,8 @@
 package quarry.meta.launcher;
 
-import java.util.function.BiFunction;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;

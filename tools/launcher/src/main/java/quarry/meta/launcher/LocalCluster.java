@@ -166,8 +166,9 @@ public final class LocalCluster implements AutoCloseable {
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
-      List<String> command = Commands.build(cores, profile, nodeFlags(spec, node), "node", "--config", config);
- spawn(id, spec.command.apply(id, command));
+      List<String> command =
+          Commands.build(cores, profile, nodeFlags(spec, node), "node", "--config", config);
+      spawn(id, spec.command.apply(id, command));
     }
     if (spec.ledgerview) {
       String profile = spec.small ? "small" : "ledgerview";

@@ -303,7 +303,7 @@ public final class Dispatcher {
       if (attempt == null || !attempt.link.equals(link)) {
         return;
       }
-      Dispatcher.this.onReply(attempt, reply);
+      Dispatcher.this.onReply(attempt, attempt.call.screen(reply));
       // These may be the answers to discovery, or to the opening of a session.
       if (attempt.call.kind != Call.Kind.QUICK_READ && !attempt.call.stamped) {
         advance();

@@ -11,6 +11,13 @@ import quarry.meta.protocol.wire.Request;
 final class IdFinder {
   private static final int NO_TAG = -1;
 
+  /**
+   * A request has a few dozen tags and numbers at its top level. Looking at each byte of megabytes
+   * of them would hold up every other caller on the loop.
+   */
+  private static final int MAX_BYTES_READ = 4096;
+
+  private int bytesRead;
   private long id;
   private int tag = NO_TAG;
   private long varint;
@@ -18,13 +25,14 @@ final class IdFinder {
   private long toSkip;
 
   void scan(ByteBuf piece) {
-    while (piece.isReadable()) {
+    while (piece.isReadable() && bytesRead < MAX_BYTES_READ) {
       if (toSkip > 0) {
         int bytes = (int) Math.min(toSkip, piece.readableBytes());
         piece.skipBytes(bytes);
         toSkip -= bytes;
         continue;
       }
+      bytesRead++;
       byte next = piece.readByte();
       varint |= (next & 0x7FL) << shift;
       shift += 7;

@@ -36,7 +36,8 @@ final class ExactExports extends Checker {
                 for (Item item : objects(export.asked(), bucket, index).toList()) {
                   expected = expected.with(item);
                 }
-                require(expected.equals(found), "in %s the log gives %s: %s", bucket, expected, export);
+                require(
+                    expected.equals(found), "in %s the log gives %s: %s", bucket, expected, export);
               });
     }
   }

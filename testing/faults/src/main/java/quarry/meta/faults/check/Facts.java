@@ -1,12 +1,13 @@
 package quarry.meta.faults.check;
 
-import java.util.stream.Stream;
-import quarry.meta.faults.history.Call;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
+import quarry.meta.faults.history.Query;
 
 /** What a first pass gathers, so that a second can judge each read by itself. */
 final class Facts {
@@ -35,12 +36,13 @@ final class Facts {
   }
 
   /**
-   * Whether 0.1.0 may have answered a read that it does not confirm: one of changes, or one for an
-   * index alone, among which are scans without a pin.
+   * Whether 0.1.0 may have answered a read that it does not confirm: one of changes, a scan, or one
+   * for an index alone, among which are scans.
    */
   boolean isUnconfirmedByOldRelease(Event.Read read) {
     String node = read.call().node();
     return (read instanceof Event.Changes
+            || (read instanceof Event.Page page && page.query().maxKeys() == Query.SCAN)
             || (read instanceof Event.Stat stat && stat.keys().isEmpty()))
         && oldReleasesDuring(read.call())
             .anyMatch(span -> node.isEmpty() || node.equals(span.node()));

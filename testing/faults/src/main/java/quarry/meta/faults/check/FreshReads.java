@@ -14,7 +14,7 @@ final class FreshReads extends Checker {
     if (event instanceof Event.Read read
         && read.call().answered()
         && read.freshness().equals(Freshness.DEFAULT)
- && !facts.isUnconfirmedByOldRelease(read)) {
+        && !facts.isUnconfirmedByOldRelease(read)) {
       long known = facts.frontier.before(read.call().startUs());
       require(
           read.call().index() >= known, "index %d was known before this began: %s", known, read);

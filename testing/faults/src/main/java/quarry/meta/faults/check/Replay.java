@@ -84,7 +84,11 @@ final class Replay {
     List<Event.Write> begun =
         unspent.stream()
             .filter(w -> facts.frontier.before(w.call().startUs()) < index)
-            .filter(w -> !w.got504() || latestStartUs <= w.call().endUs() || facts.metOldRelease(w.call()))
+            .filter(
+                w ->
+                    !w.got504()
+                        || latestStartUs <= w.call().endUs()
+                        || facts.metOldRelease(w.call()))
             .toList();
     EntrySearch search = new EntrySearch(before, changes, answered, begun);
     if (search.run()) {

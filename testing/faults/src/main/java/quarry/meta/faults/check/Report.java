@@ -1,6 +1,5 @@
 package quarry.meta.faults.check;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -9,6 +8,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
 
@@ -31,17 +31,19 @@ public final class Report {
     Replay replay = new Replay(facts);
     List<Checker> checkers =
         Stream.of(
-            new DurableWrites(facts, replay),
-            new FreshReads(facts),
-            new StaleSessions(facts),
-            new ExactViews(facts),
-            new ExactPeriods(facts),
-            new ExactExports(facts),
-            new LogTime(facts),
-            new LagLimit(facts),
-            new RightAnswers(facts),
-            new WritesOnce(facts, replay),
-            new Progress(facts)).filter(Checker::applies).toList();
+                new DurableWrites(facts, replay),
+                new FreshReads(facts),
+                new StaleSessions(facts),
+                new ExactViews(facts),
+                new ExactPeriods(facts),
+                new ExactExports(facts),
+                new LogTime(facts),
+                new LagLimit(facts),
+                new RightAnswers(facts),
+                new WritesOnce(facts, replay),
+                new Progress(facts))
+            .filter(Checker::applies)
+            .toList();
     history.forEach(
         event -> {
           tally.see(event);

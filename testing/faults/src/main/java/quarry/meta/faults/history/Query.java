@@ -12,6 +12,9 @@ public record Query(
     String after,
     int maxKeys,
     boolean fullRecords) {
+  /** The {@code maxKeys} of a scan, whose pages are limited by their bytes. */
+  public static final int SCAN = Integer.MAX_VALUE;
+
   public Query after(String name) {
     return new Query(bucket, prefix, delimiter, name, maxKeys, fullRecords);
   }

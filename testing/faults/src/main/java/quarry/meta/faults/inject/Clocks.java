@@ -57,8 +57,7 @@ final class Clocks {
       return Injury.survivable(List.of(), () -> {});
     }
     stepped = true;
-    List<String> ids =
-        List.of(episode.someVoters().getFirst(), episode.any(episode.rig.listeners));
+    List<String> ids = List.of(episode.someVoters().getFirst(), episode.any(episode.rig.listeners));
     List<String> details = new ArrayList<>();
     for (String id : ids) {
       int seconds = episode.any(STEP_SECONDS);

@@ -1,10 +1,10 @@
 package quarry.meta.faults.inject;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.LocalCluster;
 
@@ -136,8 +136,8 @@ public enum FaultKind {
   }
 
   /**
-   * Whether it may strike while nodes run 0.1.0, which has no archive, is not safe from harmed disks,
-   * floods or wrong clocks, and adds no voter.
+   * Whether it may strike while nodes run 0.1.0, which has no archive, is not safe from harmed
+   * disks, floods or wrong clocks, and adds no voter.
    */
   public boolean suitsOldRelease() {
     return this == SWAP_RELEASE

@@ -120,6 +120,9 @@ final class Flood {
 
   private static byte[] frame(MessageLite message) {
     byte[] bytes = message.toByteArray();
-    return ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array();
+    return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+        .putInt(bytes.length)
+        .put(bytes)
+        .array();
   }
 }

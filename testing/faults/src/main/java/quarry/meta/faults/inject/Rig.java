@@ -1,7 +1,5 @@
 package quarry.meta.faults.inject;
 
-import java.util.Objects;
-import quarry.meta.faults.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,11 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.workload.Target;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
@@ -74,7 +74,9 @@ public final class Rig implements AutoCloseable {
       @Nullable Integer basePort,
       boolean volumes,
       boolean large,
- @Nullable Path faketime, @Nullable String postgres, @Nullable Path oldLib) {}
+      @Nullable Path faketime,
+      @Nullable String postgres,
+      @Nullable Path oldLib) {}
 
   /** Starts a new cluster. */
   public Rig(Path dir, Shape shape) throws IOException, InterruptedException {
@@ -91,7 +93,11 @@ public final class Rig implements AutoCloseable {
             .basePort(shape.basePort)
             .small()
             .withoutLedgerview()
-            .command((id, usual) -> old == null ? clocks.wrap(id, usual) : old.firstCommand(id, clocks.wrap(id, usual)))
+            .command(
+                (id, usual) ->
+                    old == null
+                        ? clocks.wrap(id, usual)
+                        : old.firstCommand(id, clocks.wrap(id, usual)))
             .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large))
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
@@ -102,7 +108,8 @@ public final class Rig implements AutoCloseable {
         disks.mount("listener", shape.listeners);
       }
       if (old != null) {
-        LocalCluster.create(spec, voter -> old.format(dir.resolve(voter.id()).resolve("node.json")));
+        LocalCluster.create(
+            spec, voter -> old.format(dir.resolve(voter.id()).resolve("node.json")));
       }
       cluster = LocalCluster.start(spec);
     } catch (IOException | RuntimeException e) {

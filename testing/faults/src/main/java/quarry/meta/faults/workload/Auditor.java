@@ -111,7 +111,8 @@ final class Auditor implements Actor {
       boolean done = output.code() == 0;
       long index = done ? read(asked.bucket(), found) : 0;
       ErrorCode outcome = done ? ErrorCode.OK : ErrorCode.UNAVAILABLE;
-      Call call = new Call(asked.archived() ? "archive" : "live", "", startUs, endUs, outcome, index);
+      Call call =
+          new Call(asked.archived() ? "archive" : "live", "", startUs, endUs, outcome, index);
       recorder.record(new Event.Export(call, asked, found, done ? "" : output.text()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -142,7 +142,7 @@ final class Prober implements Actor {
   }
 
   static Query all(Keyspace.Folder folder, boolean fullRecords) {
-    return new Query(folder.bucket(), folder.name(), "", "", Integer.MAX_VALUE, fullRecords);
+    return new Query(folder.bucket(), folder.name(), "", "", Query.SCAN, fullRecords);
   }
 
   static ByteString position(Keyspace.Folder folder, String name) {

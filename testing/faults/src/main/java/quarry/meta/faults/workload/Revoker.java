@@ -88,7 +88,8 @@ final class Revoker implements Actor, AutoCloseable {
     boolean taken = read ? reads(holder, node, json) : writes(holder, node, json);
     String what =
         "a %s %s at %s by %s, revoked %d ms before"
-            .formatted(json ? "JSON" : "native", read ? "read" : "put", node.id(), holder.name, agoMs);
+            .formatted(
+                json ? "JSON" : "native", read ? "read" : "put", node.id(), holder.name, agoMs);
     recorder.record(new Event.Audit(what, taken ? "it was served" : ""));
   }
 
@@ -118,14 +119,19 @@ final class Revoker implements Actor, AutoCloseable {
   }
 
   private Holder issue(String name) {
-    Output added = Output.of(List.of("credentials", "add", authority.toString(), name, "--role=write"));
+    Output added =
+        Output.of(List.of("credentials", "add", authority.toString(), name, "--role=write"));
     if (added.code() != 0) {
       throw new IllegalStateException(added.text());
     }
     Path folder = authority.resolve(name);
     try {
       QuarryClient client =
-          QuarryClient.builder(target.seeds()).credentials(folder).timeout(TIMEOUT).ioThreads(1).build();
+          QuarryClient.builder(target.seeds())
+              .credentials(folder)
+              .timeout(TIMEOUT)
+              .ioThreads(1)
+              .build();
       holders.add(new Holder(name, client, new JsonTransport(folder)));
       return holders.getLast();
     } catch (IOException e) {
@@ -136,6 +142,9 @@ final class Revoker implements Actor, AutoCloseable {
   private boolean revoke(Holder holder) {
     String seeds = "--seeds=" + String.join(",", target.seeds());
     String admin = "--credentials=" + target.credentials();
-    return Output.of(List.of("credentials", "revoke", authority.toString(), holder.name, seeds, admin)).code() == 0;
+    return Output.of(
+                List.of("credentials", "revoke", authority.toString(), holder.name, seeds, admin))
+            .code()
+        == 0;
   }
 }

@@ -23,7 +23,8 @@ final class ViewReader implements Actor, AutoCloseable {
    * A view, and how to read it.
    *
    * @param columns what tells its rows apart, and their objects and bytes
-   * @param inFolder keeps to the rows of the folder {@code q.folder}; empty if rows are not by folder
+   * @param inFolder keeps to the rows of the folder {@code q.folder}; empty if rows are not by
+   *     folder
    */
   private record Table(Connection connection, String view, String columns, String inFolder) {
     boolean byFolder() {
@@ -52,14 +53,17 @@ final class ViewReader implements Actor, AutoCloseable {
     Connection totals = connect(database);
     tables.add(new Table(totals, "bucket_usage", BY_CLASS, ""));
     tables.add(new Table(totals, "size_histogram", "t.min_size, t.objects, t.bytes", ""));
-    tables.add(new Table(totals, "prefix_usage", BY_CLASS, "AND t.prefix = " + bytes.formatted("q.folder")));
+    tables.add(
+        new Table(
+            totals, "prefix_usage", BY_CLASS, "AND t.prefix = " + bytes.formatted("q.folder")));
     if (inventory != null) {
       tables.add(
           new Table(
               connect(inventory),
               "objects",
               text.formatted("t.key") + " || ' ' || t.etag || ' ' || t.version, 1, t.size",
-              "AND t.key >= %s AND t.key < %s".formatted(bytes.formatted("q.folder"), bytes.formatted("q.folder || '~'"))));
+              "AND t.key >= %s AND t.key < %s"
+                  .formatted(bytes.formatted("q.folder"), bytes.formatted("q.folder || '~'"))));
     }
     this.keyspaces = keyspaces;
     this.recorder = recorder;
