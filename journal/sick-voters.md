@@ -99,6 +99,8 @@ is allowed for, fading over a few seconds. These figures are from the model in `
 Noise that ends by chance during a pause still lowers the rate, which is the third row. We took the shorter queues, since replication comes first. The test's
 limits were set after these runs. A link that replication alone fills gives a copy 0.5 MiB/s.
 
+On real processes, three voters at 5,000 writes/s shared six cores with twelve busy loops, and a follower sent 397 MB in 6.4 s. That is one run, with no run of the old rule beside it.
+
 ### The tree's shape
 
 | Twenty listeners, in the model at 400,000 reads/s | Busiest follower's streams, to the leader's 4 | Read p50, p99 ms |

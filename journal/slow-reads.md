@@ -75,8 +75,24 @@ While a sole listener restarted, its reads went to the voter, and the write p99 
 Their replies are not paced on the voter's link. Tying them to [the rate for copies](sick-voters.md#replication-first) would make a cluster with no listeners pause its reads
 for 100 ms at each burst of noise.
 
-A bulk load fills the row cache with its own keys. Admitting those only at their second miss took the other writes' readers from 71% of a core to 54%, but the write p99 was
-105 ms against 53, in one noisy run each. We did not keep it.
+### A long load in no order
+
+Five million keys went in at 97,600 a second. Over 36 million the rate fell to about 79,000, and the other writes' p99 was 101 ms. Level 0 stood at 15 to 25 tables, and the cause fed itself:
+each key asked every table's filter, the sixteen bulk readers took up to two cores, and compaction, at niceness 19, got 40% of the time that it was running.
+
+Bulk readers now run below compaction (`bc80e35`). They also ask about 32 keys at once, and put nothing in the row cache (`0bb2b71`).
+
+| Tables in level 0, in a throwaway driver | µs for an absent key, one by one | By `MultiGet` |
+|---|---|---|
+| 3 | 1.3 | 1.7 |
+| 12 | 3.9 | 2.4 |
+| 24 | 10.6 | 5.9 |
+
+**The Java binding's `multiGetAsList` returns null for a key that it failed to read,** as for an absent one. That would have logged an overwrite as a new object, and made a wrong bill. We use the form
+that gives each key's status, believe only "not found", and read the others one by one. So a batch of existing keys searches for each twice. `RocksStoreTest` flips a bit to check it.
+
+Loads of seven million keys into an empty store were too small to tell the variants apart: all ran at the pace's limit of 100,000 a second. Admitting a load's keys to the row cache only at
+their second miss had taken the other writes' readers from 71% of a core to 54%, in one noisy run each.
 
 ## The stalls of 450 to 510 ms on separate machines
 

@@ -91,6 +91,10 @@ The leader sees only its own store. Followers have the same writes, and twenty f
 rejected on paper: it moves by 5% at a time, far slower than a load begins. These stores were too small to reach 14 files for long,
 so the slowing of batches is shown by unit tests alone.
 
+At 300 million keys, 1,000 s of the mix beside an audit had 20 compactions of 2 to 12 s, and level 0 never passed 10 files. Seven seconds had a write over 70 ms, and the slowest took 299. None of them fell in
+a compaction. A separate program that synced 4 KiB every 20 ms was held up for 40 to 143 ms in six of those seconds, and the disk was shared, so we put them down to other work. The last nine minutes had none.
+We left the pace as it was.
+
 ## A replica that applies slowly
 
 Its log could not be trimmed, and held 146 MiB against a retention of 8. Dropping the entries and taking a checkpoint at once
