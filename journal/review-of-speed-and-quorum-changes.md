@@ -40,12 +40,14 @@ All with disks emptied at will, and `visible`:
 | `voters=3 remove=1 wipe=2 terms=3 log=5` | Forks | 239,713 states |
 | `voters=3 remove=2 wipe=2 terms=3 log=8` | Forks | 1,308,289 |
 | `voters=2 spares=1 add=1 remove=1 wipe=2 terms=2 log=9` | Forks | 1,438,296 |
-| `voters=3 spares=1 add=1 wipe=2 log=7 campaign=2` | Forks, with `terms=3` | 1,452,352, with `terms=2` |
-| `voters=3 remove=1 wipe=3 terms=3 log=6` | Not run | 2,193,266 |
-| `voters=4 remove=1 wipe=3 terms=2 log=6` | Not run | 5,468,489 |
-| `voters=5 remove=1 wipe=3 terms=2 log=4 campaign=2` | Not run | 10,045,435 |
+| `voters=3 spares=1 add=1 wipe=2 terms=2 log=7 campaign=2` | Forks | 1,452,352 |
+| `voters=3 remove=1 wipe=3 terms=3 log=6` | Forks | 2,193,266 |
+| `voters=4 remove=1 wipe=3 terms=2 log=6` | No fork | 5,468,489 |
+| `voters=5 remove=1 wipe=3 terms=2 log=4 campaign=2` | No fork in so short a log | 10,045,435 |
 
 With the fixes of 1 and 2, all 48 searches of `QuorumModelTest` pass, and so do 12,000 seeds, half of them with `--voters`. So does `UpgradeTest`, beside real nodes of 0.1.0.
+
+One finding affected timing only: a far voter with spare cores hid near ones without from a sick leader. `da496480` weighs them instead.
 
 ## Tried, and found sound
 
@@ -71,13 +73,15 @@ With the fixes of 1 and 2, all 48 searches of `QuorumModelTest` pass, and so do 
 | A page's number spills into the bits of a key's filter | That takes a run of 256 MiB, and runs end at 64 |
 | A list that has waited skips a layer or a live key | A layer is marked empty only if it lacked no page, and a stretch of deletes grows only on complete reads |
 | A listing shows a record whose head is cut short | It then loads the tail |
+| Reading a batch's rows together takes an unreadable row for absent | Only `NotFound` counts as absent. Any other row is read again by itself |
+| Time that one of two clocks has lost carries the log ahead | It is made up only as far as the other clock |
 | An idle log's index outgrows the heap | Each entry counts as 256 bytes toward the retention |
 
 ## Tests that changed
 
 | Test | Verdict |
 |---|---|
-| The simulated meter's progress | As strict. Writes are added only while half of the clocks are behind the log, when no entry for the time is due |
+| The simulated meter's progress | As strict. Writes are added only while half of the clocks are behind the log, when no entry for the time is due. But twenty a second outran the meter where the log keeps few entries, which failed seed 7303394, one of 10,000 |
 | The simulator's crowd | Left after 15 s in every run, which would free memory that an idle connection keeps. It now leaves only if it holds all connections |
 | `GrowthTest`, removed voters | Stricter, but the case that only the count keeps out had gone. Restored, with the removal at level 1 |
 | `GrowthTest`, a promotion that never committed | The fix of finding 2 would have hidden its guard. It now uses an old copy, and forks without the skipped number |
