@@ -3,8 +3,6 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 import quarry.meta.archive.Archive;
+import quarry.meta.transfer.Times;
 
 /** Names an archive, and the point of it that a command reads. */
 final class PastOptions {
@@ -22,12 +21,9 @@ final class PastOptions {
   static final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
-      try {
-        return OffsetDateTime.parse(text).toInstant();
-      } catch (DateTimeParseException e) {
-        throw new TypeConversionException(
-            "'" + text + "' is not an ISO 8601 time with a zone, such as 2027-01-06T09:30:00Z");
-      }
+      String problem = "'%s' is not an ISO 8601 time with a zone, such as 2027-01-06T09:30:00Z";
+      return Times.parseZoned(text)
+          .orElseThrow(() -> new TypeConversionException(problem.formatted(text)));
     }
   }
 

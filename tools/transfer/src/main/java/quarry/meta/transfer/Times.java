@@ -6,22 +6,32 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Texts;
 
 /** Reads the spellings of a time that have only one meaning: ISO 8601, and HTTP's. */
-final class Times {
+public final class Times {
   /** A DateTimeFormatter for the same forms took 43% of the time to read an inventory. */
   private static final Pattern ISO =
       Pattern.compile(
-          "(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,3})\\d*)?)?"
+          "(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,3})\\d*)?)?"
               + " ?(?:([Zz]|UTC)|([+-][\\d:]+))?");
 
   private static final int[] MILLIS_BY_DIGITS = {0, 100, 10, 1};
 
   private Times() {}
+
+  /** Empty unless the text is a time with a zone. */
+  public static Optional<Instant> parseZoned(String text) {
+    try {
+      return Optional.of(Instant.ofEpochMilli(parseMillis(text, null)));
+    } catch (BadRow e) {
+      return Optional.empty();
+    }
+  }
 
   static long parseMillis(String text, @Nullable ZoneId usualZone) throws BadRow {
     try {
