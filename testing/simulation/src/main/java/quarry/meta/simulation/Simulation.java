@@ -120,18 +120,19 @@ public final class Simulation {
       progress.await("the view catch up", () -> cluster.checkers().views().highestIndex() >= index);
       // At the first level, a meter that has skipped entries waits for the next write.
       if (cluster.checkers().history().isAtSecondLevel()) {
+        writeWhileTimeIsStuck(cluster, workload);
         progress.await(
-            "the meter catch up",
-            () -> {
-              writeIfTimeIsStuck(cluster, workload);
-              return cluster.checkers().periods().highestIndex() >= index;
-            });
+            "the meter catch up", () -> cluster.checkers().periods().highestIndex() >= index);
       }
     }
   }
 
-  /** A log whose time is ahead of the clocks gets no entries while it is idle. */
-  private static void writeIfTimeIsStuck(Cluster cluster, Workload workload) {
+  /**
+   * A log whose time is ahead of the clocks gets no entries while it is idle, so this stands in for
+   * the leader's one a second. More would outrun a reader of a log that keeps a single entry.
+   */
+  private static void writeWhileTimeIsStuck(Cluster cluster, Workload workload) {
+    cluster.world().after(World.SECONDS, () -> writeWhileTimeIsStuck(cluster, workload));
     long logMs = cluster.checkers().history().timeMs();
     long behind =
         cluster.voters().stream()
