@@ -10,10 +10,10 @@ import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
@@ -222,17 +222,30 @@ class FreshnessTest {
   /** A follower, a top listener and a deep one. Three voters cannot feed four listeners here. */
   private void openSites() throws IOException {
     ClusterFile file = cluster.describe();
-    List<ClusterFile.Node> listeners = new ArrayList<>(file.listeners());
-    listeners.sort(Comparator.comparing(node -> status(node).getParent()));
+    ClusterFile.Node deep = listenerBelow("listener", List.of());
+    ClusterFile.Node top = listenerBelow("voter", List.of(deep));
     ClusterFile.Node follower =
         file.voters().stream()
             .filter(node -> status(node).getRole().equals("follower"))
             .findFirst()
             .orElseThrow();
-    for (ClusterFile.Node node : List.of(follower, listeners.getFirst(), listeners.getLast())) {
+    for (ClusterFile.Node node : List.of(follower, deep, top)) {
       sites.add(new ReadSite(file, node, client, dir));
     }
-    assertThat(status(listeners.getFirst()).getParent()).startsWith("listener");
+  }
+
+  /** It is asked only once: listeners start as a chain, and move up for some seconds. */
+  private ClusterFile.Node listenerBelow(String role, List<ClusterFile.Node> taken) {
+    return await("a listener below a " + role)
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                cluster.describe().listeners().stream()
+                    .filter(node -> taken.stream().noneMatch(other -> other.id().equals(node.id())))
+                    .filter(node -> status(node).getParent().startsWith(role))
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   private NodeStatus status(ClusterFile.Node node) {

@@ -8,6 +8,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.List;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.AdminResult.Outcome;
+import quarry.meta.simulation.check.History;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.load.Requests;
 
@@ -178,10 +179,18 @@ class LeadershipTest {
   @OnManySeeds
   void anIdleLeaderLogsOnlyTheTime(long seed) {
     Story story = new Story(seed, 3, 1);
-    long last = Story.status(story.leader()).lastIndex();
+    History history = story.cluster.checkers().history();
+    story.await(() -> history.timeMs() > 0);
+    long index = story.committed();
+    long second = history.timeMs() / 1000;
+    long digest = node(story.leader()).namespace().totals().digest();
     story.world.runFor(5 * SECONDS);
 
-    assertThat(Story.status(story.leader()).lastIndex() - last).isBetween(4L, 6L);
+    assertThat(story.committed() - index)
+        .as("no more than an entry for each new second")
+        .isBetween(4L, Math.min(6, history.timeMs() / 1000 - second));
+    assertThat(Story.status(story.leader()).lastIndex() - story.committed()).isBetween(0L, 1L);
+    assertThat(node(story.leader()).namespace().totals().digest()).isEqualTo(digest);
     assertThat(story.cluster.inService()).allMatch(story::servesRead);
   }
 
