@@ -98,6 +98,7 @@ The reviews are model-labelled.
 | [review-of-quorum](review-of-quorum.md) | A review of the roll call and of membership changes | Its fixes are |
 | [review-of-listeners](review-of-listeners.md) | A review of the format level, histories, reads, catch-up and the listener store | Its fixes are |
 | [review-of-writes](review-of-writes.md) | A review of writes, credentials, backups, import, Ledgerview and the budget | Its fixes are |
+| [review-of-archive-and-bills](review-of-archive-and-bills.md) | A review of the archive, the cold log, billing periods and the log's time | Its fixes are |
 | [review-of-late-changes](review-of-late-changes.md) | A review of write order, addresses, backups and the disk reserve | Its fix is |
 | [review-of-speed-and-quorum-changes](review-of-speed-and-quorum-changes.md) | A review of the announcement, the entries for the time, and the faster read and write paths | Its fixes are |
 
