@@ -21,9 +21,9 @@ final class PastOptions {
   static final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
-      String problem = "'%s' is not an ISO 8601 time with a zone, such as 2027-01-06T09:30:00Z";
-      return Times.parseZoned(text)
-          .orElseThrow(() -> new TypeConversionException(problem.formatted(text)));
+      String problem =
+          "'" + text + "' is not an ISO 8601 time with a zone, such as 2027-01-06T09:30:00Z";
+      return Times.parseZoned(text).orElseThrow(() -> new TypeConversionException(problem));
     }
   }
 
