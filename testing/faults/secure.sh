@@ -29,7 +29,7 @@ end() { kill -KILL "${pids[$1]}" && { wait "${pids[$1]}" 2>/dev/null || true; };
 await_whole() {
   for _ in {1..90}; do
     "$quarry" status "${admin[@]}" --json 2>/dev/null |
-      jq -e '[.nodes[] | select(.ready)] | length == 5' >/dev/null && return
+      jq -e '[.nodes[] | select(.ready)] | length == 5' &>/dev/null && return
     sleep 1
   done
   echo "FAILED: the cluster did not recover" && exit 1

@@ -24,6 +24,7 @@ final class Clocks {
   private final Path dir;
   private final @Nullable Path library;
   private boolean stepped;
+  private int steps;
 
   Clocks(Path dir, @Nullable Path library) {
     this.dir = dir;
@@ -51,19 +52,24 @@ final class Clocks {
     return wrapped;
   }
 
-  /** One voter at a time, so that those that are up never have a majority of wrong clocks. */
-  Injury step(Episode episode) {
+  /**
+   * One voter at a time, so that those that are up never have a majority of wrong clocks. Every
+   * other step is the leader's, whose clock matters most.
+   */
+  Injury step(Episode episode) throws InterruptedException {
     if (stepped) {
       return Injury.survivable(List.of(), () -> {});
     }
     stepped = true;
-    List<String> ids = List.of(episode.someVoters().getFirst(), episode.any(episode.rig.listeners));
+    String voter = steps++ % 2 == 0 ? episode.leader() : episode.any(episode.rig.voters);
+    List<String> ids = List.of(voter, episode.any(episode.rig.listeners));
     List<String> details = new ArrayList<>();
     for (String id : ids) {
       int seconds = episode.any(STEP_SECONDS);
       set(id, seconds);
       details.add("%s %+d s".formatted(id, seconds));
     }
+    Thread.sleep(CACHED);
     return Injury.survivable(
         details,
         () -> {

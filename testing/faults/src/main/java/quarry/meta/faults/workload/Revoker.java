@@ -21,8 +21,8 @@ import quarry.meta.faults.history.Recorder;
  * of the history, so one that takes effect unanswered is a change that no write accounts for.
  */
 final class Revoker implements Actor, AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
-  private static final int TRIES_PER_CREDENTIAL = 150;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int TRIES_PER_CREDENTIAL = 40;
   private static final String KEY = "revoked/key";
 
   private record Holder(String name, QuarryClient client, JsonTransport json) {}
@@ -53,7 +53,8 @@ final class Revoker implements Actor, AutoCloseable {
     Target.Node node = Keyspace.any(target.nodes(), random);
     if (triesLeft > 0) {
       triesLeft--;
-      tryRevoked(random.nextBoolean() ? revoked.getLast() : Keyspace.any(revoked, random), node);
+      Revoked credential = random.nextBoolean() ? revoked.getLast() : Keyspace.any(revoked, random);
+      tryRevoked(credential, node, random.nextBoolean(), random.nextBoolean());
     } else if (next == null) {
       next = issue(bucket + "-" + holders.size());
       served = false;
@@ -66,8 +67,15 @@ final class Revoker implements Actor, AutoCloseable {
     }
   }
 
-  /** A run in which nothing was revoked has shown nothing. */
-  void finish() {
+  /** Tries every way in once more, now that no load or fault hides an answer. */
+  void finish() throws InterruptedException {
+    Thread.sleep(2 * target.lagLimitMs());
+    for (Target.Node node : revoked.isEmpty() ? List.<Target.Node>of() : target.nodes()) {
+      for (boolean json : List.of(false, true)) {
+        tryRevoked(revoked.getLast(), node, json, true);
+        tryRevoked(revoked.getLast(), node, json, false);
+      }
+    }
     String problem = revoked.isEmpty() ? "none was served and then revoked" : "";
     recorder.record(new Event.Audit("revoking " + revoked.size() + " credentials", problem));
   }
@@ -80,10 +88,9 @@ final class Revoker implements Actor, AutoCloseable {
     }
   }
 
-  private void tryRevoked(Revoked credential, Target.Node node) {
-    boolean json = random.nextBoolean();
+  private void tryRevoked(Revoked credential, Target.Node node, boolean json, boolean mayRead) {
     long agoMs = (recorder.nowUs() - credential.sinceUs) / 1000;
-    boolean read = agoMs > target.lagLimitMs() && random.nextBoolean();
+    boolean read = mayRead && agoMs > target.lagLimitMs();
     Holder holder = credential.holder;
     boolean taken = read ? reads(holder, node, json) : writes(holder, node, json);
     String what =
