@@ -257,3 +257,40 @@ A lone stall of the leader's disk stopped writes for 208 ms at most, in seeds 94
 | Three 501s that became `S3IfMatchTest` | Looser: a put with a weak etag or a list was no longer sent. The test now requires 412 and no write for both |
 | `SickVotersTest`, equal loss may move the lead once | Looser than its first form, and than the aim of no move. It equals the benchmark's floor of one, but watches 15 s and one seed, not ten minutes. [Since mended](sick-voters.md#loss) |
 | `SickVotersTest`, a second to settle after a cut | Looser for that second, which it still limits to 600 ms a read. After it the limit is 100 ms. No target covers this cut; 600 ms is within the 1 s for a cut-off leader. [Since mended](sick-voters.md#a-leader-that-cannot-hear) |
+
+## The archive, clocks, floods, upgrades and revocations
+
+A model-labelled review, by an author of none of the product but the two fixes below, compared the rig with the promises again.
+
+| Promise | Recorded and checked under faults and load before | Now |
+|---|---|---|
+| P1 to P7, histories' order, billing periods | Yes | The same |
+| P8 | Only that conditions, types and pins are honoured | The same. Refusals depend on no fault, and have their own tests |
+| P9 | No | `flood`, without credentials |
+| An archive gives any moment, across kills | No | Every form of `export` but `--until` and `--by`, against the log |
+| A live export is whole and fresh | No | The same check |
+| The mirror reads the archive for what the log has lost | No | It runs with `--archive`, under the check of periods |
+| One wrong clock does not move the log's time | No | `--faketime` |
+| A rolling upgrade, and going back | Under load, with no other fault | `--upgrade-from` |
+| Views in PostgreSQL | No. `watch` took a URL, but its queries were SQLite's | `--postgres` |
+| A revocation holds at every node | No | `watch --authority` under `secure.sh`, with no cut links |
+| `backup`, `restore`, `import`, `bill`, `ledgerview verify --archive`, `reset-time`, deleting buckets, rotation, tenants | No | No |
+| An archive survives a power cut, and has a gap only if no node has the entry | No | No |
+
+An export goes into the history as a count and a checksum for each bucket. Whole, one of a large run would be 25 MB.
+
+### Failures
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| Seeds 77826449 and 424121227: a flooded node served no new client for 20 s, and a listener almost no HTTP | **The product**, against P9. To find the id of a frame that it refuses, a node read it byte by byte, and zeros are all tags. Five of six stack samples of the loops were there. On a less busy machine the first seed passed | `IdFinder` stops after 4 KiB of tags and numbers |
+| Seed 303014219: `WRONG_CLUSTER` from a change stream during the upgrade | **The product.** A node of 0.1.0 gives changes without a check, so it can be behind the session. The new client took that for another history, which tells a consumer to start again | The client takes such a page for a refusal, and asks again |
+| The same run: 43 violations of P2 | Scans without a pin at nodes of 0.1.0, a known fault of that release | Excused for a node while it runs 0.1.0, as its reads of changes are |
+
+### Planted bugs
+
+| Bug | Result |
+|---|---|
+| `--deleted` includes renames | P4 2 |
+| `--time` is 200 ms early | P4 1 |
+| No budget for requests or replies | The flooded voter ran out of memory |
