@@ -47,6 +47,7 @@ Three voters and two listeners, with periods of 2 s and sizes up to 2⁶³ − 1
 | `adopt` after the restore | The closed periods stayed and verified against the old archive. Seven between the clusters were incomplete, and `bill` refused them |
 | 770 MB of log, with the archiver and a mirror stopped | Both caught up through the cold log. The archive verified, and so did 404 periods |
 | A cluster and database of 0.1.0, then `upgrade`, an archive and a rebuild | One incomplete period, and complete ones from there on |
+| After the fix: one of three voters down, and the other follower's wall clock frozen by libfaketime for 30 s | Periods went on closing, the newest at most 3.7 s old, and `status` named that voter |
 | `variants` on a file of deleted objects, 35 forms | 17 read alike, and 18 were refused with the line and a cause |
 
 `duplicates` found nothing in this code but declarations of the same shape.
@@ -76,5 +77,5 @@ deadline and condition. All four pass on `e6748c7b` with only that change. In pr
 
 ## Not read, or not run
 
-`BackupWriter`, `PinnedSource`, the SQL dialects, the log's index and writer, and the metrics were not read. No clock was moved under real processes, no disk was filled,
+`BackupWriter`, `PinnedSource`, the SQL dialects, the log's index and writer, and the metrics were not read. `reset-time` was not run on real processes, no disk was filled,
 no limited credential was used, and no speed was measured.
