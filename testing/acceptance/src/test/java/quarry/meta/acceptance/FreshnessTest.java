@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
@@ -219,33 +218,23 @@ class FreshnessTest {
         .map(Method::getName);
   }
 
-  /** A follower, a top listener and a deep one. Three voters cannot feed four listeners here. */
+  /**
+   * A follower and every listener, since listeners move. Three voters cannot feed four of them here,
+   * so at any moment one is below another.
+   */
   private void openSites() throws IOException {
     ClusterFile file = cluster.describe();
-    ClusterFile.Node deep = listenerBelow("listener", List.of());
-    ClusterFile.Node top = listenerBelow("voter", List.of(deep));
     ClusterFile.Node follower =
         file.voters().stream()
             .filter(node -> status(node).getRole().equals("follower"))
             .findFirst()
             .orElseThrow();
-    for (ClusterFile.Node node : List.of(follower, deep, top)) {
+    for (ClusterFile.Node node : Stream.concat(Stream.of(follower), file.listeners().stream()).toList()) {
       sites.add(new ReadSite(file, node, client, dir));
     }
-  }
-
-  /** It is asked only once: listeners start as a chain, and move up for some seconds. */
-  private ClusterFile.Node listenerBelow(String role, List<ClusterFile.Node> taken) {
-    return await("a listener below a " + role)
+    await("a listener below another")
         .atMost(PATIENCE)
-        .until(
-            () ->
-                cluster.describe().listeners().stream()
-                    .filter(node -> taken.stream().noneMatch(other -> other.id().equals(node.id())))
-                    .filter(node -> status(node).getParent().startsWith(role))
-                    .findFirst(),
-            Optional::isPresent)
-        .orElseThrow();
+        .until(() -> sites.stream().anyMatch(s -> status(s.node).getParent().startsWith("listener")));
   }
 
   private NodeStatus status(ClusterFile.Node node) {
