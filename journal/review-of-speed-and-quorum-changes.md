@@ -74,14 +74,16 @@ One finding affected timing only: a far voter with spare cores hid near ones wit
 | A list that has waited skips a layer or a live key | A layer is marked empty only if it lacked no page, and a stretch of deletes grows only on complete reads |
 | A listing shows a record whose head is cut short | It then loads the tail |
 | Reading a batch's rows together takes an unreadable row for absent | Only `NotFound` counts as absent. Any other row is read again by itself |
-| Time that one of two clocks has lost carries the log ahead | It is made up only as far as the other clock |
+| Time that one of two clocks has lost carries the log ahead | It is made up only as far as the other clock. One gap is left: one clock is set back from a fault, and the other goes ahead before the leader's next look, a second later |
+| A change stream takes a page from an old node of another history, or a refused frame hides the next | A page from behind the session is refused, as before, and now asked for elsewhere. The frame's length is consumed whatever is read of it |
 | An idle log's index outgrows the heap | Each entry counts as 256 bytes toward the retention |
 
 ## Tests that changed
 
 | Test | Verdict |
 |---|---|
-| The simulated meter's progress | As strict. Writes are added only while half of the clocks are behind the log, when no entry for the time is due. But twenty a second outran the meter where the log keeps few entries, which failed seed 7303394, one of 10,000 |
+| The simulated meter's progress | As strict. Writes are added only while half of the clocks are behind the log, when no entry for the time is due. But twenty a second failed seed 7303394, one of 10,000. Its log keeps 30 bytes, and the view was rebuilt twelve times too, so the test was wrong. One a second, as now, is as strict. A real meter resumes at the view's index, so it falls behind for good only if the log is shorter than the view's lag |
+| `FreshnessTest` | Chose a deep listener once, and passed if that one then moved up. It now reads at all four, of which one is always deep |
 | The simulator's crowd | Left after 15 s in every run, which would free memory that an idle connection keeps. It now leaves only if it holds all connections |
 | `GrowthTest`, removed voters | Stricter, but the case that only the count keeps out had gone. Restored, with the removal at level 1 |
 | `GrowthTest`, a promotion that never committed | The fix of finding 2 would have hidden its guard. It now uses an old copy, and forks without the skipped number |

@@ -219,8 +219,8 @@ class FreshnessTest {
   }
 
   /**
-   * A follower and every listener, since listeners move. Three voters cannot feed four of them here,
-   * so at any moment one is below another.
+   * A follower and every listener, since listeners move. Three voters cannot feed four of them
+   * here, so at any moment one is below another.
    */
   private void openSites() throws IOException {
     ClusterFile file = cluster.describe();
@@ -229,12 +229,14 @@ class FreshnessTest {
             .filter(node -> status(node).getRole().equals("follower"))
             .findFirst()
             .orElseThrow();
-    for (ClusterFile.Node node : Stream.concat(Stream.of(follower), file.listeners().stream()).toList()) {
+    for (ClusterFile.Node node :
+        Stream.concat(Stream.of(follower), file.listeners().stream()).toList()) {
       sites.add(new ReadSite(file, node, client, dir));
     }
     await("a listener below another")
         .atMost(PATIENCE)
-        .until(() -> sites.stream().anyMatch(s -> status(s.node).getParent().startsWith("listener")));
+        .until(
+            () -> sites.stream().anyMatch(s -> status(s.node).getParent().startsWith("listener")));
   }
 
   private NodeStatus status(ClusterFile.Node node) {
