@@ -45,6 +45,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [cold-log](cold-log.md) | A day of log for the change stream, which replicas and restarts never see | Yes |
 | [archive](archive.md) | The archive's manifest, compression and replay, and undoing a delete | Yes |
 | [listener-store](listener-store.md) | Listeners get their own store of sorted runs, read through one pool of pages | Yes |
+| [small-listeners](small-listeners.md) | What bounds a listener whose store does not fit in memory: filters, probation, merges, restarts and the compiler | Yes |
 | [time-slices](time-slices.md) | Threads that a read waits for get short time slices | Yes |
 | [conversion](conversion.md) | A listener copies a voter's files, and converts them itself | Yes |
 | [catch-up](catch-up.md) | Spool the log first, so that one checkpoint is always enough | Yes |

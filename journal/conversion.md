@@ -48,7 +48,7 @@ One voter and two-core listeners, each capped at 8.6 bytes a key, under 20,000 w
 | From a listener; each side killed once | 11.6 s | | | 367 s | 14.3; 14.6; 15.2 GiB |
 
 Every kill resumed where it had been, and deleting tables on the way held the room to one copy. The first byte's time includes the JVM's start, and the
-source's flush, which took 6 s on a busy listener. A listener's checkpoint need not flush if its last flush already joins the spool; that is untried.
+source's flush, which took 6 s on a busy listener. A listener's checkpoint need not flush if its last flush already joins the spool; [we left that](small-listeners.md#a-copys-first-byte).
 The goal of 1.3× needs the conversion to overlap the download, which means fetching tables in key order.
 
 | Reads/s | p99 of each run, in ms | CPU a read, applying included | Disk pages a read |
@@ -60,8 +60,7 @@ The goal of 1.3× needs the conversion to overlap the download, which means fetc
 
 So a further read costs about 17 µs, and about 0.8 of a core goes to applying, merging and compiling. At 30,000 most seconds have a p99 of 9 to 20 ms once
 the code is compiled. The run's p99 comes from a few seconds, chiefly around the one in thirty at which the rate doubles, when the compiler
-still took half a core 40 s after the start. A disk read took 0.4 to 1.2 ms, against 43 µs measured earlier on an idle machine. None of this is traced further: the next
-step is the same runs on an idle machine.
+still took half a core 40 s after the start. A disk read took 0.4 to 1.2 ms, against 43 µs measured earlier on an idle machine. [Later runs](small-listeners.md) traced it.
 
 While the only listener restarted, the capped voter could not stand in at 10,000 reads/s. In two of three restarts, 68,000 and 144,000 reads failed, and write
 p99 passed 500 ms. The run with no failure was on an earlier build, and the difference is not traced.

@@ -111,12 +111,9 @@ After a restart came 30 s of warm-up, 30 s at the floor's rate, and 30 s at the 
 The mix's floor is now missed by far more than the noise: `8668255` and `a3a818a` had 10 to 23 ms at 40,000. We did not run those builds alternately with this one, so
 we cannot say whether the code or the machine changed. The median is unharmed, which suggests a backlog in the second in which the rates double; we kept no timeline to show it.
 The floor's rate also always ran first, when the JVM was coldest. The listener's resident memory peaked at 679 to 689 MiB.
+[The causes were found later](small-listeners.md).
 
 ## What remains
 
 - Lists are over half of the store's time: 6 µs to seek every layer, and 0.2 µs an entry.
-- After all three listeners were killed at 200,000 reads/s, the p99 was within 10 ms again after 19 s in one run and 26 s in another. Reads failed for the first
-  seven, while the JVMs started and replayed their logs.
-- A list of records over 1 KiB reads their overflow pages, though it returns only their heads.
-- Long and unstructured keys, other scripts and full-size records are tested, but not timed.
 - ARM64 has its system call numbers, but has not been run.
