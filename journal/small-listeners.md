@@ -16,7 +16,7 @@ time of the same read by up to a half. The disk has one queue. So we timed a bar
 | The doubled second needs nearly all of both cores | Saturated, the loops spent 16 µs a read, and applying, checks and collections took 0.4 of a core | Partly cured, below |
 | The first doubled second discards compiled code | With a burst every 5 s, the first had a p99 of 220 to 730 ms, and the third usually 15 to 70. The warm-up has no burst, and the JVM's log showed a stream of first-time branches | **None found** |
 
-The last explains why the floor's rate, which always ran first, looked so much worse than a rate a quarter lower.
+The last probably explains why the floor's rate, which always ran first, looked so much worse than a rate a quarter lower.
 
 ## Roofline
 
@@ -27,7 +27,7 @@ Shares of the listener's CPU at 70,000 reads/s, by async-profiler with kernel st
 | 19% | 5% | 16% | 13% | 13% | 10% | 5% | 4% | 5% |
 
 Nothing stands out, and lookups wait for memory, not for instructions. The disk gave `fio` 120,000 reads/s at best. The goal of 100,000 reads/s means 200,000 in the doubled second, which
-at 0.45 disk reads each is three quarters of that, and leaves 8 µs of CPU a read where a disk read alone costs 5 to 7. So the goal needs other hardware: this design can reach about 50,000 here.
+at 0.45 disk reads each is three quarters of that, and leaves 8 µs of CPU a read where a disk read alone costs 5 to 7. So the goal needs other hardware: we estimate that this design can reach about 50,000 on idle cores. On these busy ones it [still misses 40,000](../docs/performance.md#a-listener-with-little-memory).
 
 ## Fewer disk reads
 
@@ -90,11 +90,14 @@ with enough memory was killed at 67,000 reads/s, which is its third of 200,000. 
 | And a trained cache | 3.2 s | 2.8 GB | 15 s, with the burst in the way |
 
 The client refused about 400,000 reads in each, while the lone two-core voter stood in. What remains is the compiler, at 0.4 to 0.7 of a core for 15 s, and the kernel supplying fresh memory.
+A fourth run, trained but at a load of 110, had not recovered when it ended after 24 s.
 
 ## Other shapes
 
 `testing/bench/Shapes.java` found one bad case: a list of twenty full-size records read 37 pages, since it loaded values of which it shows only the head. A long value now keeps its first 64 bytes
 in its row (`ba4ba7ee`). Keys of 1,024 random bytes take 1,375 on disk, as only three fit a page. We left that.
+
+We blamed `ls -r`'s 7 s for a million keys on its format string, and removed that without profiling. It now takes 7 to 8 s beside 0.1.0's 8.5 to 8.8, so the main cause is elsewhere.
 
 ## A copy's first byte
 
