@@ -59,6 +59,7 @@ the kernel filling and emptying the page cache and ringing the disk, and 19 are 
 where a key's block lies.
 
 The benchmark doubles its rate for one second in thirty, which is 6% of the writes. So the p99 is that of 40,000 cold writes a second, which is about all that four of these cores can do.
+With the machine's load at 116 and not 50, a later build had a p99 of 631 ms, and took 3.4 cores where it had taken 2.3. We take that to be busy sibling threads on the host, but did not run the two builds side by side.
 
 ### Reads that a voter stands in for
 
@@ -90,6 +91,8 @@ Bulk readers now run below compaction (`bc80e35`). They also ask about 32 keys a
 
 **The Java binding's `multiGetAsList` returns null for a key that it failed to read,** as for an absent one. That would have logged an overwrite as a new object, and made a wrong bill. We use the form
 that gives each key's status, believe only "not found", and read the others one by one. So a batch of existing keys searches for each twice. `RocksStoreTest` flips a bit to check it.
+
+With both changes, 36 million keys went in at 90,700 a second, with a write p99 of 52 ms and 6 to 20 tables in level 0. We did not measure each by itself at that size.
 
 Loads of seven million keys into an empty store were too small to tell the variants apart: all ran at the pace's limit of 100,000 a second. Admitting a load's keys to the row cache only at
 their second miss had taken the other writes' readers from 71% of a core to 54%, in one noisy run each.
