@@ -110,6 +110,7 @@ The reviews are model-labelled.
 | [baseline](baseline.md) | The first untuned figures | No |
 | [jvm-flags](jvm-flags.md) | The choice of G1, and its flags | Yes |
 | [one-machine-speed](one-machine-speed.md) | Tuning 0.1.0 on one machine | Partly. Thread priorities remain, and its listeners' store is gone |
+| [cost-in-memory](cost-in-memory.md) | Processor time for each write and read in memory, and less inlining | Yes |
 | [separate-machines](separate-machines.md) | What real networks changed in checks, pacing and failover | Yes, though its figures are of 0.1.0 |
 | [fifty-million-on-machines](fifty-million-on-machines.md) | Crossed links, the ahead-of-time cache, and whether each adaptive rule earns its place | Yes |
 | [trained-caches](trained-caches.md) | Who makes the JVM's ahead-of-time caches, and why the script must check them | Yes |

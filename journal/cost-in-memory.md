@@ -1,0 +1,113 @@
+# What a write and a read cost in memory
+
+## Problem
+
+Peak writes had fallen from 2.1 to 1.7 times the peer's, and we had blamed deciding each write on its own. Reads at 300,000 a second had met their
+p99 once. [The last figures](../docs/performance.md#data-that-fits-in-memory) are in the docs.
+
+## Method, and its weakness
+
+We profiled with async-profiler and summed each thread's time from `/proc`, on six cores of a busy machine. Verdicts came from idle 32-core virtual machines.
+**Both vary by more than most of these changes gain.** 0.1.0 alone took from 259,000 to 517,000 writes/s, and both extremes of one session came within minutes. So
+the tables give each change's share of a profile, and only whole groups were timed.
+
+## Where a write's time goes
+
+At the peak, five voters use seven of their eight cores. In µs a write, at `d56b1793`, on an idle machine:
+
+| | Leader | Each follower |
+|---|---|---|
+| Request loops: parsing, checking, preparing, replying | 2.1 | |
+| Deciding | 1.6 | |
+| Applying | 0.9 | 0.5 |
+| Encoding and compressing | 0.65 | |
+| The collector | 0.6 | |
+| Raft and its sockets | 0.45 | 0.3 |
+| Writing tables | 0.4 | 0.4 |
+| The optimizing compiler | 0.1 to 0.45 | 0.15 to 0.3 |
+
+The deciding thread is three quarters busy, and spends that mostly waiting for memory: for requests that another core built, and for the row cache. The guess about
+deciding was half right. Its locks were a seventh of that thread, but the rest of the loss was spread over weighing requests, a histogram, and the compiler.
+
+## Writes
+
+| Change | What it removed, as a share of the leader's profile | Commit |
+|---|---|---|
+| No locks for a write whose rows are cached and free | 2.7% | `2179a17c` |
+| Callers are answered between parts of a backlog, and no write wakes the decider during its pause | One of its three wake-ups for each entry. No gain was seen at the peak | `dad78e56` |
+| A small entry is encoded where it is decided | One wake-up for each entry: about 2% at 20,000 writes/s | `19475726` |
+| A follower empties its row cache after the made-up writes | 3.4% of a follower | `8070a3a1` |
+| Log segments are zeroed in writes of 32 KiB. Large writes made large folios, whose blocks every later sync walked | A quarter of the log writer at 20,000 writes/s, by the profile before. Not measured after | `1005f550` |
+| A group's requests are fetched into the cache together, and a session is moved once for a row of writes | About 5% | `d526a186`, `76e06db0` |
+| Only full entries during a backlog | Not measured alone | `fcb38c99` |
+| A short request is parsed first, and a single write is then neither weighed nor measured | 4.5% | `55db2233` |
+| Rows reach RocksDB's table writer in direct buffers | Up to a quarter of `store-write`, by the profile before. Not measured after | `47a4a887` |
+
+After the first five, alternating with 0.1.0, the peak was 457,000, 492,000 and 466,000 against 484,000, 516,000 and 517,000. The next four took the leader from 7.1 to 5.8 µs
+in one pair of runs with two voters, though the second had its log in memory. **That gain did not show on the idle machines.** A later pair on the busy one had 0.1.0 at 6.0 µs and
+this build at 7.3, with nearly equal shares in their profiles. We do not know whether that was the machine.
+
+The first estimate of a single write's size forgot that a record packs a hexadecimal etag. `WritePathTest` caught it.
+
+### Settings that were tried
+
+Thousands of writes a second, in three rounds with a shorter warm-up. The last four also had less inlining. They were switches in a scratch build.
+
+| | |
+|---|---|
+| 0.1.0 | 259, 491, 453 |
+| As it was | 331, 365, 374 |
+| **Less inlining**, as below | 320, 409, 336 |
+| No [short time slices](time-slices.md) | 395, 348, 329 |
+| Entries of 1 MiB, two in flight | 377, 351, 404 |
+| Compact object headers | 392, 342, 348 |
+| A young generation of 30% of the heap, and four collector threads | 390, 395, 386 |
+
+Only the last is steady enough to look like a gain. It was left out, because voters and listeners share their flags, and the heap's budget has no room for it.
+
+### Not built
+
+- **Clients that gather writes.** It would save packets only where few clients write fast, and would delay a caller with a few blocking threads by up to half.
+- **Holding back news of a commit.** With a round trip of 2 ms it already rides with the next append.
+- **Fewer entries in flight.** It would halve packets on slow links, but can double a write's wait, and we had no separate machines to try it on.
+
+So packets for each write and each check are as they were. Only wake-ups fell.
+
+## Reads
+
+| Change | What it addressed, as a share of a listener's profile with 200,000 keys | Commit |
+|---|---|---|
+| A plain stat is parsed in one pass, and not weighed | 13% went to both | `196e4614` |
+| A full batch is answered at once, while its requests are in the cache | 2% | `7ff59ef7` |
+| Overwritten values are fetched together, as their keys were | 5% | `6125476d` |
+| The client parses replies where they lie | 4 to 6% of the client | `d56b1793` |
+
+Together, and alternating with 0.1.0, they gave 587,000, 597,000 and 527,000 reads per CPU-second against 515,000, 549,000 and 423,000.
+
+With the mix and 12 million keys, a listener spends 22% on stats' lookups and replies, 25% on lists, 8% on parsing, 10% on sockets, 8% on checks and 6% on applying. Half of a
+small list is its first seek in each layer, one wait for memory after another. Fetching those together, as stats do, is the next thing to try. Pages were
+[packed](packed-pages.md) already.
+
+## The compiler
+
+After a start the optimizing compiler takes over half of a core for 20 s, and a first doubled second can set it off again. One two-core listener with 20 million keys was killed and restarted
+at 110,000 reads/s, with each setting in turn, on the busy machine:
+
+| `InlineSmallCode`, `FreqInlineSize` | The compiler's CPU-seconds in 33 s | Request loops once warm, % of a core |
+|---|---|---|
+| The defaults, twice | 14.1, 13.6 | 71 to 74 |
+| 1000, the default | 10.0 | 69 to 73 |
+| **1500, 150** | 8.1 | 70 to 74 |
+| 1000, 100, twice | 6.2, 6.0 | 79 to 91 |
+| 600, 80 | 5.9 | 72 to 76 |
+
+On an idle machine, 1000 and 100 gave 531,000, 464,000 and 433,000 reads per CPU-second against 507,000, 519,000 and 548,000. So we took the middle setting (`8f0d3865`). The time
+until the p99 recovered did not tell the settings apart.
+
+## The whole cluster, before those flags
+
+At `db128ad8`, with 50 million keys, runs of 30 s at 300,000 reads/s began 20 s after a start. The host kept up to 716 CPU-seconds from a run, and that one collapsed. The other five had a stats' p99
+of 14 to 143 ms. In the two that the host left alone, ordinary seconds had 5 to 10 ms, and the first doubled second 30 and 113.
+
+All listeners were then killed at 200,000 reads/s. Five of six runs had not recovered 34 s later, and one took 29 s. With [the JDK's cache](jvm-flags.md) trained, 1.2, 1.2 and 1.7 million reads failed, and
+without it 1.7, 1.8 and 3.6 million. Writes waited for up to 3 s meanwhile, and in one run 27,000 failed. That build still filled its pool on a thread of low priority, which `cc6746bd` changed.
