@@ -8,7 +8,7 @@ p99 once. [The last figures](../docs/performance.md#data-that-fits-in-memory) ar
 ## Method, and its weakness
 
 We profiled with async-profiler and summed each thread's time from `/proc`, on six cores of a busy machine. Verdicts came from idle 32-core virtual machines.
-**Both vary by more than most of these changes gain.** 0.1.0 alone took from 259,000 to 517,000 writes/s, and both extremes of one session came within minutes. So
+**Both vary by more than most of these changes gain.** 0.1.0 alone took 259,000 writes/s and then, five minutes later on the same machine, 491,000. So
 the tables give each change's share of a profile, and only whole groups were timed.
 
 ## Where a write's time goes
@@ -111,3 +111,11 @@ of 14 to 143 ms. In the two that the host left alone, ordinary seconds had 5 to 
 
 All listeners were then killed at 200,000 reads/s. Five of six runs had not recovered 34 s later, and one took 29 s. With [the JDK's cache](jvm-flags.md) trained, 1.2, 1.2 and 1.7 million reads failed, and
 without it 1.7, 1.8 and 3.6 million. Writes waited for up to 3 s meanwhile, and in one run 27,000 failed. That build still filled its pool on a thread of low priority, which `cc6746bd` changed.
+
+## Where it ended
+
+At `8f0d3865` the peak is 88% of 0.1.0's in alternating runs, which is no better than the 90% after the first five changes. Other work landed between them. The leader takes 7.6 µs a write
+against 6.6, and a follower 2.0 against 1.9. **We did not find what the leader's extra microsecond is.**
+
+Restarted listeners now recover in 16 s. But 300,000 reads/s miss their p99 in all three runs. Listeners average 1.3 cores against 0.1.0's 1.2, and the misses are in the doubled seconds. The first of those is two to four times
+as slow as the second, which points to the compiler, but the second is also twice as slow as 0.1.0's. We did not profile a doubled second, nor run this with the default inlining.
