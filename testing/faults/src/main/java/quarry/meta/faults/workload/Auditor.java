@@ -1,5 +1,7 @@
 package quarry.meta.faults.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
@@ -109,6 +111,10 @@ final class Auditor implements Actor {
       Output output = Output.of(arguments(asked));
       long endUs = recorder.nowUs();
       boolean done = output.code() == 0;
+      if (!done && asked.deleted() && open().gapAfter(requireNonNull(asked.index())).isPresent()) {
+        // Rightly refused: the deletes up to the archive's end are not all known.
+        return;
+      }
       long index = done ? read(asked.bucket(), found) : 0;
       ErrorCode outcome = done ? ErrorCode.OK : ErrorCode.UNAVAILABLE;
       Call call =
