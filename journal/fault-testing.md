@@ -286,6 +286,7 @@ An export goes into the history as a count and a checksum for each bucket. Whole
 | Seeds 77826449 and 424121227: a flooded node served no new client for 20 s, and a listener almost no HTTP | **The product**, against P9. To find the id of a frame that it refuses, a node read it byte by byte, and zeros are all tags. Five of six stack samples of the loops were there. On a less busy machine the first seed passed | `IdFinder` stops after 4 KiB of tags and numbers |
 | Seed 303014219: `WRONG_CLUSTER` from a change stream during the upgrade | **The product.** A node of 0.1.0 gives changes without a check, so it can be behind the session. The new client took that for another history, which tells a consumer to start again | The client takes such a page for a refusal, and asks again |
 | The same run: 43 violations of P2 | Scans without a pin at nodes of 0.1.0, a known fault of that release | Excused for a node while it runs 0.1.0, as its reads of changes are |
+| Seed 106195671: one export was refused | The rig. It asked for `--deleted` across a gap, where the deletes cannot be known | That refusal is excused if the archive has a later gap |
 
 ### Planted bugs
 
@@ -294,3 +295,7 @@ An export goes into the history as a count and a checksum for each bucket. Whole
 | `--deleted` includes renames | P4 2 |
 | `--time` is 200 ms early | P4 1 |
 | No budget for requests or replies | The flooded voter ran out of memory |
+| The leader goes by its own clock | **Missed** once, when both steps fell on a follower; a second run caught it. Every other step is now the leader's: 2,577 violations |
+| A node takes no credential for revoked | **Missed** at first: the only revocation came in the run's last seconds. Every way in is now tried once more at the end: 8 violations |
+
+The upgrade's check was given no planted bug, since it found a real one. PostgreSQL has the same checkers as SQLite.
