@@ -139,3 +139,15 @@ confirmed up to a second late. The p99 then stays over a second for ten seconds 
 - A pool of 2,650 MiB instead of 2,100, enough for the whole store, did not reduce the reads from disk, since refilling starved too. It also left the machines
   without a page cache, and several stopped answering. The default stays.
 - Collecting finished disk reads only every 1 or 2.5 ms, to send fewer packets, ran in that same broken run, and so has no result.
+
+The last run at 250,000 reads/s never began, because its start time had passed, twice. So the listeners' first reads came at 400,000 a second, with cold code, and they answered 170,000.
+
+## What limits it now
+
+| Missed | Why, as far as we know | To try |
+|---|---|---|
+| A read p99 of 17 ms at 1,000,000 | The leader is always busy on these machines, so a read takes three round trips. The bare program's two already take 9.5 | Fewer entries a second, which took the leader from 52% to 46%, so that listeners may ask it directly |
+| Transfers, and recovery under a first-time leader | Cold code outside the pipeline | Made-up writes through the whole write path |
+| A far site | Not separated from its change of leader | A run in which the leader is already near |
+| One-core listeners, and their recovery from a surge | Reads starve the merges, and the debt outlasts the surge | Refusing reads while merges are behind; cheaper merges |
+| 1,000 nodes | Not run. One-core listeners need minutes to warm, and wait over a second under a cut-off follower | Trained caches, a long ramp, and clients that ease a new listener in |
