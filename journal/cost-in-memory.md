@@ -118,4 +118,45 @@ At `8f0d3865` the peak is 88% of 0.1.0's in alternating runs, which is no better
 against 6.6, and a follower 2.0 against 1.9. **We did not find what the leader's extra microsecond is.**
 
 Restarted listeners now recover in 16 s. But 300,000 reads/s miss their p99 in all three runs. Listeners average 1.3 cores against 0.1.0's 1.2, and the misses are in the doubled seconds. The first of those is two to four times
-as slow as the second, which points to the compiler, but the second is also twice as slow as 0.1.0's. We did not profile a doubled second, nor run this with the default inlining.
+as slow as the second, which points to the compiler, but the second is also twice as slow as 0.1.0's.
+
+## Are the flags or the caches to blame?
+
+**No: without either, the p99 was worse.** At `38e6079b` we loaded 50 million keys once, on an idle 32-core AMD EPYC virtual machine. `pinned.sh` then restarted that cluster six times, with three settings in turn.
+Each run had `--reads 300000 --writes 20000 --warm-up 25 --seconds 60`. No read or write failed, and no answer was wrong. Each cell has the first round and then the second.
+
+| | Trained, less inlining (as shipped) | Untrained, default inlining | Trained, default inlining |
+|---|---|---|---|
+| Stats' p50 (ms) | 3.0, 2.8 | 2.9, 3.0 | 3.4, 3.1 |
+| **Stats' p99** | **18.4, 10.3** | 34.3, 35.3 | 57.9, 14.7 |
+| Read p99 of the first doubled second | 43, 21 | 114, 86 | 23, 20 |
+| Of the second doubled second | 30, 15 | 18, 16 | 28, 18 |
+| Of the median second | 6.6, 6.2 | 6.6, 7.0 | 8.0, 7.0 |
+| Seconds over 10 ms, of 60 | 4, 3 | 7, 10 | 20, 15 |
+| Write p99 | 12, 10 | 15, 20 | 32, 10 |
+| Cores used by a listener, mean of three | 1.29, 1.24 | 1.30, 1.30 | 1.43, 1.42 |
+| One listener's optimizing compiler in the first 15 timed seconds, % of a core | 2, 3 | 16, 12 | 24, 50 |
+| The same in the first doubled second | 10, 2 | 20, 16 | 7, 2 |
+| CPU-seconds that the host kept from the run | 8, 3 | 16, 23 | 44, 5 |
+
+The default inlining was set with `_JAVA_OPTIONS='-XX:InlineSmallCode=2500 -XX:FreqInlineSize=325'`. That listener's busiest threads, from `/proc`, as shipped and in % of a core:
+
+| | Ordinary seconds | The four doubled seconds |
+|---|---|---|
+| Request loops | 76 to 79 | 123 to 142 |
+| `core` | 29 to 30 | 21 to 25 |
+| `apply` | 8 | 11 to 12 |
+| `merge` | 3 to 6 | Up to 17 |
+| All threads, of 200 | 120 to 126 | 171 to 192 |
+
+What this shows:
+
+- The caches help the first doubled second: 20 to 43 ms with them, and 86 and 114 without.
+- With the caches, less inlining leaves the compiler nearly idle after the warm-up. With the default it is still at work, and ordinary seconds miss too. Both stay.
+- **No setting met 10 ms,** and the second doubled second took 15 to 30 ms in all of them. The listener then uses 86 to 98% of its two cores, mostly in the request loops. So the likely cause is too little spare processor time.
+
+What it does not show:
+
+- Why 0.1.0 does better. It was not run here, and threads' totals do not say which code costs more. Next, profile the request loops and `core` beside 0.1.0's at 600,000 reads/s, and try holding `merge` back during a burst.
+- An exact ranking. There are two runs of each, and the shipped setting had two of the three quietest. The 57.9 came from seconds 41 to 44, which are not doubled, in the run that the host disturbed most.
+- Less inlining without the caches, or caches that were trained under the default inlining or at a high rate.
