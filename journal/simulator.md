@@ -97,3 +97,12 @@ Each was replayed on that commit with only its fix, since any other change moves
 | 367387, 375882, 788774 | A connection gave back its last 32 KiB of the budget only when it held nothing. One with overlapping polls never does, and thousands of them could have kept the pool | It gives all back once it is within half its allowance |
 | 428946 | The simulator's fault. Its greedy callers stayed connected for good, in every place that the leader has for clients, so the client was rightly refused | If they still do 15 s after the healing, those that have their answers leave |
 | 31191, 424272, 697712, 985592 | A billing meter never caught up | [The review of bills](review-of-archive-and-bills.md) |
+
+At `762325a7`, the same million gave two failures, both with `--voters`. In each the cluster stopped and said why, as the docs say that it does. The simulated operator was at fault.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 931853 | It stopped a machine to move it, and would start it only once there was a leader. An earlier request had logged that machine as joining, so the roll call waited for it | After the healing it starts the machine that it is adding |
+| 932631 | A joining voter was started on the wrong folder just before its promotion committed. One of two is no minority, but they would have recovered. It then asked to remove that voter, and the announcement stopped the survivor | It asks for no removal while half of the voters are harmed. The runbook says the same |
+
+The second is a real cost of announcing changes. A verified survivor of two that has led its newest term knows that the other never led after it, so it could go on. That rule is not built.

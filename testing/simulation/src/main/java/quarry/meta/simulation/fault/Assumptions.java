@@ -78,10 +78,13 @@ public final class Assumptions {
     return hold(voters, disks, oldCopies, configurations);
   }
 
-  /** Whether a careful operator would ask for this removal now. */
+  /**
+   * Whether a careful operator would ask for this removal now. A promotion can leave half of the
+   * voters harmed. They recover, but not once a change has been announced.
+   */
   boolean allowRemoval(Machine leaving) {
     List<Machine> rest = voters.stream().filter(voter -> !voter.equals(leaving)).toList();
-    return hold(rest, harmed(), oldCopies(), oldConfigurations);
+    return isMinority(harmed(), voters) && hold(rest, harmed(), oldCopies(), oldConfigurations);
   }
 
   boolean isAnyHarmed() {
@@ -134,8 +137,7 @@ public final class Assumptions {
 
   private boolean hold(
       List<Machine> present, Set<String> disks, Set<String> oldCopies, Set<String> configurations) {
-    long count = present.stream().filter(voter -> disks.contains(voter.id())).count();
-    return 2 * count < present.size()
+    return isMinority(disks, present)
         && promotions.stream()
             .filter(
                 each ->
@@ -143,6 +145,10 @@ public final class Assumptions {
                         || each.earlierVoters().stream()
                             .anyMatch(voter -> oldCopies.contains(voter.id())))
             .allMatch(each -> isKnown(each, present, disks, configurations));
+  }
+
+  private static boolean isMinority(Set<String> ids, List<Machine> present) {
+    return 2 * present.stream().filter(voter -> ids.contains(voter.id())).count() < present.size();
   }
 
   /** The leader sees to this, unless a removed voter or a configuration is harmed. */

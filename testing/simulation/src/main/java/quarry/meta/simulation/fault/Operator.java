@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Membership;
@@ -23,6 +24,7 @@ public final class Operator {
   private final World world;
   private final Assumptions assumptions;
   private boolean busy;
+  private @Nullable Machine adding;
 
   Operator(Cluster cluster, Assumptions assumptions) {
     this.cluster = cluster;
@@ -101,6 +103,9 @@ public final class Operator {
    * every voter that it knows was replaced, and at level 1 a voter that waits for one that is gone.
    */
   public void repair() {
+    if (adding != null) {
+      adding.start(); // An earlier request may have logged it, and then a roll call waits for it.
+    }
     for (Machine machine : cluster.inService()) {
       Node node = machine.node();
       if (node != null && (machine.isVoter() ? awaitsRemovedVoter(node) : knowsNoMember(node))) {
@@ -135,6 +140,7 @@ public final class Operator {
 
   private void add(Machine machine) {
     world.trace("operator adds " + machine.id());
+    adding = machine;
     if (world.dice().chance(0.3)) {
       changeAddress(machine);
     }
@@ -150,7 +156,10 @@ public final class Operator {
           }
         },
         () -> cluster.voters().contains(machine),
-        () -> world.hit(Probe.VOTER_ADDED, machine.id()));
+        () -> {
+          adding = null;
+          world.hit(Probe.VOTER_ADDED, machine.id());
+        });
   }
 
   /** Does by hand what a read-only configuration cannot. */
