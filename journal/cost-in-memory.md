@@ -123,7 +123,7 @@ as slow as the second, which points to the compiler, but the second is also twic
 ## Are the flags or the caches to blame?
 
 **No: without either, the p99 was worse.** At `38e6079b` we loaded 50 million keys once, on an idle 32-core AMD EPYC virtual machine. `pinned.sh` then restarted that cluster six times, with three settings in turn.
-Each run had `--reads 300000 --writes 20000 --warm-up 25 --seconds 60`. No read or write failed, and no answer was wrong. Each cell has the first round and then the second.
+Each run had `--reads 300000 --writes 20000 --warm-up 25 --seconds 60`. No stat or write failed, and no answer was wrong. Each cell has the first round and then the second.
 
 | | Trained, less inlining (as shipped) | Untrained, default inlining | Trained, default inlining |
 |---|---|---|---|
