@@ -27,3 +27,9 @@ at each start. `.ci/release` changes a jar, and checks that its classes are then
 
 Two more things made a copied installation lose its cache. The JVM expands `lib/*` in the folder's own order, which can differ between disks, so the script sorts the jars. And in another
 folder the JVM does compare the jars' times, so a copy must keep them. It then says so in the log, and runs without the cache.
+
+## What it gains
+
+A restarted listener with 300 million keys is ready 0.3 to 1.5 s sooner. It does not cure the first second in which the rates double, where the JVM meets new branches and
+[compiles again](small-listeners.md). With enough memory, [the shipped flags and caches did best](cost-in-memory.md) of three variants. The made-up writes
+[still pay](leaders-packets.md) beside it, so both stay.
