@@ -299,3 +299,23 @@ An export goes into the history as a count and a checksum for each bucket. Whole
 | A node takes no credential for revoked | **Missed** at first: the only revocation came in the run's last seconds. Every way in is now tried once more at the end: 8 violations |
 
 The upgrade's check was given no planted bug, since it found a real one. PostgreSQL has the same checkers as SQLite.
+
+### Runs
+
+The load average was 25 to 200. At its peak a JVM took 20 s to start, and one recovery 57 s. A first run on 762325a, seed 919646337, was stopped
+unchecked after 140 s, to take in the fix of the false alarm, which changes only the rig.
+
+| Commit | Seed | Voters + listeners | Drawn from | Seconds | Faults | Operations | Result |
+|---|---|---|---|---|---|---|---|
+| 5cff748 | 402000663 | 3 + 3, `--upgrade-from` | All that need no option | 255 + 213 | 14 + 38 | 489,519 | Passed |
+| 0b4a169 | 671629820 | 3 + 2, 256 MiB of log | Floods, kills, the archiver | 223 | 21 | 160,522 | Passed |
+| 0b4a169 | 106195671 | 3 + 3, `--large --faketime --postgres` | All that need no volumes | 385 | 22 | 394,008 | False alarm |
+| 762325a | 333774113 | 5 + 4, 2 children, `--large` | All that need no option | **1,518** | 116 | 2,421,630 | Passed |
+| 762325a | 591606601 | 3 + 3, `--volumes --faketime --postgres` | All | **1,470** | 228 | 2,313,425 | Passed |
+| 762325a | 985691771 | 5 + 4, `--upgrade-from` | All that need no option | 600 + 506 | 48 + 29 | 1,359,153 | Passed |
+| 762325a | | 3 + 2, `secure.sh` | Kills, pauses, empty disks | 983 | 35 | 858,275 | Passed |
+
+The runs on 762325a met every kind of fault between them, and the slowest recovery took 42 s. The two longest compared 271 exports of archives and 63 live ones with
+the log, and served a new client in each of six floods. Eighteen revoked credentials were tried 740 times, and never served. Only the run with volumes was on a real disk.
+
+Seed 671629820 kept its whole log, and its archive had no gap. By hand, `ledgerview verify --archive` then recomputed 225 periods and found no difference.
