@@ -131,20 +131,10 @@ final class Applier {
   }
 
   private void submit(List<Entry> entries) {
-    StateMetadata.Builder next =
-        submitted.toBuilder().setPosition(HashChain.positionOf(entries.getLast()));
     for (Entry entry : entries) {
       bytesSinceFlush += entry.getSerializedSize();
-      switch (entry.getKind()) {
-        case DATA, BARRIER -> {}
-        case MEMBERSHIP -> next.setMembership(HashChain.membershipOf(entry));
-        case UNRECOGNIZED ->
-            throw new IllegalStateException(
-                "entry %d is of kind %d, which this release cannot apply"
-                    .formatted(entry.getIndex(), entry.getKindValue()));
-      }
     }
-    StateMetadata after = next.build();
+    StateMetadata after = StateMachine.stateAfter(submitted, entries);
     submitted = after;
     outstanding++;
     stateMachine.apply(

@@ -10,8 +10,9 @@ public interface StateMachine {
   StateMetadata stateMetadata();
 
   /**
-   * Applies the next entries, of any kind, and stores {@code after} with them, atomically. Calls
-   * back, in order, once readers can see them. Several calls may be outstanding.
+   * Applies the next entries, of any kind, and stores {@code after} with them. It may do so in
+   * several atomic steps, each stored with its {@link #stateAfter}. Calls back, in order, once
+   * readers can see them all. Several calls may be outstanding.
    */
   void apply(List<Entry> entries, StateMetadata after, Runnable done);
 
@@ -20,4 +21,21 @@ public interface StateMachine {
 
   /** Asks for {@link #flushedIndex} to advance soon, because the log wants to shrink. */
   void requestFlush();
+
+  /** Returns where a state stands once the next entries, one or more, are applied to it. */
+  static StateMetadata stateAfter(StateMetadata before, List<Entry> entries) {
+    StateMetadata.Builder next =
+        before.toBuilder().setPosition(HashChain.positionOf(entries.getLast()));
+    for (Entry entry : entries) {
+      switch (entry.getKind()) {
+        case DATA, BARRIER -> {}
+        case MEMBERSHIP -> next.setMembership(HashChain.membershipOf(entry));
+        case UNRECOGNIZED ->
+            throw new IllegalStateException(
+                "entry %d is of kind %d, which this release cannot apply"
+                    .formatted(entry.getIndex(), entry.getKindValue()));
+      }
+    }
+    return next.build();
+  }
 }

@@ -1,8 +1,10 @@
 package quarry.meta.namespace;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.read.LoopReader;
@@ -29,6 +31,9 @@ import quarry.meta.protocol.wire.Request;
  * replica must stop.
  */
 public final class Namespace implements AutoCloseable {
+  /** A step ends with the entry that takes it to this {@link Payload#weight}. */
+  private static final int STEP_WEIGHT = 2 << 20;
+
   private final AppliedState state;
   private final Pins pins;
   private final Reads reads;
@@ -51,23 +56,41 @@ public final class Namespace implements AutoCloseable {
   }
 
   /**
-   * Applies the entries after {@link #appliedIndex} up to {@code lastIndex}, as one atomic step.
-   * Readers see it by the time this returns.
+   * Applies the entries after {@link #appliedIndex} up to {@code lastIndex}, in atomic steps that
+   * each end with an entry. Readers see them all by the time this returns.
    *
    * @param payloads those of the entries that came from a {@link WritePipeline}, in order
-   * @param stateMetadata opaque bytes to store with the step
+   * @param stateMetadataAt opaque bytes to store with a step, by its last index
    */
-  public void apply(List<LoggedPayload> payloads, long lastIndex, byte[] stateMetadata) {
+  public void apply(
+      List<LoggedPayload> payloads, long lastIndex, LongFunction<byte[]> stateMetadataAt) {
     if (state.views().isClosed() || lastIndex < appliedIndex()) {
       throw new IllegalStateException(
           "cannot apply index " + lastIndex + ": closed, or already at " + appliedIndex());
     }
-    List<Map.Entry<Long, Payload>> decoded = new ArrayList<>(payloads.size());
-    for (LoggedPayload logged : payloads) {
-      decoded.add(Map.entry(logged.index(), Payload.decode(logged.bytes())));
-    }
     pins.expire();
-    state.apply(decoded, lastIndex, stateMetadata);
+    Iterator<LoggedPayload> rest = payloads.iterator();
+    do {
+      List<Map.Entry<Long, Payload>> step = decodeStep(rest);
+      long index = rest.hasNext() ? step.getLast().getKey() : lastIndex;
+      state.apply(step, index, stateMetadataAt.apply(index));
+    } while (rest.hasNext());
+  }
+
+  /** The same, for state metadata that does not depend on the index. */
+  public void apply(List<LoggedPayload> payloads, long lastIndex, byte[] stateMetadata) {
+    apply(payloads, lastIndex, _ -> stateMetadata);
+  }
+
+  private static List<Map.Entry<Long, Payload>> decodeStep(Iterator<LoggedPayload> rest) {
+    List<Map.Entry<Long, Payload>> step = new ArrayList<>();
+    for (long weight = 0; weight < STEP_WEIGHT && rest.hasNext(); ) {
+      LoggedPayload logged = rest.next();
+      Payload payload = Payload.decode(logged.bytes());
+      step.add(Map.entry(logged.index(), payload));
+      weight += payload.weight();
+    }
+    return step;
   }
 
   /** Lets go of what only expired pins and old views hold, as an apply would. Any thread. */

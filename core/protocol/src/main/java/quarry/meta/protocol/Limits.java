@@ -56,6 +56,9 @@ public final class Limits {
   /** Holds the largest log entry, with both the old and the new records of a full batch. */
   public static final int FRAME_BYTES = 64 << 20;
 
+  /** The most that a change weighs besides its key and records: its objects, tags and author. */
+  public static final int CHANGE_OVERHEAD_BYTES = 256;
+
   /** Into which a scan can be cut, to be read in parallel. */
   public static final int SCAN_RANGES = 1024;
 

@@ -17,6 +17,8 @@ public record Payload(
   /** Ends with an {@link PayloadExtension}. The number between belongs to {@link Compression}. */
   private static final int SECOND_LEVEL_FORMAT = 3;
 
+  private static final int EVENT_WEIGHT = 96;
+
   /** Whether it holds anything that format level 1 lacks, apart from records' own fields. */
   public boolean needsSecondLevel() {
     return !extension.isEmpty() || events.stream().anyMatch(SessionEvent.Claimed.class::isInstance);
@@ -71,13 +73,22 @@ public record Payload(
   public int likelyBytes() {
     int bytes = 64 + 24 * events.size();
     for (Effect effect : effects) {
-      bytes += 8 + effect.key().bytes().length + length(effect.before()) + length(effect.after());
+      bytes +=
+          8
+              + effect.key().bytes().length
+              + Effect.length(effect.before())
+              + Effect.length(effect.after());
     }
     return bytes;
   }
 
-  private static int length(byte @Nullable [] value) {
-    return value == null ? 0 : value.length;
+  /** Returns about what it takes in the heap. Its size in the log can be a thousandth of that. */
+  public long weight() {
+    long weight = (long) EVENT_WEIGHT * (1 + events.size());
+    for (Effect effect : effects) {
+      weight += effect.weight();
+    }
+    return weight;
   }
 
   /** No value is empty, so a length of 0 can mean absent. */

@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.StateMachine;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.namespace.LoggedPayload;
+import quarry.meta.requests.LogApply;
 import quarry.meta.server.state.CurrentNamespace.Generation;
 
 /**
  * Applies committed entries to the namespace on a thread of its own. The replica bounds how much is
- * waiting, and whatever is waiting goes in one step. Nothing is applied after a failure.
+ * waiting, and whatever is waiting goes together. Nothing is applied after a failure.
  */
 public final class ApplyThread implements StateMachine, AutoCloseable {
   /** The log is trimmed behind the flushed index, so polling only delays trimming. */
@@ -82,16 +82,9 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     List<Step> batch = new ArrayList<>();
     batch.add(first);
     steps.drainTo(batch);
-    List<LoggedPayload> payloads = new ArrayList<>();
-    for (Step step : batch) {
-      for (Entry entry : step.entries()) {
-        if (entry.getKind() == Entry.Kind.DATA) {
-          payloads.add(new LoggedPayload(entry.getIndex(), entry.getPayload()));
-        }
-      }
-    }
-    StateMetadata after = batch.getLast().after();
-    state.namespace().apply(payloads, after.getPosition().getIndex(), after.toByteArray());
+    List<Entry> entries = new ArrayList<>();
+    batch.forEach(step -> entries.addAll(step.entries()));
+    LogApply.apply(state.namespace(), entries, batch.getLast().after());
     core.execute(() -> batch.forEach(step -> step.done().run()));
   }
 

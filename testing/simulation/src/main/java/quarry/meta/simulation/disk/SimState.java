@@ -1,7 +1,6 @@
 package quarry.meta.simulation.disk;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +9,12 @@ import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.PoolFetcher;
-import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.requests.LogApply;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.WorkQueue;
 
@@ -84,19 +83,13 @@ public final class SimState implements StateMachine {
   @Override
   public void apply(List<Entry> entries, StateMetadata after, Runnable done) {
     onApply.accept(entries);
-    List<LoggedPayload> payloads = new ArrayList<>();
-    for (Entry entry : entries) {
-      if (entry.getKind() == Entry.Kind.DATA) {
-        payloads.add(new LoggedPayload(entry.getIndex(), entry.getPayload()));
-      }
-    }
     applier.submit(
         () -> {
           Violation.unless(
               entries.getFirst().getIndex() == namespace.appliedIndex() + 1,
               "P6 one history",
               () -> drive.owner() + " skips or repeats after " + namespace.appliedIndex());
-          namespace.apply(payloads, after.getPosition().getIndex(), after.toByteArray());
+          LogApply.apply(namespace, entries, after);
           engine.afterApply(this::onFlushed);
           done.run();
         });
