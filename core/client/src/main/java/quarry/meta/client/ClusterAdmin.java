@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.StorageClasses;
@@ -23,6 +24,8 @@ import quarry.meta.protocol.wire.RotateSecret;
  * harmless.
  */
 public final class ClusterAdmin {
+  private static final Duration REPEAT_GAP = Duration.ofMillis(50);
+
   private final Scope scope;
 
   ClusterAdmin(Scope scope) {
@@ -99,9 +102,37 @@ public final class ClusterAdmin {
     send(Admin.newBuilder().setRotateSecret(rotation).build());
   }
 
-  /** Hands the cluster a signed list of revoked credentials. From format level 2 it is logged. */
+  /**
+   * Hands the cluster a signed list of revoked credentials, and returns once a majority of the
+   * voters that are not revoked have stored it. From format level 2 it is also logged.
+   */
   public void revoke(String signedList) {
-    send(Admin.newBuilder().setRevocations(signedList).build());
+    Admin action = Admin.newBuilder().setRevocations(signedList).build();
+    long deadline = System.nanoTime() + scope.timeoutNanos();
+    try {
+      send(action);
+    } catch (OutcomeUnknownException doubt) {
+      repeatUntil(deadline, action, doubt);
+    }
+  }
+
+  /** A leader that has revoked itself cannot confirm it, and the next one can. */
+  private void repeatUntil(long deadline, Admin action, OutcomeUnknownException doubt) {
+    for (long left; (left = deadline - System.nanoTime()) > 0; ) {
+      try {
+        new ClusterAdmin(scope.withTimeout(Duration.ofNanos(left))).send(action);
+        return;
+      } catch (OutcomeUnknownException again) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw again;
+        }
+        LockSupport.parkNanos(REPEAT_GAP.toNanos());
+      } catch (QuarryException refusal) {
+        doubt.addSuppressed(refusal);
+        throw doubt;
+      }
+    }
+    throw doubt;
   }
 
   /** Returns the storage classes that puts may name, in order. */

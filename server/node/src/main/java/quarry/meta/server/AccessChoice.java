@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.security.Holder;
@@ -15,9 +17,13 @@ import quarry.meta.server.access.TlsAccess;
 
 /** A node either has credentials that fit its configuration, or stays on loopback. */
 final class AccessChoice {
-  private AccessChoice() {}
+  /**
+   * Kept while the node reopens its data folder. A file that it has refused since it started must
+   * not stop it then.
+   */
+  private final Map<String, NodeSecurity> loaded = new HashMap<>();
 
-  static Access of(NodeConfig config) throws IOException {
+  Access open(NodeConfig config) throws IOException {
     if (config.credentials() == null) {
       String host = Addresses.parse(config.listen()).getHostString();
       if (!InetAddress.getByName(host).isLoopbackAddress()) {
@@ -27,7 +33,11 @@ final class AccessChoice {
       return new LoopbackAccess(
           Credentials.loopback(LocalS3Key.ACCESS_KEY, LocalS3Key.secretOf(config)));
     }
-    NodeSecurity security = new NodeSecurity(Path.of(config.credentials()));
+    NodeSecurity security = loaded.get(config.credentials());
+    if (security == null) {
+      security = new NodeSecurity(Path.of(config.credentials()));
+      loaded.put(config.credentials(), security);
+    }
     Holder self = security.self();
     if (!self.clusterId().equals(config.clusterId())
         || !self.mayBe(config.id())

@@ -16,8 +16,13 @@ import quarry.meta.server.net.RefusingPort;
 final class FailureNotice {
   private static final Logger LOG = LoggerFactory.getLogger(FailureNotice.class);
 
+  private final AccessChoice accessChoice;
   private volatile String reason = "";
   private @Nullable OpenParts shown;
+
+  FailureNotice(AccessChoice accessChoice) {
+    this.accessChoice = accessChoice;
+  }
 
   /** Opens the port, or changes what it says. */
   void show(NodeConfig config, Throwable failure) {
@@ -27,7 +32,7 @@ final class FailureNotice {
     }
     shown = new OpenParts();
     try {
-      Access access = shown.keep(AccessChoice.of(config));
+      Access access = shown.keep(accessChoice.open(config));
       new Ports(config.listen(), shown.loops("notice", 1), new Budget(new Sizing(config).budget()))
           .open(Ports.NATIVE, (pipeline, _) -> RefusingPort.install(pipeline, access, reason));
     } catch (IOException e) {

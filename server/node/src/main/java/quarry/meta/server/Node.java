@@ -38,7 +38,8 @@ public final class Node {
 
   private final CompletableFuture<Boolean> stopAsked = new CompletableFuture<>();
 
-  private final FailureNotice notice = new FailureNotice();
+  private final AccessChoice accessChoice = new AccessChoice();
+  private final FailureNotice notice = new FailureNotice(accessChoice);
 
   private Node(NodeConfig firstConfig, @Nullable Path configFile) {
     this.firstConfig = firstConfig;
@@ -141,10 +142,11 @@ public final class Node {
   /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
   private Optional<Throwable> live(NodeConfig config, boolean trustDisk) throws IOException {
     try (OpenParts openParts = new OpenParts()) {
-      Access access = openParts.keep(AccessChoice.of(config));
+      Access access = openParts.keep(accessChoice.open(config));
       ReplicaHost host;
       try {
         host = new ReplicaHost(config, access, trustDisk, openParts);
+        access.keepIn(Path.of(config.dataDir()));
       } catch (UnusableFolderException e) {
         throw e;
       } catch (IOException | StoreException e) {

@@ -23,7 +23,7 @@ import quarry.meta.client.CredentialFolder;
  * may be a secret. Immutable.
  *
  * <pre>
- * quarry-meta-adopted-keys 1
+ * quarry-meta-adopted-keys 2 CLUSTER_ID ID
  * ACCESS_KEY SECRET NAME ROLE KEY_ID [BUCKET_PATTERN...]
  * end
  * </pre>
@@ -34,7 +34,12 @@ public final class AdoptedKeys {
   /** A node holds them all in its heap, at about 500 bytes each. */
   private static final int MAX_KEYS = 100_000;
 
-  private static final String FIRST_LINE = "quarry-meta-adopted-keys 1";
+  private static final String HEADER = "quarry-meta-adopted-keys 2 ";
+
+  /** Release 0.2.0's first line, which names no cluster, and stands for the first id. */
+  private static final String OLD_HEADER = "quarry-meta-adopted-keys 1";
+
+  private static final String ID_PREFIX = "adopted-";
 
   /** A line that a half-finished copy cut short would have lost its bucket limit. */
   private static final String LAST_LINE = "end";
@@ -47,18 +52,29 @@ public final class AdoptedKeys {
 
   private static final Pattern SEPARATOR = Pattern.compile("[\\s,]+");
 
+  private final String id;
   private final Map<String, AccessKeys.Key> keys;
 
   /** What tells the file that these came from, from its replacement. Empty if there was none. */
   private final List<?> stamp;
 
-  private AdoptedKeys(Map<String, AccessKeys.Key> keys, List<?> stamp) {
+  private AdoptedKeys(String id, Map<String, AccessKeys.Key> keys, List<?> stamp) {
+    this.id = id;
     this.keys = keys;
     this.stamp = stamp;
   }
 
+  /** Returns the first id that is not revoked. */
+  static String idAfter(Set<String> revoked) {
+    return ID_PREFIX + revoked.stream().filter(each -> each.startsWith(ID_PREFIX)).count();
+  }
+
+  static AdoptedKeys none() {
+    return new AdoptedKeys(idAfter(Set.of()), Map.of(), List.of());
+  }
+
   /** Reads an operator's lines of {@code NAME ACCESS_KEY SECRET}, given the valid credentials. */
-  static AdoptedKeys parse(String list, Map<String, Holder> holders) {
+  static AdoptedKeys parse(String id, String list, Map<String, Holder> holders) {
     Map<String, AccessKeys.Key> keys = new TreeMap<>();
     List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(AdoptedKeys::trim).toList();
     require(
@@ -76,7 +92,7 @@ public final class AdoptedKeys {
         throw new IllegalArgumentException("line " + (i + 1) + ": " + e.getMessage(), e);
       }
     }
-    return new AdoptedKeys(keys, List.of());
+    return new AdoptedKeys(id, keys, List.of());
   }
 
   /** A spreadsheet saves its empty cells as commas. */
@@ -109,18 +125,17 @@ public final class AdoptedKeys {
   }
 
   /** Reads a node's or the authority's file. A folder need not have one. */
-  static AdoptedKeys read(CredentialFolder folder) throws IOException {
+  static AdoptedKeys read(CredentialFolder folder, String clusterId) throws IOException {
     List<?> stamp = stampOf(folder);
     if (stamp.isEmpty()) {
-      return new AdoptedKeys(Map.of(), stamp);
+      return none();
     }
     List<String> lines = folder.readSecret(FILE).lines().toList();
     Path file = folder.path().resolve(FILE);
-    if (lines.isEmpty()
-        || !lines.getFirst().equals(FIRST_LINE)
-        || !lines.getLast().equals(LAST_LINE)) {
+    if (lines.size() < 2 || !lines.getLast().equals(LAST_LINE)) {
       throw new IOException(file + " is not a whole copy of what 'credentials adopt' wrote");
     }
+    String id = idIn(lines.getFirst(), clusterId, file);
     Map<String, AccessKeys.Key> keys = new HashMap<>();
     for (String line : lines.subList(1, lines.size() - 1)) {
       List<String> words = List.of(line.split(" "));
@@ -132,7 +147,24 @@ public final class AdoptedKeys {
       Grant grant = new Grant(words.get(2), role, words.get(4), buckets, "");
       keys.put(words.get(0), new AccessKeys.Key(words.get(0), words.get(1), grant));
     }
-    return new AdoptedKeys(keys, stamp);
+    return new AdoptedKeys(id, keys, stamp);
+  }
+
+  /** Another cluster's key ids are in none of this one's revocations, so nothing could end them. */
+  private static String idIn(String header, String clusterId, Path file) throws IOException {
+    if (header.equals(OLD_HEADER)) {
+      return idAfter(Set.of());
+    }
+    if (!header.startsWith(HEADER)) {
+      throw new IOException(file + " is damaged, or from a later release");
+    }
+    String own = HEADER + clusterId + " ";
+    if (!header.startsWith(own)) {
+      throw new IOException(
+          "%s is another cluster's. Delete it, or copy that of cluster %s over it"
+              .formatted(file, clusterId));
+    }
+    return header.substring(own.length());
   }
 
   /** Whether the folder's file is no longer the one that these were read from. */
@@ -149,8 +181,8 @@ public final class AdoptedKeys {
     }
   }
 
-  String text() {
-    StringBuilder text = new StringBuilder(FIRST_LINE + "\n");
+  String text(String clusterId) {
+    StringBuilder text = new StringBuilder(HEADER + clusterId + " " + id + "\n");
     for (AccessKeys.Key key : keys.values()) {
       Grant grant = key.grant();
       String role = grant.role().toString();
@@ -165,6 +197,11 @@ public final class AdoptedKeys {
   /** Returns the key pair that an S3 request must have been signed with. It may be revoked. */
   public AccessKeys.@Nullable Key find(String accessKey) {
     return keys.get(accessKey);
+  }
+
+  /** What a revocation names to end all of these keys at once, as after a node's folder leaks. */
+  public String id() {
+    return id;
   }
 
   public int count() {

@@ -65,6 +65,8 @@ public final class Authority {
     PrivateFiles.write(folder, AccessKeys.FILE, Certificates.randomHex(32) + "\n");
     PrivateFiles.write(
         folder, Revocations.FILE, Revocations.sign(Set.of(), key.getPrivate()).text());
+    // Copied over the folder of an earlier cluster's node, this replaces that cluster's keys.
+    PrivateFiles.write(folder, AdoptedKeys.FILE, AdoptedKeys.none().text(clusterId));
     Authority authority = new Authority(root);
     authority.issueLongKeys();
     return authority;
@@ -201,8 +203,9 @@ public final class Authority {
     issued().stream()
         .filter(credential -> !credential.revoked())
         .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
-    AdoptedKeys keys = AdoptedKeys.parse(list, holders);
-    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.text());
+    AdoptedKeys keys =
+        AdoptedKeys.parse(AdoptedKeys.idAfter(revocations().keyIds()), list, holders);
+    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.text(clusterId));
     for (Holder holder : holders.values()) {
       if (holder.role().isNode()) {
         PrivateFiles.createFolder(root.resolve(holder.name()));

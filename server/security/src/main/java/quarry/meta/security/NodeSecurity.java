@@ -36,7 +36,7 @@ public final class NodeSecurity {
     }
     this.authorities = folder.authorities();
     this.accessKeys = new AccessKeys(folder.readSecret(AccessKeys.FILE));
-    this.adoptedKeys = AdoptedKeys.read(folder);
+    this.adoptedKeys = AdoptedKeys.read(folder, self.clusterId());
     this.revocations = Revocations.read(path);
     this.outgoingTls = folder.clientTls();
     this.nativeTls = serverTls(ClientAuth.REQUIRE, "TLSv1.3");
@@ -124,6 +124,10 @@ public final class NodeSecurity {
     return revocations.keyIds().contains(keyId);
   }
 
+  public boolean isSelfRevoked() {
+    return isRevoked(self.keyId());
+  }
+
   public AccessKeys accessKeys() {
     return accessKeys;
   }
@@ -146,7 +150,7 @@ public final class NodeSecurity {
   public boolean reloadAdoptedKeys() throws IOException {
     boolean changed = adoptedKeys.isReplacedIn(folder);
     if (changed) {
-      adoptedKeys = AdoptedKeys.read(folder);
+      adoptedKeys = AdoptedKeys.read(folder, self.clusterId());
     }
     return changed;
   }

@@ -26,7 +26,7 @@ import quarry.meta.client.CredentialFolder;
  * line, and the signature of all that.
  */
 public record Revocations(Set<String> keyIds, String text) {
-  static final String FILE = "revoked.txt";
+  public static final String FILE = "revoked.txt";
   private static final String HEADER = "quarry-meta revocations 1\n";
 
   boolean includes(Revocations other) {

@@ -26,7 +26,7 @@ class AdoptedKeysTest {
 
   @BeforeEach
   void adoptOneKey() throws IOException {
-    authority = Authority.create(temp, "c1");
+    authority = Authority.create(temp.resolve("c1"), "c1");
     Path folder = authority.add("listener", Role.LISTENER, List.of(), DAY);
     file = folder.resolve(AdoptedKeys.FILE);
     authority.add("acme", Role.READ, List.of(), List.of("acme-*", "shared"), DAY);
@@ -74,7 +74,7 @@ class AdoptedKeysTest {
     assertThat(later).hasSameTextualContentAs(file);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(later)))
         .isEqualTo("rw-------");
-    assertThat(temp.resolve("acme").resolve(AdoptedKeys.FILE)).doesNotExist();
+    assertThat(temp.resolve("c1/acme").resolve(AdoptedKeys.FILE)).doesNotExist();
   }
 
   @Test
@@ -83,6 +83,29 @@ class AdoptedKeysTest {
     Files.writeString(file, whole.substring(0, whole.indexOf(" acme-*")));
     assertThatThrownBy(node::reloadAdoptedKeys).hasMessageContaining("not a whole copy");
     assertThat(key("AKIA1").grant().isLimited()).isTrue();
+  }
+
+  @Test
+  void anotherClustersFileIsRefusedAndANewClustersFolderReplacesIt() throws IOException {
+    Path restored =
+        Authority.create(temp.resolve("c2"), "c2").add("listener", Role.LISTENER, List.of(), DAY);
+    assertThat(restored.resolve(AdoptedKeys.FILE)).exists();
+    NodeSecurity running = new NodeSecurity(restored);
+
+    Files.writeString(restored.resolve(AdoptedKeys.FILE), Files.readString(file));
+
+    assertThatThrownBy(running::reloadAdoptedKeys).hasMessageContaining("another cluster's");
+    assertThat(running.adoptedKeys().count()).isZero();
+    assertThatThrownBy(() -> new NodeSecurity(restored)).hasMessageContaining("another cluster's");
+  }
+
+  @Test
+  void aFileOfTheFirstVersionStillWorks() throws IOException {
+    Files.writeString(
+        file, "quarry-meta-adopted-keys 1\nAKIA7 hush-hush acme read 0123456789ABCDEF\nend\n");
+
+    assertThat(node.reloadAdoptedKeys()).isTrue();
+    assertThat(key("AKIA7").secret()).isEqualTo("hush-hush");
   }
 
   @ParameterizedTest

@@ -65,6 +65,30 @@ class RevocationTest {
   }
 
   @Test
+  void aRevokedVoterMakesNoQuorumAfterACrashWithOldFolders() throws Exception {
+    start(Build.NEW);
+    String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
+    admin("voter", "lead", "voter-3");
+    admin("credentials", "revoke", cluster.folder(""), "voter-3");
+    SecureCluster.NODES.forEach(cluster::kill);
+    for (String node : SecureCluster.NODES) {
+      Files.writeString(cluster.folderOf(node).resolve(REVOKED), emptyList);
+    }
+    Files.deleteIfExists(cluster.dataOf("voter-3").resolve(REVOKED));
+    int before = cluster.logs().length();
+
+    cluster.start("voter-1", Build.NEW);
+    cluster.start("voter-3", Build.NEW);
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> cluster.logs().substring(before).contains("voter-3 has been revoked"));
+
+    assertThat(cluster.logs().substring(before)).doesNotContain("Leading term");
+    cluster.start("voter-2", Build.NEW);
+    awaitStatus("voter-1", cluster.token("writer"), 200);
+  }
+
+  @Test
   void aVotersRevocationThatNeverArrivedCannotCostTheQuorumLater() throws Exception {
     start(Build.NEW);
     admin("voter", "lead", "voter-1");

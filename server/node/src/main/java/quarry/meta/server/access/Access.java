@@ -2,6 +2,8 @@ package quarry.meta.server.access;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
@@ -16,6 +18,12 @@ public interface Access extends AutoCloseable {
     HTTP_IN,
     PEER_OUT
   }
+
+  /**
+   * Reads what earlier starts kept in the data folder, which must be open, and keeps news there.
+   * Alone of these methods, it blocks.
+   */
+  void keepIn(Path dataFolder) throws IOException;
 
   /**
    * Ties this to the node's replica, before any request is served. Returns the handler, with the

@@ -81,19 +81,22 @@ final class CredentialRequests implements RequestHandler {
   }
 
   private void revoke(Revocations offered, Consumer<Reply> done) throws GeneralSecurityException {
+    RevocationQuorum quorum = new RevocationQuorum(security, cluster);
+    int count = offered.keyIds().size();
     if (cluster.requiredLevel() < FormatLevel.SECOND) {
       list.adopt(offered.text());
-      list.afterSave(() -> done.accept(Reply.getDefaultInstance()));
+      quorum.confirm(count, Reply.getDefaultInstance(), done);
       return;
     }
     log(
         settings -> new LoggedCredentials(settings).revoke(offered.keyIds()),
         reply -> {
-          // The commit comes before the apply, and from the answer on this node must refuse.
           if (reply.getError() == ErrorCode.OK) {
             list.offer(offered.text());
+            quorum.confirm(count, reply, done);
+          } else {
+            done.accept(reply);
           }
-          done.accept(reply);
         });
   }
 
@@ -141,6 +144,7 @@ final class CredentialRequests implements RequestHandler {
       NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
       status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
       status.setCertificateExpiresMs(security.expires().toEpochMilli());
+      status.setStoredRevocations(security.isSelfRevoked() ? 0 : list.storedCount());
       if (request.getCallerBucketsCount() == 0) {
         status.addAllBusiestCredentials(gatekeeper.busiestCredentials());
       }

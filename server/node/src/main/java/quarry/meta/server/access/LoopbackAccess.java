@@ -2,6 +2,7 @@ package quarry.meta.server.access;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
@@ -10,6 +11,9 @@ import quarry.meta.protocol.RequestHandler;
 
 /** For a node that listens on loopback only: it trusts every process on its machine. */
 public record LoopbackAccess(Credentials httpCredentials) implements Access {
+  @Override
+  public void keepIn(Path dataFolder) {}
+
   @Override
   public RequestHandler attach(ClusterState cluster, RequestHandler requests) {
     return requests;

@@ -1,37 +1,63 @@
 package quarry.meta.server.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.files.WholeFile;
 import quarry.meta.security.NodeSecurity;
+import quarry.meta.security.Revocations;
 
 /**
- * This node's copy of the authority's signed list, which peers pass to each other. At format level
- * 1 it is the only record. Later it still lets a node judge its peers before it has the log.
- * Thread-safe.
+ * This node's copy of the authority's signed list, which peers pass to each other. It lets a node
+ * judge its peers before it has applied the log, and at format level 1 it is the only record. So it
+ * is kept in the data folder, since the credential folder may be old or read-only. Thread-safe.
  */
-final class RevocationList {
+final class RevocationList implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationList.class);
 
-  private final NodeSecurity security;
-  private final Executor files;
-  private final Runnable onNews;
+  /** How long news waits to be stored, and a failure to be tried again. */
+  private static final long STORE_POLL_MS = 50;
 
-  /**
-   * @param files runs one task at a time, and may block
-   */
-  RevocationList(NodeSecurity security, Executor files, Runnable onNews) {
+  private final NodeSecurity security;
+  private final Runnable onNews;
+  private final ScheduledExecutorService disk =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("revocations", true));
+  private volatile int storedCount;
+  private String stored = "";
+  private boolean failing;
+
+  RevocationList(NodeSecurity security, Runnable onNews) {
     this.security = security;
-    this.files = files;
     this.onNews = onNews;
+  }
+
+  /** Takes up the list in the node's open data folder, and keeps it current from now on. */
+  void keepIn(Path dataFolder) throws IOException {
+    Path file = dataFolder.resolve(Revocations.FILE);
+    try {
+      security.adopt(new String(Files.readAllBytes(file), UTF_8));
+    } catch (NoSuchFileException none) {
+      LOG.debug("No revocations are stored in {}", dataFolder);
+    } catch (GeneralSecurityException e) {
+      // Such as one of a retired authority, whose successor's list includes it.
+      LOG.warn("Ignoring {}: {}", file, e.getMessage());
+    }
+    var _ = disk.scheduleWithFixedDelay(() -> store(file), 0, STORE_POLL_MS, TimeUnit.MILLISECONDS);
   }
 
   void adopt(String signedList) throws GeneralSecurityException {
     if (security.adopt(signedList)) {
       LOG.info("Revoked credentials: {} in all", security.revocations().keyIds().size());
-      files.execute(this::save);
       onNews.run();
     }
   }
@@ -45,17 +71,37 @@ final class RevocationList {
     }
   }
 
-  /** Runs an action once what has been adopted is stored, as far as the folder allows. */
-  void afterSave(Runnable action) {
-    files.execute(action);
+  /** How many revocations a restart would find. Of two lists, the longer includes the other. */
+  int storedCount() {
+    return storedCount;
   }
 
-  private void save() {
+  private void store(Path file) {
+    Revocations held = security.revocations();
+    if (held.text().equals(stored) || held.keyIds().isEmpty()) {
+      return;
+    }
+    try {
+      WholeFile.PRIVATE.writeText(file, held.text());
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.warn("Cannot store the revocations, and will try again: {}", e.toString());
+      }
+      failing = true;
+      return;
+    }
+    failing = false;
+    stored = held.text();
+    storedCount = held.keyIds().size();
     try {
       security.saveRevocations();
     } catch (IOException e) {
-      LOG.warn(
-          "Cannot store the revocations; a restart must learn them from peers: {}", e.toString());
+      LOG.info("The credential folder keeps its older revocations: {}", e.toString());
     }
+  }
+
+  @Override
+  public void close() {
+    disk.close();
   }
 }

@@ -6,17 +6,23 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,8 +52,21 @@ public final class TlsAccess implements Access {
   private static final Reply EXPIRED =
       Replies.unavailable("this connection's certificate has expired");
 
-  /** The certificate at the other end of a native connection. */
-  private record Shown(Holder holder, long expiresMs, X509Certificate certificate) {}
+  /** Leaves time for a reply to be sent before its connection is closed. */
+  private static final Executor AFTER_REPLY =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
+  /**
+   * The certificate at the other end of a native connection.
+   *
+   * @param changes an admin's unanswered requests, one of which may be its own revocation
+   */
+  private record Shown(
+      Holder holder, long expiresMs, X509Certificate certificate, AtomicInteger changes) {}
+
+  private interface Reload {
+    void run() throws IOException;
+  }
 
   private final NodeSecurity security;
   private final InstantSource clock;
@@ -57,13 +76,18 @@ public final class TlsAccess implements Access {
   private final RevocationList list;
   private volatile Runnable spread = () -> {};
   private volatile @Nullable Gatekeeper attached;
-  private String lastSecretProblem = "";
+  private List<String> lastProblems = List.of();
 
   public TlsAccess(NodeSecurity security, InstantSource clock) {
     this.security = security;
     this.clock = clock;
-    this.list = new RevocationList(security, files, this::onNewList);
+    this.list = new RevocationList(security, this::onNewList);
     files.scheduleWithFixedDelay(this::warnOfExpiry, 0, 6, TimeUnit.HOURS);
+  }
+
+  @Override
+  public void keepIn(Path dataFolder) throws IOException {
+    list.keepIn(dataFolder);
   }
 
   @Override
@@ -108,7 +132,11 @@ public final class TlsAccess implements Access {
   @Nullable String admit(Channel channel, X509Certificate certificate, @Nullable String nodeId) {
     Holder holder = Holder.of(certificate);
     Shown shown =
-        new Shown(holder, certificate.getNotAfter().toInstant().toEpochMilli(), certificate);
+        new Shown(
+            holder,
+            certificate.getNotAfter().toInstant().toEpochMilli(),
+            certificate,
+            new AtomicInteger());
     // A company's authority may sign for several clusters.
     if (!holder.clusterId().equals(security.self().clusterId())) {
       return "the credential " + holder.name() + " is another cluster's";
@@ -122,6 +150,10 @@ public final class TlsAccess implements Access {
     // A resumed TLS session skips the handshake's own check.
     if (hasExpired(shown)) {
       return "the certificate of " + holder.name() + " has expired";
+    }
+    // The handshake may have been made under an authority that has been retired since.
+    if (!security.trusts(certificate)) {
+      return "the certificate of " + holder.name() + " is from an authority that is not trusted";
     }
     return nodeId == null || holder.mayBe(nodeId)
         ? null
@@ -152,11 +184,16 @@ public final class TlsAccess implements Access {
       Reply objection =
           changes && hasExpired(shown) ? EXPIRED : gatekeeper.objectionTo(request, grant, false);
       if (objection == null) {
-        requests.handle(grant.identify(request), done);
+        requests.handle(grant.identify(request), request.hasAdmin() ? keepOpen(shown, done) : done);
       } else {
         done.accept(objection);
       }
     };
+  }
+
+  private static Consumer<Reply> keepOpen(Shown shown, Consumer<Reply> done) {
+    shown.changes().incrementAndGet();
+    return done.andThen(_ -> AFTER_REPLY.execute(shown.changes()::decrementAndGet));
   }
 
   @Override
@@ -191,9 +228,9 @@ public final class TlsAccess implements Access {
   }
 
   private void onNewList() {
+    // At once, so that a revoked peer is sent nothing that follows the list.
+    closeInvalid();
     spread.run();
-    // Behind the answer to the request that brought it, which may have revoked its own sender.
-    files.schedule(this::closeInvalid, 10, TimeUnit.MILLISECONDS);
   }
 
   private void poll(CredentialLogger logger) {
@@ -221,7 +258,8 @@ public final class TlsAccess implements Access {
   private void closeInvalid() {
     admitted.forEach(
         (channel, shown) -> {
-          if (hasExpired(shown) || isRevoked(shown.holder().keyId())) {
+          if (hasExpired(shown)
+              || (isRevoked(shown.holder().keyId()) && shown.changes().get() == 0)) {
             channel.close();
           }
         });
@@ -237,27 +275,35 @@ public final class TlsAccess implements Access {
     return clock.millis() > shown.expiresMs();
   }
 
+  /** One bad file must not keep the others from being taken up. */
   private void reloadFiles() {
-    String problem = "";
-    try {
-      if (security.reloadAccessKeys()) {
-        LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
+    List<String> problems = new ArrayList<>();
+    for (Reload reload :
+        List.<Reload>of(this::reloadSecret, this::reloadAdoptedKeys, this::reloadAuthorities)) {
+      try {
+        reload.run();
+      } catch (IOException | IllegalArgumentException e) {
+        problems.add("Keeping the old credentials: " + e);
       }
-      if (security.reloadAdoptedKeys()) {
-        LOG.info("Now holding {} adopted keys", security.adoptedKeys().count());
-      }
-      String newest = security.accessKeys().fingerprints().getFirst();
-      if (gatekeeper().isRetired(newest)) {
-        problem = "The log does not accept the root secret " + newest + "; its keys are refused";
-      }
-      reloadAuthorities();
-    } catch (IOException | IllegalArgumentException e) {
-      problem = "Keeping the old credentials: " + e;
     }
-    if (!problem.isEmpty() && !problem.equals(lastSecretProblem)) {
-      LOG.warn(problem);
+    String newest = security.accessKeys().fingerprints().getFirst();
+    if (gatekeeper().isRetired(newest)) {
+      problems.add("The log does not accept the root secret " + newest + "; its keys are refused");
     }
-    lastSecretProblem = problem;
+    problems.stream().filter(problem -> !lastProblems.contains(problem)).forEach(LOG::warn);
+    lastProblems = problems;
+  }
+
+  private void reloadSecret() throws IOException {
+    if (security.reloadAccessKeys()) {
+      LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
+    }
+  }
+
+  private void reloadAdoptedKeys() throws IOException {
+    if (security.reloadAdoptedKeys()) {
+      LOG.info("Now holding {} adopted keys", security.adoptedKeys().count());
+    }
   }
 
   private void warnOfExpiry() {
@@ -270,5 +316,6 @@ public final class TlsAccess implements Access {
   @Override
   public void close() {
     files.close();
+    list.close();
   }
 }

@@ -81,7 +81,7 @@ public final class PeerNetwork implements Transport {
     this.core = core;
     this.bulkLoop = bulkLoop;
     this.access = access;
-    access.onRevocations(() -> core.execute(() -> links.values().forEach(this::tellRevocations)));
+    access.onRevocations(() -> onCore(() -> links.values().forEach(this::tellRevocations)));
   }
 
   /** Names the receiver. Until then, messages are dropped. */

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -16,10 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.http.Refusal;
@@ -37,9 +42,12 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.RotateSecret;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.security.AdoptedKeys;
 import quarry.meta.security.Authority;
+import quarry.meta.security.AuthorityChange;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
+import quarry.meta.security.Revocations;
 import quarry.meta.security.Role;
 
 /** One node's access control, with a replica and a clock that the tests move. */
@@ -61,12 +69,12 @@ class TlsAccessTest {
   private TlsAccess access;
   private RequestHandler handler;
 
-  private static final class FakeCluster implements ClusterState {
+  private final class FakeCluster implements ClusterState {
     volatile Settings settings = Settings.none();
     volatile boolean caughtUp = true;
     volatile boolean leading;
     volatile int level = FormatLevel.SECOND;
-    volatile List<String> votersSecrets = List.of();
+    volatile List<NodeStatus> otherVoters = List.of();
 
     @Override
     public Settings settings() {
@@ -106,24 +114,31 @@ class TlsAccessTest {
     @Override
     public CompletableFuture<List<NodeStatus>> askVoters() {
       return CompletableFuture.completedFuture(
-          votersSecrets.stream()
-              .map(held -> NodeStatus.newBuilder().setSecretFingerprint(held).build())
-              .toList());
+          Stream.concat(Stream.of(ownStatus()), otherVoters.stream()).toList());
     }
   }
 
   @BeforeEach
   void start() throws IOException {
     authority = Authority.create(temp.resolve("cluster"), "c1");
-    security = new NodeSecurity(authority.add("voter-1", Role.VOTER, List.of(), DAY));
+    authority.add("voter-1", Role.VOTER, List.of(), DAY);
     authority.add("admin", Role.ADMIN, List.of(), DAY);
     authority.add("writer", Role.WRITE, List.of(), DAY);
+    Files.createDirectory(temp.resolve("data"));
+    startNode();
+  }
+
+  private void startNode() throws IOException {
+    security = new NodeSecurity(folder("voter-1").path());
     access = new TlsAccess(security, () -> now);
+    access.keepIn(temp.resolve("data"));
     handler =
         access.attach(
             cluster,
             (request, done) -> {
-              served.add(request);
+              if (!request.hasGetStatus()) {
+                served.add(request);
+              }
               done.accept(Replies.ok(1, NodeStatus.newBuilder().setReady(true).build()));
             });
   }
@@ -159,6 +174,86 @@ class TlsAccessTest {
     cluster.leading = true;
     assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OK);
     assertThat(logged().revokedKeyIds()).containsExactly(keyId("writer"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.FIRST, FormatLevel.SECOND})
+  void aRevocationIsAnsweredOnlyOnceMostVotersHaveStoredIt(int level) throws IOException {
+    cluster.level = level;
+    cluster.leading = true;
+    cluster.otherVoters = List.of(storing(0), NodeStatus.getDefaultInstance());
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    cluster.otherVoters = List.of(storing(1), NodeStatus.getDefaultInstance());
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aRevokedVoterDoesNotCountAmongThoseThatHaveStoredIt() throws IOException {
+    cluster.leading = true;
+    cluster.otherVoters = List.of(storing(1), storing(0));
+
+    assertThat(administer(revocationOf("voter-1")).getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    await().until(() -> Files.exists(temp.resolve("data").resolve(Revocations.FILE)));
+    assertThat(ownStatus().getStoredRevocations()).isZero();
+  }
+
+  @Test
+  void aRestartWithAnOldFolderAndNothingAppliedAdmitsNobodyWhoWasRevoked() throws Exception {
+    authority.add("voter-2", Role.VOTER, List.of(), DAY);
+    Path list = folder("voter-1").path().resolve(Revocations.FILE);
+    String oldList = Files.readString(list);
+    cluster.leading = true;
+    revoke("voter-2");
+    revoke("admin");
+    access.close();
+
+    Files.writeString(list, oldList);
+    cluster.settings = Settings.none();
+    startNode();
+
+    assertThat(access.admit(new EmbeddedChannel(), certificate("voter-2"), "voter-2"))
+        .contains("revoked");
+    assertThat(access.admit(new EmbeddedChannel(), certificate("admin"), null)).contains("revoked");
+    assertThat(security.verify(access.revocations()).keyIds()).hasSize(2);
+  }
+
+  @Test
+  void aRevokedPeerIsCutOffBeforeTheNextMessageIsTaken() throws IOException {
+    authority.add("edge", Role.LISTENER, List.of(), DAY);
+    Channel link = connect("edge");
+
+    access.offerRevocations(authority.revoke("edge").text());
+
+    assertThat(link.isOpen()).isFalse();
+  }
+
+  @Test
+  void anAdminThatRevokesItselfGetsItsAnswer() throws IOException {
+    cluster.leading = true;
+    Channel own = connect("admin");
+    CompletableFuture<Boolean> openAtAnswer = new CompletableFuture<>();
+    Request request = Request.newBuilder().setAdmin(revocationOf("admin")).build();
+
+    access.restrict(own, handler).handle(request, _ -> openAtAnswer.complete(own.isOpen()));
+
+    assertThat(openAtAnswer.join()).isTrue();
+    await().until(() -> !own.isOpen());
+  }
+
+  @Test
+  void aRetiredAuthorityEndsEvenBesideABadFileAndAfterAHandshake() throws IOException {
+    X509Certificate old = certificate("writer");
+    Channel open = connect("writer");
+    Files.writeString(folder("voter-1").path().resolve(AdoptedKeys.FILE), "cut sh");
+    AuthorityChange change = new AuthorityChange(authority);
+    change.trustNew();
+    change.issue(DAY);
+    change.retire();
+
+    await().until(() -> !open.isOpen());
+    assertThat(access.admit(new EmbeddedChannel(), old, null)).contains("not trusted");
+    connect("writer");
   }
 
   @Test
@@ -261,11 +356,11 @@ class TlsAccessTest {
     leader.leading = true;
     CredentialLogger logger = new CredentialLogger(security, leader, () -> now);
 
-    leader.votersSecrets = List.of(held(), "00000000000000AA", "");
+    leader.otherVoters = List.of(holding("00000000000000AA"), NodeStatus.getDefaultInstance());
     logger.poll();
     assertThat(leader.settings).isSameAs(cluster.settings);
 
-    leader.votersSecrets = List.of(held(), held(), "");
+    leader.otherVoters = List.of(holding(held()), NodeStatus.getDefaultInstance());
     logger.poll();
     assertThat(new LoggedCredentials(leader.settings).secretEnds())
         .isEqualTo(Map.of("00000000000000AA", 0L, held(), LoggedCredentials.NEVER));
@@ -290,7 +385,29 @@ class TlsAccessTest {
   }
 
   private Reply revoke(String name) throws IOException {
-    return administer(Admin.newBuilder().setRevocations(authority.revoke(name).text()));
+    return administer(revocationOf(name));
+  }
+
+  private Admin.Builder revocationOf(String name) throws IOException {
+    return Admin.newBuilder().setRevocations(authority.revoke(name).text());
+  }
+
+  private static NodeStatus holding(String secret) {
+    return NodeStatus.newBuilder().setId("other").setSecretFingerprint(secret).build();
+  }
+
+  private static NodeStatus storing(int revocations) {
+    return NodeStatus.newBuilder().setId("other").setStoredRevocations(revocations).build();
+  }
+
+  private NodeStatus ownStatus() {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    handler.handle(STATUS, reply::complete);
+    try {
+      return NodeStatus.parseFrom(reply.join().getBody());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private ErrorCode rotate(String fingerprint, long overlapMs) {
