@@ -10,6 +10,7 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.Op;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** Does one operation to every object in a folder: a page of its listing at a time, as a batch. */
@@ -24,6 +25,7 @@ final class FolderBatches {
   private final ObjectPath folder;
   private final String verb;
   private String lastKey = "";
+  private int batchKeys = Limits.BATCH_KEYS;
   private long objects;
 
   /**
@@ -66,7 +68,7 @@ final class FolderBatches {
   /** Returns false if there was nothing left. */
   private boolean nextBatch(Function<String, Op> operation) {
     ListQuery query = ListQuery.of(folder.bucket()).prefix(folder.key()).startAfter(lastKey);
-    for (int tries = 1; ; tries++) {
+    for (int tries = 1; ; ) {
       List<String> keys = firstKeys(query);
       if (keys.isEmpty()) {
         return false;
@@ -77,7 +79,9 @@ final class FolderBatches {
         lastKey = keys.getLast();
         return true;
       } catch (QuarryException e) {
-        if (e.code() != ErrorCode.NO_SUCH_KEY || tries == TRIES_PER_BATCH) {
+        if (e.code() == ErrorCode.INVALID_ARGUMENT && keys.size() > 1) {
+          batchKeys = keys.size() / 2;
+        } else if (e.code() != ErrorCode.NO_SUCH_KEY || tries++ == TRIES_PER_BATCH) {
           throw e;
         }
       }
@@ -88,7 +92,7 @@ final class FolderBatches {
   private List<String> firstKeys(ListQuery query) {
     for (ListPage page : session.listAll(query)) {
       if (!page.objects().isEmpty()) {
-        return page.objects().stream().map(ObjectInfo::key).toList();
+        return page.objects().stream().limit(batchKeys).map(ObjectInfo::key).toList();
       }
     }
     return List.of();

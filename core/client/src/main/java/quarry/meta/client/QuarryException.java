@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -13,9 +14,15 @@ public sealed class QuarryException extends RuntimeException
 
   private final ErrorCode code;
   private final long index;
+  private final Cause reason;
 
   QuarryException(ErrorCode code, String message, long index) {
+    this(code, message, index, Cause.NO_CAUSE);
+  }
+
+  private QuarryException(ErrorCode code, String message, long index, Cause reason) {
     super(message);
+    this.reason = reason;
     this.code = code;
     this.index = index;
   }
@@ -27,7 +34,7 @@ public sealed class QuarryException extends RuntimeException
     return switch (code) {
       case UNAVAILABLE -> new UnavailableException(message);
       case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);
-      default -> new QuarryException(code, message, reply.getIndex());
+      default -> new QuarryException(code, message, reply.getIndex(), reply.getCause());
     };
   }
 
@@ -38,6 +45,11 @@ public sealed class QuarryException extends RuntimeException
   /** The log index at which the answer held, as for PRECONDITION_FAILED; otherwise 0. */
   public long index() {
     return index;
+  }
+
+  /** Whether a write was refused because it names a storage class that the cluster lacks. */
+  public boolean isUnknownStorageClass() {
+    return reason == Cause.UNKNOWN_STORAGE_CLASS;
   }
 
   /** An event loop's stack says nothing, and is costly to record. Blocking calls add their own. */

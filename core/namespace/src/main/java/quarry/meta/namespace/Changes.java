@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -15,6 +18,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.BucketPatterns;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -78,7 +82,7 @@ public final class Changes {
     for (int i = 0, author = 0, move = 0; i < effects.size(); i++) {
       Effect effect = effects.get(i);
       if (author < authors.size() && authors.get(author).firstEffect() == i) {
-        by = authors.get(author++).name().getBytes(UTF_8);
+        by = bounded(authors.get(author++).name());
       }
       boolean isMoved = move < moves.size() && moves.get(move) == i;
       move += isMoved ? 1 : 0;
@@ -101,6 +105,17 @@ public final class Changes {
       }
       out.endMessage(start);
     }
+  }
+
+  /** No credential has a longer name, but releases up to 0.2.0 logged any that a caller gave. */
+  private static byte[] bounded(String author) {
+    byte[] whole = author.getBytes(UTF_8);
+    if (whole.length <= Limits.ID_BYTES) {
+      return whole;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(Limits.ID_BYTES);
+    UTF_8.newEncoder().encode(CharBuffer.wrap(author), bytes, true);
+    return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
   private static ChangeEntry restOfFullEntry(Payload payload) {

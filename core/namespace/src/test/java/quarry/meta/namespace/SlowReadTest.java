@@ -117,7 +117,6 @@ class SlowReadTest {
     node.write(put("third", "e"));
     var deletion = node.submit(request(Requests.deleteBucket()));
     List<Runnable> hasRead = node.readAndHold();
-    // It has read only the first two keys. Were these to pass it, the bucket would look empty.
     var first = node.submit(request(Requests.delete("first")));
     node.submit(request(Requests.delete("second")));
 

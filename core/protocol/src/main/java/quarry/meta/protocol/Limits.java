@@ -14,7 +14,7 @@ public final class Limits {
   /** Of a continuation token or scan position, which holds a bucket and a key in encoded form. */
   public static final int TOKEN_BYTES = 8 * KEY_BYTES;
 
-  /** Of a node's or a cluster's id. */
+  /** Of a node's or a cluster's id, and of a credential's name or key id. */
   public static final int ID_BYTES = 128;
 
   /** The end of the year 9999, the last time that ISO 8601 and HTTP dates can carry. */
@@ -36,6 +36,9 @@ public final class Limits {
   /** Names and values together, as in S3. */
   public static final int USER_METADATA_BYTES = 2048;
 
+  /** The tags and lengths of its entries, which are most when the names are shortest. */
+  public static final int METADATA_FRAMING_BYTES = 2 * USER_METADATA_BYTES + 256;
+
   /** Enough for markers and commit files. Larger data belongs in Quarry. */
   public static final int INLINE_BODY_BYTES = 4096;
 
@@ -53,11 +56,20 @@ public final class Limits {
   /** Holds a full batch of the largest records. */
   public static final int REQUEST_BYTES = 16 << 20;
 
-  /** Holds the largest log entry, with both the old and the new records of a full batch. */
+  /** Holds the largest entry that any release has logged: a full batch of renames. */
   public static final int FRAME_BYTES = 64 << 20;
 
-  /** The most that a change weighs besides its key and records: its objects, tags and author. */
+  /** What a change is taken to weigh besides its key and records: its objects, tags and author. */
   public static final int CHANGE_OVERHEAD_BYTES = 256;
+
+  /**
+   * The most that one write's changes may weigh: their keys, their old and new records, and their
+   * overhead. Every reader of the log holds them all at once.
+   */
+  public static final int WRITE_WEIGHT = 10 << 20;
+
+  /** The same for a log entry. Releases up to 0.2.0 logged entries of up to three times this. */
+  public static final int ENTRY_WEIGHT = WRITE_WEIGHT + (1 << 20);
 
   /** Into which a scan can be cut, to be read in parallel. */
   public static final int SCAN_RANGES = 1024;
@@ -76,6 +88,7 @@ public final class Limits {
           + CONTENT_TYPE_BYTES
           + LOCATION_BYTES
           + USER_METADATA_BYTES
+          + METADATA_FRAMING_BYTES
           + INLINE_BODY_BYTES;
 
   private static final int DEFAULT_SCAN_PAGE_BYTES = 256 << 10;
@@ -88,7 +101,9 @@ public final class Limits {
   static {
     long batchBytes = (long) BATCH_KEYS * FULL_RECORD_BYTES;
     require(batchBytes <= REQUEST_BYTES, "a request must hold a full batch");
-    require(2L * REQUEST_BYTES < FRAME_BYTES, "a frame must hold a request's old and new records");
+    require(3 * batchBytes < FRAME_BYTES, "a frame must hold a batch's old and new records");
+    int deleteWeight = CHANGE_OVERHEAD_BYTES + BUCKET_BYTES + FULL_RECORD_BYTES - INLINE_BODY_BYTES;
+    require(BATCH_KEYS * deleteWeight <= WRITE_WEIGHT, "no batch of deletes may be too heavy");
     require(MAX_SCAN_PAGE_BYTES + FULL_RECORD_BYTES < FRAME_BYTES, "a frame must hold a page");
   }
 

@@ -96,6 +96,16 @@ class ValidationTest {
     assertRefused(valid.toBuilder().setWriteId(id).build(), INVALID_ARGUMENT, "settled");
   }
 
+  @Test
+  void whatNamesTheWriterIsBoundedSinceTheLogRepeatsIt() {
+    Request valid = put(record("k"));
+    String name = "x".repeat(Limits.ID_BYTES + 1);
+    assertRefused(valid.toBuilder().setCaller(name).build(), INVALID_ARGUMENT, "caller has");
+    assertRefused(valid.toBuilder().setSender(name).build(), INVALID_ARGUMENT, "sender has");
+    assertRefused(valid.toBuilder().setCallerKeyId(name).build(), INVALID_ARGUMENT, "KeyId has");
+    assertRefused(valid.toBuilder().setCallerSecret(name).build(), INVALID_ARGUMENT, "Secret has");
+  }
+
   private static void assertRefused(Request request, ErrorCode code, String words) {
     Reply refusal = Objects.requireNonNull(Validation.check(request), "Accepted");
     assertThat(refusal.getError()).isEqualTo(code);

@@ -11,10 +11,21 @@ import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.PayloadExtension;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -158,6 +169,31 @@ class ChangeFeedTest extends ReadFixture {
     check(6);
     poll(after(5));
     take(INTERNAL);
+  }
+
+  @Test
+  void anOverlongAuthorInAnOldEntryIsCut() throws InvalidProtocolBufferException {
+    addEntry(3, 10, "x" + "é".repeat(100_000));
+    poll(after(5));
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getEntries(0).getChangesList())
+        .extracting(Change::getBy)
+        .hasSize(3)
+        .containsOnly("x" + "é".repeat(63));
+  }
+
+  /** Applies an entry of puts. */
+  private void addEntry(int puts, int bodyBytes, String author) {
+    ObjectRecord record =
+        ObjectRecord.newBuilder().setBody(ByteString.copyFrom(new byte[bodyBytes])).build();
+    List<Effect> effects = new ArrayList<>();
+    for (int i = 0; i < puts; i++) {
+      RowKey key = new RowKey(Keys.object("bucket", ByteString.copyFromUtf8("k" + i)));
+      effects.add(new Effect(key, null, Records.encode(record, 1, 1)));
+    }
+    List<PayloadExtension.Author> authors = List.of(new PayloadExtension.Author(0, author));
+    PayloadExtension extension = new PayloadExtension(List.of(), authors, List.of(), List.of());
+    log.add(Entry.Kind.DATA, new Payload(Totals.EMPTY, effects, List.of(), extension).encode());
+    check(log.last().getIndex());
   }
 
   private static ReadChanges.Builder after(long index) {

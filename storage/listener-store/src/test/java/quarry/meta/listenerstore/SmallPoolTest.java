@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -79,6 +80,35 @@ class SmallPoolTest {
         .isEqualTo(
             IntStream.range(0, 1500).mapToObj(records).map(all -> head(all, all.length)).toList());
     assertThat(pool.pagesRead().sum() - before).isLessThan(100);
+  }
+
+  @Test
+  void onlyAFewWaitingReadsKeepPagesInTheHeapAndAllOfThemEnd() {
+    StoreView view = load(KEYS, _ -> new byte[150]);
+    int reads = 40;
+    int[] attempts = new int[reads];
+    List<Integer> ended = new ArrayList<>();
+    for (int i = 0; i < reads; i++) {
+      int read = i;
+      // Each needs its pages all at once, and they are more than the pool holds.
+      loop.start(
+          view,
+          rows -> {
+            attempts[read]++;
+            int found = 0;
+            while (found < 100 && rows.get(key(2 * (KEYS / 100 * found + 12 * read))) != null) {
+              found++;
+            }
+            return found;
+          },
+          ended::add);
+    }
+
+    loop.runTasks();
+
+    assertThat(ended).hasSize(reads).containsOnly(100);
+    IntSummaryStatistics counts = Arrays.stream(attempts).summaryStatistics();
+    assertThat(counts.getMax()).as("the last waited their turn").isGreaterThan(4 * counts.getMin());
   }
 
   private static List<ByteString> heads(StoreView rows) {

@@ -2,6 +2,8 @@ package quarry.meta.listenerstore;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -32,8 +34,11 @@ final class TestLoop {
     for (int i = 0; i < keys.length; i++) {
       byte[] key = keys[i];
       if (fetches[i].isIncomplete()) {
-        load(fetches[i]);
-        values[i] = this.<byte @Nullable []>repeat(fetches[i], rows -> rows.get(key));
+        AtomicReference<byte @Nullable []> value = new AtomicReference<>();
+        Fetch fetch = fetches[i];
+        load(fetch, () -> attempt(fetch, rows -> rows.get(key), value::set));
+        runTasks();
+        values[i] = value.get();
       }
     }
     return values;
@@ -41,27 +46,40 @@ final class TestLoop {
 
   /** Repeats a read until it has had all of its pages. */
   <T extends @Nullable Object> T read(StoreView view, Function<StoreView, T> read) {
-    return repeat(fetcher.start(view), read);
+    List<T> answers = new ArrayList<>();
+    start(view, read, answers::add);
+    runTasks();
+    return answers.getFirst();
   }
 
-  private <T extends @Nullable Object> T repeat(Fetch fetch, Function<StoreView, T> read) {
-    while (true) {
-      T answer = read.apply(fetch);
-      if (!fetch.isIncomplete()) {
-        return answer;
-      }
-      load(fetch);
+  /** Starts such a read, which goes on in {@link #runTasks}. */
+  <T extends @Nullable Object> void start(
+      StoreView view, Function<StoreView, T> read, Consumer<T> done) {
+    attempt(fetcher.start(view), read, done);
+  }
+
+  private <T extends @Nullable Object> void attempt(
+      Fetch fetch, Function<StoreView, T> read, Consumer<T> done) {
+    T answer = read.apply(fetch);
+    if (fetch.isIncomplete()) {
+      load(fetch, () -> attempt(fetch, read, done));
+    } else {
+      done.accept(answer);
     }
   }
 
-  private void load(Fetch fetch) {
+  private void load(Fetch fetch, Runnable then) {
     fetch.load(
         failure -> {
           if (failure != null) {
             throw failure;
           }
+          then.run();
         });
     fetcher.submit();
+  }
+
+  void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove(random.nextInt(tasks.size())).run();
     }

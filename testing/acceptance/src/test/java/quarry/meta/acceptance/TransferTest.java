@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -220,6 +221,37 @@ class TransferTest {
             "{\"written\":2,\"unchanged\":0,\"superseded\":99999,\"bad\":1,\"removed\":0,\"unsettled\":0}\n");
     assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(2L);
     assertThat(dir).isDirectoryNotContaining("glob:**.json");
+  }
+
+  @Test
+  void importSplitsARefusedBatchAndLeavesOutOnlyTheRowAtFault() throws IOException {
+    String folder = "f".repeat(1000) + "/";
+    Instant in2020 = Instant.parse("2020-01-01T00:00:00Z");
+    client.batch(
+        bucket,
+        IntStream.range(0, 999)
+            .mapToObj(i -> PutOp.of(folder + i, 4096, "e").modified(in2020))
+            .map(put -> put.body(ByteString.copyFrom(new byte[4096])))
+            .map(put -> put.location(ByteString.copyFrom(new byte[1024])))
+            .map(put -> put.metadata("note", "n".repeat(2000)))
+            .toList());
+    client.admin().addStorageClass("WITHDRAWN");
+    client.put(bucket, PutOp.of("old", 4096, "e").storageClass("WITHDRAWN").modified(in2020));
+    client.admin().removeStorageClass("WITHDRAWN");
+    // Each row keeps the stored record's other fields, so together they are too heavy.
+    Path file = dir.resolve("keys.csv");
+    Files.writeString(
+        file,
+        Stream.concat(Stream.of("old"), IntStream.range(0, 999).mapToObj(i -> folder + i))
+            .map(key -> key + ",4096,e,2021-01-01T00:00:00Z\n")
+            .collect(joining("", "key,size,etag,modified\n", "")));
+
+    Cli.Run run = cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--json");
+
+    assertThat(run.err()).contains("keys.csv:2: the cluster knows no storage class 'WITHDRAWN'");
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.out()).contains("\"written\":999", "\"bad\":1");
+    cli.ok("rm", "-r", bucket);
   }
 
   /** The export without other tests' buckets, which are not this test's to bring back. */

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -208,6 +209,24 @@ class WritingTest {
     assertThat(cli.ok("rm", "-r", bucket + "/out", "--json").json().path("objects").asInt())
         .isEqualTo(2100);
     assertThat(keys()).containsExactly("in", "inner/a", "outer");
+  }
+
+  @Test
+  void mvSplitsABatchThatIsTooHeavy() {
+    String folder = "in/" + "f".repeat(1000) + "/";
+    ByteString body = ByteString.copyFrom(new byte[4096]);
+    ByteString location = ByteString.copyFrom(new byte[1024]);
+    client.batch(
+        bucket,
+        IntStream.range(0, 1000)
+            .mapToObj(i -> PutOp.of(folder + i, 4096, "e").body(body).location(location))
+            .map(put -> put.metadata("note", "n".repeat(2000)))
+            .toList());
+
+    assertThat(cli.ok("mv", "-r", bucket + "/in/", bucket + "/to/").out())
+        .contains("Moved 1,000 objects");
+    assertThat(keys()).hasSize(1000).allMatch(key -> key.startsWith("to/"));
+    assertThat(cli.ok("rm", "-r", bucket + "/to/").out()).contains("Removed 1,000 objects");
   }
 
   @Test

@@ -73,6 +73,8 @@ final class ChunkWriter {
     }
     ClassAdmission classes = new ClassAdmission(admin, onNotice);
     ImportCounts leftOut = new ImportCounts();
+    // A row can still be refused for the class of the stored record that it is merged with.
+    batches.setAsideUnknownClasses(false);
     for (ImportWriter.Refused batch : refused) {
       List<Chunk.Entry> rows = classes.admit(batch.rows(), leftOut);
       if (!rows.isEmpty()) {
@@ -81,10 +83,7 @@ final class ChunkWriter {
     }
     awaitAll();
     count(leftOut);
-    List<ImportWriter.Refused> again = batches.takeRefused();
-    if (!again.isEmpty()) {
-      throw new CompletionException(again.getFirst().cause());
-    }
+    batches.setAsideUnknownClasses(true);
   }
 
   private synchronized void count(ImportCounts more) {

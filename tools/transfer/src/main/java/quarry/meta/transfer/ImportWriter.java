@@ -26,11 +26,8 @@ final class ImportWriter {
   /** Ten halvings leave single rows, and each then has ten more tries. */
   private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
 
-  /**
-   * Rows that the cluster refused as invalid. Every other rule was checked as they were read, so
-   * one of them has a storage class that it does not know.
-   */
-  record Refused(String bucket, List<Chunk.Entry> rows, Throwable cause) {}
+  /** Rows of which one has a storage class that the cluster does not know. */
+  record Refused(String bucket, List<Chunk.Entry> rows) {}
 
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
   private final AsyncSession cluster;
@@ -39,6 +36,8 @@ final class ImportWriter {
 
   /** Learnt from a refusal, which nodes of every release give alike. */
   private volatile boolean firstLevel;
+
+  private volatile boolean setsAside = true;
 
   ImportWriter(AsyncSession cluster, boolean overwrite, Consumer<ImportCounts> counted) {
     this.cluster = cluster;
@@ -56,6 +55,14 @@ final class ImportWriter {
     List<Refused> taken = List.copyOf(refused);
     refused.clear();
     return taken;
+  }
+
+  /**
+   * Says whether a batch with an unknown class is set aside, or is split like any other that is
+   * refused. Call it while no batch is under way.
+   */
+  void setAsideUnknownClasses(boolean setsAside) {
+    this.setsAside = setsAside;
   }
 
   private CompletableFuture<Void> attempt(String bucket, List<Chunk.Entry> rows, int round) {
@@ -93,10 +100,15 @@ final class ImportWriter {
 
   private CompletableFuture<Void> recover(
       Throwable thrown, String bucket, List<Chunk.Entry> rows, int round) {
-    ErrorCode code = thrown instanceof QuarryException failure ? failure.code() : null;
-    if (code == ErrorCode.INVALID_ARGUMENT) {
-      refused.add(new Refused(bucket, rows, thrown));
+    if (!(thrown instanceof QuarryException failure)) {
+      return failedFuture(thrown);
+    }
+    ErrorCode code = failure.code();
+    if (failure.isUnknownStorageClass() && setsAside) {
+      refused.add(new Refused(bucket, rows));
       return completedFuture(null);
+    } else if (code == ErrorCode.INVALID_ARGUMENT) {
+      return splitOrLeaveOut(failure, bucket, rows, round - 1);
     } else if (code == ErrorCode.UPGRADE_REQUIRED) {
       firstLevel = true;
     } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
@@ -105,6 +117,22 @@ final class ImportWriter {
     if (round < FIRST_HALVED_ROUND || rows.size() == 1) {
       return attempt(bucket, rows, round);
     }
+    return inHalves(bucket, rows, round);
+  }
+
+  /** The batch is too heavy, or one of its rows is at fault. Neither uses up a round. */
+  private CompletableFuture<Void> splitOrLeaveOut(
+      QuarryException refusal, String bucket, List<Chunk.Entry> rows, int round) {
+    if (rows.size() > 1) {
+      return inHalves(bucket, rows, round);
+    }
+    ImportCounts bad = new ImportCounts();
+    bad.bad(rows.getFirst().place(), String.valueOf(refusal.getMessage()));
+    counted.accept(bad);
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> inHalves(String bucket, List<Chunk.Entry> rows, int round) {
     int half = rows.size() / 2;
     return attempt(bucket, rows.subList(0, half), round)
         .thenCompose(_ -> attempt(bucket, rows.subList(half, rows.size()), round));

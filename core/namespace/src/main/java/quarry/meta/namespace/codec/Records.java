@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Arrays;
 import java.util.List;
 import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -197,8 +198,25 @@ public final class Records {
     if ((stored[0] & HAS_BODY) == 0) {
       return stored;
     }
-    ObjectRecord record = decode(stored).toBuilder().clearBody().build();
-    return encode(record, record.getVersion(), record.getModifiedMs());
+    byte[] cut = Arrays.copyOf(stored, lengthWithoutBody(stored));
+    cut[0] = (byte) (cut[0] & ~HAS_BODY);
+    return cut;
+  }
+
+  public static int lengthWithoutBody(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    int flags = in.u8();
+    if ((flags & HAS_BODY) == 0) {
+      return stored.length;
+    }
+    in.varint();
+    in.varint();
+    in.varint();
+    classAfterSize(flags, in);
+    if ((flags & HAS_ATTRIBUTES) != 0) {
+      in.skip(in.count());
+    }
+    return in.position();
   }
 
   public static byte[] encodeBucket(long createdMs) {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
@@ -21,6 +23,10 @@ final class Decision {
 
   /** A new size, version or etag may take a few more bytes than the old one. */
   private static final int OVERWRITE_SLACK_BYTES = 64;
+
+  /** Fewer cannot be too heavy, even if each renames one of the largest records onto another. */
+  private static final int MIN_HEAVY_OPS =
+      Limits.WRITE_WEIGHT / (3 * (Limits.FULL_RECORD_BYTES + Limits.CHANGE_OVERHEAD_BYTES));
 
   private final PendingWrite attempt;
   private final PendingRows pending;
@@ -77,7 +83,7 @@ final class Decision {
   }
 
   private Outcome deleteBucket() {
-    if (pending.anyRow(attempt.objectPrefix(), attempt.firstObjects)) {
+    if (attempt.hasObjects || pending.anyLive(attempt.objectPrefix())) {
       return Outcome.refused(ErrorCode.BUCKET_NOT_EMPTY);
     }
     set(BUCKET, null);
@@ -92,6 +98,9 @@ final class Decision {
         return new Outcome(error, write.hasBatch() ? i + 1 : 0, 0);
       }
     }
+    if (ops.size() >= MIN_HEAVY_OPS && weight() > Limits.WRITE_WEIGHT) {
+      return Outcome.refused(ErrorCode.INVALID_ARGUMENT);
+    }
     long version = draft.nextSerial();
     for (int i = 0, position = FIRST_OBJECT; i < ops.size(); position += keyCount(ops.get(i++))) {
       BatchOp op = ops.get(i);
@@ -104,6 +113,27 @@ final class Decision {
     return done(version, modifiedMs(write.getPut()));
   }
 
+  /** Returns what the write's effects would weigh, once its conditions are known to hold. */
+  private long weight() {
+    List<BatchOp> ops = attempt.ops;
+    long weight = 0;
+    for (int i = 0, position = FIRST_OBJECT; i < ops.size(); position += keyCount(ops.get(i++))) {
+      weight += weight(position, attempt.recordBytes(i));
+      if (ops.get(i).hasRename()) {
+        // The stream names the target in both changes.
+        weight += weight(position + 1, requireNonNull(current(position)).length);
+        weight += attempt.keys[position + 1].bytes().length;
+      }
+    }
+    return weight;
+  }
+
+  private int weight(int position, int afterBytes) {
+    byte[] before = current(position);
+    int beforeBytes = before == null ? 0 : Records.lengthWithoutBody(before);
+    return Effect.weight(attempt.keys[position], beforeBytes + afterBytes);
+  }
+
   private static int keyCount(BatchOp op) {
     return op.hasRename() ? 2 : 1;
   }
@@ -111,7 +141,7 @@ final class Decision {
   private void move(int source, long version) {
     byte[] record = requireNonNull(current(source));
     if (isSecondLevel) {
-      draft.markMove();
+      draft.markMove(attempt.keys[source + 1]);
     }
     set(source, null);
     set(source + 1, Records.restamp(record, version, draft.timeMs()));

@@ -1,15 +1,17 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -56,26 +58,33 @@ public final class DisplacedRecords {
     // The later effect counts, so an object that is renamed onto itself displaces nothing.
     Map<RowKey, Effect> byKey = new HashMap<>();
     effects.forEach(effect -> byKey.put(effect.key(), effect));
-    WriteResult.Builder result = result(reply).toBuilder().clearPreviousGone();
+    ByteWriter body = new ByteWriter(256);
+    body.raw(result(reply).toBuilder().clearPreviousGone().build().toByteString());
+    // In wire form, since parsed metadata takes twenty times its size.
     for (BatchOp op : Writes.operations(write)) {
       Effect effect = byKey.get(new RowKey(Keys.object(write.getBucketBytes(), Writes.target(op))));
       byte[] before = effect == null ? null : effect.before();
-      StatResult.Builder previous = result.addPreviousBuilder();
+      int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
       if (before != null) {
-        previous.setRecord(Records.decode(before));
+        int record = body.beginMessage(StatResult.RECORD_FIELD_NUMBER);
+        Records.writeFields(before, before.length, true, body);
+        body.endMessage(record);
       }
+      body.endMessage(previous);
     }
-    return withBody(reply, result);
+    return reply.toBuilder().setBody(body.finish()).build();
   }
 
   private static Reply withBody(Reply reply, WriteResult.Builder result) {
     return reply.toBuilder().setBody(result.build().toByteString()).build();
   }
 
+  /** Leaves out the records. */
   private static WriteResult result(Reply reply) {
     try {
-      return WriteResult.parseFrom(reply.getBody());
-    } catch (InvalidProtocolBufferException e) {
+      return WriteResult.parseFrom(
+          SplitMessage.of(reply.getBody(), WriteResult.PREVIOUS_FIELD_NUMBER).rest());
+    } catch (IOException e) {
       throw new IllegalStateException("the pipeline's own reply is unreadable", e);
     }
   }

@@ -38,6 +38,7 @@ final class Draft {
   private long objects;
   private long digest;
   private int bytes;
+  private long weight;
   private int heldKeys;
   private long heldBytes;
   private long oldBytes;
@@ -66,6 +67,11 @@ final class Draft {
   /** Returns about how long the payload is. */
   int bytes() {
     return bytes;
+  }
+
+  /** Returns what its effects weigh in the change stream. */
+  long weight() {
+    return weight;
   }
 
   int heldKeys() {
@@ -97,6 +103,7 @@ final class Draft {
     Effect effect =
         new Effect(key, isObject && before != null ? Records.withoutBody(before) : before, after);
     effects.add(effect);
+    weight += effect.weight();
     return effect;
   }
 
@@ -110,7 +117,8 @@ final class Draft {
   }
 
   /** Says that the next two effects are a rename. */
-  void markMove() {
+  void markMove(RowKey target) {
+    weight += target.bytes().length;
     extension.moves().add(effects.size());
   }
 

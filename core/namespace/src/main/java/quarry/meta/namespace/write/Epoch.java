@@ -13,6 +13,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -28,6 +29,9 @@ public final class Epoch {
 
   /** Their cache entries are fetched together, and the processor's cache must hold them. */
   private static final int MAX_GATHERED_KEYS = 128;
+
+  /** A lighter entry has room for any write. */
+  private static final int FULL_ENTRY_WEIGHT = Limits.ENTRY_WEIGHT - Limits.WRITE_WEIGHT;
 
   /** The log has an entry in each such span of its time. Billing periods are multiples of it. */
   private static final long TICK_MS = 1000;
@@ -128,20 +132,40 @@ public final class Epoch {
 
   private void startGathered() {
     if (!gathered.isEmpty()) {
-      undecided.start(gathered, heldKeys, this::decide);
+      undecided.start(gathered, this::decide);
       gathered.clear();
       gatheredKeys = 0;
     }
   }
 
   private void decide(PendingWrite attempt) {
+    if (!chargeMovedRecords(attempt)) {
+      refuse(attempt, WriteReplies.OVERLOADED);
+      return;
+    }
     Draft.Result result =
         attempt.resetsTime() ? WriteReplies.of(resetTime()) : decider.decide(attempt, openDraft());
     Draft draft = openDraft();
     draft.answerOnCommit(attempt, result);
-    if (draft.bytes() >= limits.entryBytes()) {
+    if (draft.bytes() >= limits.entryBytes() || draft.weight() >= FULL_ENTRY_WEIGHT) {
       proposeOpen();
     }
+  }
+
+  /**
+   * A rename copies a source that is only pending, and no read has paid for that. Returns false if
+   * there is no room. The write cannot wait for some: nothing is retired while it is undecided.
+   */
+  private boolean chargeMovedRecords(PendingWrite attempt) {
+    long bytes = attempt.unreadSourceBytes(pending);
+    if (bytes > 0) {
+      if (old.isFull()) {
+        return false;
+      }
+      old.add(bytes);
+      attempt.oldBytes += bytes;
+    }
+    return true;
   }
 
   /** Starts an entry whose time is lower than the last one's. */
@@ -164,10 +188,14 @@ public final class Epoch {
   }
 
   private void refuseUnread(PendingWrite attempt) {
+    refuse(attempt, WriteReplies.UNREADABLE);
+  }
+
+  private void refuse(PendingWrite attempt, Reply refusal) {
     heldKeys -= attempt.weight();
     heldBytes -= attempt.bytes();
     old.add(-attempt.oldBytes);
-    attempt.done().accept(WriteReplies.UNREADABLE);
+    attempt.done().accept(refusal);
   }
 
   private Draft openDraft() {

@@ -56,12 +56,17 @@ final class PendingRows {
     return effect == null ? stored : effect.after();
   }
 
-  /** Returns whether any row has the prefix, given enough of those in the store. */
-  boolean anyRow(byte[] prefix, List<RowKey> stored) {
-    return stored.stream().anyMatch(key -> latest(key) == null)
-        || LongStream.of(slots)
-            .filter(slot -> position(slot) >= first)
-            .anyMatch(slot -> isLiveUnder(prefix, effectAt(position(slot))));
+  /** Returns whether the row's newest decided change deletes it. */
+  boolean isDeleted(RowKey key) {
+    Effect effect = latest(key);
+    return effect != null && effect.after() == null;
+  }
+
+  /** Returns whether any row with the prefix has a pending value. */
+  boolean anyLive(byte[] prefix) {
+    return LongStream.of(slots)
+        .filter(slot -> position(slot) >= first)
+        .anyMatch(slot -> isLiveUnder(prefix, effectAt(position(slot))));
   }
 
   void add(Effect effect) {

@@ -14,7 +14,6 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.NamespaceView;
-import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Admin;
@@ -65,8 +64,8 @@ public final class PendingWrite {
   /** How many of the values' bytes have been counted in {@link OldRecordBytes}. */
   long oldBytes;
 
-  /** For deleting a bucket: its first objects. */
-  List<RowKey> firstObjects = List.of();
+  /** For deleting a bucket: whether its {@link ObjectSearch} found an object. */
+  boolean hasObjects;
 
   /** Takes a validated write. */
   public PendingWrite(Request request, Consumer<Reply> done) {
@@ -140,6 +139,12 @@ public final class PendingWrite {
     return Records.restamp(requireNonNull(records[op]), version, modifiedMs);
   }
 
+  /** Returns the length of the record that an operation puts, or 0. */
+  int recordBytes(int op) {
+    byte[] record = records[op];
+    return record == null ? 0 : record.length;
+  }
+
   /** Returns what the store held for {@code keys[position]}. */
   byte @Nullable [] stored(int position) {
     return values[position];
@@ -207,23 +212,20 @@ public final class PendingWrite {
     }
   }
 
-  /**
-   * Reads one more key than can be deleted meanwhile, so that a bucket cannot wrongly look empty.
-   * Returns their size.
-   *
-   * @param earlierChanges the most rows that can change between this view and the decision
-   */
-  long readFirstObjects(NamespaceView view, int earlierChanges) {
-    firstObjects = new ArrayList<>();
-    long size = 0;
-    byte[] prefix = objectPrefix();
-    try (StoreCursor cursor = view.rows().cursor(prefix, Keys.afterPrefix(prefix, prefix.length))) {
-      while (firstObjects.size() <= earlierChanges && cursor.next()) {
-        firstObjects.add(new RowKey(cursor.copyKey()));
-        size += firstObjects.getLast().bytes().length;
+  /** Returns by how much its renames' sources are larger now than what it has read of them. */
+  long unreadSourceBytes(PendingRows pending) {
+    long sum = 0;
+    // Only a rename has two keys.
+    boolean renames = keys.length > 1 + ops.size();
+    for (int op = 0, position = 1; renames && op < ops.size(); op++, position++) {
+      if (ops.get(op).hasRename()) {
+        byte[] source = pending.current(keys[position], values[position]);
+        sum +=
+            source == null ? 0 : Math.max(0, source.length - storedBytes(position, position + 1));
+        position++;
       }
     }
-    return size;
+    return sum;
   }
 
   long storedBytes(int from, int to) {

@@ -38,6 +38,9 @@ final class UndecidedWrites {
 
     final List<KeyLocks.Turn<Write>> turns = new ArrayList<>(2);
 
+    /** Only for the deletion of a bucket. */
+    final @Nullable ObjectSearch search;
+
     /** Unfinished reads, and turns that have not come. */
     int awaited;
 
@@ -46,6 +49,7 @@ final class UndecidedWrites {
     Write(PendingWrite attempt, long floorIndex) {
       this.attempt = attempt;
       this.floorIndex = floorIndex;
+      this.search = attempt.deletesBucket() ? new ObjectSearch(attempt.objectPrefix()) : null;
     }
   }
 
@@ -74,10 +78,9 @@ final class UndecidedWrites {
   /**
    * Takes what the cache has of their rows, and starts tasks for the rest.
    *
-   * @param heldKeys the most rows that earlier writes can still change
    * @param read takes at once each write that has nothing to wait for
    */
-  void start(List<PendingWrite> attempts, int heldKeys, Consumer<PendingWrite> read) {
+  void start(List<PendingWrite> attempts, Consumer<PendingWrite> read) {
     prefetch(attempts);
     long index = state.views().position().index();
     PendingWrite previous = null;
@@ -91,7 +94,7 @@ final class UndecidedWrites {
       if (hasNothingToWaitFor(attempt)) {
         read.accept(attempt);
       } else {
-        enqueue(new Write(attempt, index), heldKeys);
+        enqueue(new Write(attempt, index));
       }
     }
   }
@@ -99,9 +102,11 @@ final class UndecidedWrites {
   /** Hands over every write that is ready, and those that thereby become so. */
   void takeReady(Consumer<PendingWrite> read, Consumer<PendingWrite> unreadable) {
     for (Write write = ready.poll(); write != null; write = ready.poll()) {
-      all.remove(write);
-      write.turns.forEach(locks::release);
-      (write.hasFailed ? unreadable : read).accept(write.attempt);
+      if (!searchOn(write)) {
+        all.remove(write);
+        write.turns.forEach(locks::release);
+        (write.hasFailed ? unreadable : read).accept(write.attempt);
+      }
     }
   }
 
@@ -127,7 +132,7 @@ final class UndecidedWrites {
     return true;
   }
 
-  private void enqueue(Write write, int heldKeys) {
+  private void enqueue(Write write) {
     // The oldest reads on regardless of memory, so that writes cannot all stop each other.
     boolean mayStop = !all.isEmpty();
     all.add(write);
@@ -135,7 +140,7 @@ final class UndecidedWrites {
     if (write.attempt.isBulk()) {
       readBulk(write, mayStop);
     } else {
-      readMissing(write, mayStop, heldKeys);
+      readMissing(write, mayStop);
     }
     if (write.awaited == 0) {
       ready.add(write);
@@ -180,16 +185,35 @@ final class UndecidedWrites {
     }
   }
 
-  private void readMissing(Write write, boolean mayStop, int heldKeys) {
+  private void readMissing(Write write, boolean mayStop) {
     PendingWrite attempt = write.attempt;
     for (int i = 0; i < attempt.keys.length; i++) {
       if (!attempt.isRead(i)) {
         host.runRead(task(write, mayStop, rows(attempt, i, i + 1)));
       }
     }
-    if (attempt.deletesBucket()) {
-      host.runRead(task(write, mayStop, view -> attempt.readFirstObjects(view, heldKeys)));
+  }
+
+  /** Returns whether a bucket's deletion must wait for one more step of its search. */
+  private boolean searchOn(Write write) {
+    ObjectSearch search = write.search;
+    PendingWrite attempt = write.attempt;
+    if (search == null
+        || write.hasFailed
+        || pending.current(attempt.keys[0], attempt.stored(0)) == null) {
+      return false;
     }
+    attempt.hasObjects = search.hasFound(pending);
+    if (attempt.hasObjects || search.isAtEnd()) {
+      return false;
+    }
+    Read step =
+        view -> {
+          search.step(view);
+          return 0;
+        };
+    host.runRead(task(write, false, step));
+    return true;
   }
 
   private void readBulk(Write write, boolean mayStop) {

@@ -2,6 +2,7 @@ package quarry.meta.namespace.write;
 
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.LoggedOutcome;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -60,6 +61,9 @@ public final class WriteReplies {
       case BUCKET_ALREADY_EXISTS -> "the bucket already exists";
       case BUCKET_NOT_EMPTY -> "the bucket still holds objects";
       case PRECONDITION_FAILED -> "the condition does not hold";
+      case INVALID_ARGUMENT ->
+          "the batch's keys and its old and new records come to more than %d MiB; split it up"
+              .formatted(Limits.WRITE_WEIGHT >> 20);
       case SESSION_EXPIRED -> "the session has expired; open a new one";
       case OUTCOME_UNKNOWN -> "the caller had settled this write, so its outcome is forgotten";
       case UNAVAILABLE -> "the session has too many unsettled writes; retry shortly";

@@ -31,6 +31,9 @@ public final class Costs {
   /** A reply is built in an array that doubles. */
   private static final int GROWTH = 2;
 
+  /** The framing of metadata, which is rarely large, is left to {@link #GROWTH}. */
+  private static final int STAT_BYTES = Limits.FULL_RECORD_BYTES - Limits.METADATA_FRAMING_BYTES;
+
   /** A shorter page is parsed without being weighed: it cannot grow past a few megabytes. */
   private static final int SHORT_PAGE_BYTES = 64 << 10;
 
@@ -81,7 +84,7 @@ public final class Costs {
   static long ofLargestReply(Request request) {
     long bytes =
         switch (request.getOperationCase()) {
-          case STAT_MANY -> (long) request.getStatMany().getKeysCount() * Limits.FULL_RECORD_BYTES;
+          case STAT_MANY -> (long) request.getStatMany().getKeysCount() * STAT_BYTES;
           case LIST_OBJECTS -> ofPage(request.getListObjects());
           case LIST_BUCKETS -> (long) Limits.PAGE_BUCKETS * BUCKET_RECORD_BYTES;
           case SCAN ->

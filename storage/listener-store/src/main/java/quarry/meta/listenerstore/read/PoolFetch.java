@@ -30,7 +30,8 @@ final class PoolFetch implements Fetch, RunPages {
 
   /**
    * Nothing is pinned in the pool, so a read could lose one page while it waits for the next, for
-   * ever. After this many waits it keeps its own copy of the pages that it has asked for.
+   * ever. After this many waits it keeps its own copy of the pages that it has asked for, once it
+   * is among the few that its {@link PoolFetcher} lets do so.
    */
   private static final int WAITS_BEFORE_KEEPING = 8;
 
@@ -51,7 +52,7 @@ final class PoolFetch implements Fetch, RunPages {
 
   private int lacking;
   private int waits;
-  private Map<Long, byte[]> kept = Map.of();
+  private @Nullable Map<Long, byte[]> kept;
 
   private @Nullable Resume resume;
   private @Nullable LayerCursor lastCursor;
@@ -97,8 +98,10 @@ final class PoolFetch implements Fetch, RunPages {
   public void load(Consumer<@Nullable StoreException> then) {
     done = then;
     loading = lacking;
-    if (++waits >= WAITS_BEFORE_KEEPING && (kept.isEmpty() || kept.size() > MAX_KEPT_PAGES)) {
+    if (++waits >= WAITS_BEFORE_KEEPING && kept == null && fetcher.beginKeeping()) {
       kept = new HashMap<>();
+    } else if (kept != null && kept.size() > MAX_KEPT_PAGES) {
+      kept.clear();
     }
     for (; lacking > 0; lacking--) {
       Extent extent = extents.get(extents.size() - lacking);
@@ -142,7 +145,7 @@ final class PoolFetch implements Fetch, RunPages {
   }
 
   private boolean readKept(Run run, int number, int count, Page into) {
-    byte[] page = kept.isEmpty() ? null : kept.get(run.table().tag(number));
+    byte[] page = kept == null ? null : kept.get(run.table().tag(number));
     if (page == null) {
       want(run, number, count);
       return false;
@@ -195,7 +198,7 @@ final class PoolFetch implements Fetch, RunPages {
               bytes, JAVA_BYTE, (long) i * PageFormat.SIZE, page, 0, PageFormat.SIZE);
           run.check(first + i, page, 0);
           pool.put(run.table(), first + i, page, 0, PagePool.Rank.FETCHED);
-          if (waits >= WAITS_BEFORE_KEEPING) {
+          if (kept != null) {
             kept.put(run.table().tag(first + i), Arrays.copyOf(page, PageFormat.SIZE));
           }
         }
@@ -214,6 +217,11 @@ final class PoolFetch implements Fetch, RunPages {
     private void end() {
       if (--loading == 0) {
         requireNonNull(done).accept(failure);
+        // A read that asks for nothing more has ended, or has got on and makes way for others.
+        if (loading == 0 && kept != null) {
+          kept = null;
+          fetcher.endKeeping();
+        }
       }
     }
   }

@@ -14,9 +14,13 @@ import quarry.meta.namespace.store.StoreView;
  * Serves one event loop's reads from the pool, and fills the pool with the pages that they lack.
  */
 public final class PoolFetcher implements Fetcher {
+  /** Each holds up to 2 MiB of the heap, for which no budget pays. */
+  private static final int MAX_KEEPERS = 4;
+
   final PagePool pool;
   final ReadQueue queue;
   final SparePages spare = new SparePages();
+  private int keepers;
 
   public PoolFetcher(PagePool pool, ReadQueue queue) {
     this.pool = pool;
@@ -38,5 +42,16 @@ public final class PoolFetcher implements Fetcher {
   @Override
   public void submit() {
     queue.submit();
+  }
+
+  /** Returns whether one more read may keep copies of its pages. The others try again later. */
+  boolean beginKeeping() {
+    boolean hasRoom = keepers < MAX_KEEPERS;
+    keepers += hasRoom ? 1 : 0;
+    return hasRoom;
+  }
+
+  void endKeeping() {
+    keepers--;
   }
 }
