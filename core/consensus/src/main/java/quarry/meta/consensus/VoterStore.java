@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import java.util.List;
 import quarry.meta.consensus.wire.VoterState;
 
 /** A voter's term, vote and start id, and what is known about the disk that holds them. */
@@ -21,4 +22,10 @@ public interface VoterStore {
 
   /** Calls back, in order, once the state is durable and the start mark covers it. */
   void save(VoterState state, Runnable done);
+
+  /** The watermarks found at start. They may be of any folder that this voter has run on. */
+  List<Watermark> watermarks();
+
+  /** Calls back once the watermark has replaced the others, wherever one can be kept. */
+  void keep(Watermark watermark, Runnable done);
 }

@@ -145,7 +145,7 @@ public final class Node {
       Access access = openParts.keep(accessChoice.open(config));
       ReplicaHost host;
       try {
-        host = new ReplicaHost(config, access, trustDisk, openParts);
+        host = new ReplicaHost(config, configFile, access, trustDisk, openParts);
         access.keepIn(Path.of(config.dataDir()));
       } catch (UnusableFolderException e) {
         throw e;

@@ -2,6 +2,7 @@ package quarry.meta.server;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -61,14 +62,21 @@ final class ReplicaHost {
   private final OldRecordWaits oldRecordWaits;
   private Runnable onReadsAdvanced = () -> {};
 
-  ReplicaHost(NodeConfig config, Access access, boolean trustDisk, OpenParts openParts)
+  ReplicaHost(
+      NodeConfig config,
+      @Nullable Path configFile,
+      Access access,
+      boolean trustDisk,
+      OpenParts openParts)
       throws IOException {
     Sizing sizing = new Sizing(config);
     core = new PolledLoop(openParts.loops("core", 1).next(), this::fail);
     storage =
         openParts.keep(
             new ReplicaStorage(
-                sizing.storage(),
+                configFile == null
+                    ? sizing.storage()
+                    : sizing.storage().withWatermarkBeside(configFile),
                 new ReplicaStorage.Host(core, this::install, this::fail),
                 latencies.timedDisk()));
     try {

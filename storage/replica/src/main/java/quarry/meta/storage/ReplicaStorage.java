@@ -20,6 +20,7 @@ import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
+import quarry.meta.storage.state.WatermarkFile;
 
 /**
  * Everything that one replica keeps on disk. Opening never gives up on damage: the damaged part is
@@ -95,8 +96,7 @@ public final class ReplicaStorage implements AutoCloseable {
         // Others filled the disk while this node was stopped, and the store needs room to open.
         Disk.deleteTree(ColdLog.folderOf(folder.path(DataFolder.LOG)));
       }
-      this.voterStore =
-          options.voter() ? openVoter(disk, keep(openMark(disk, options)), host) : null;
+      this.voterStore = options.voter() ? openVoter(disk, options, host) : null;
       this.state = openState(disk, options, host);
       this.checkpoints =
           keep(
@@ -180,11 +180,14 @@ public final class ReplicaStorage implements AutoCloseable {
         options.folder());
   }
 
-  private FileVoterStore openVoter(Disk disk, StartMark mark, Host host) throws IOException {
+  private FileVoterStore openVoter(Disk disk, StorageOptions options, Host host)
+      throws IOException {
+    StartMark mark = keep(openMark(disk, options));
+    WatermarkFile watermark = new WatermarkFile(disk, options.watermarkFile());
     var file = folder.path(DataFolder.VOTER);
     return openPart(
         DataFolder.VOTER,
-        () -> new FileVoterStore(disk, file, mark, host.core(), host.onFailure()),
+        () -> new FileVoterStore(disk, file, mark, watermark, host.core(), host.onFailure()),
         path -> FileVoterStore.createLost(disk, path));
   }
 

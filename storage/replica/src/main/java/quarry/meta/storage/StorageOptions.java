@@ -14,6 +14,7 @@ import quarry.meta.storage.runs.RunOptions;
  *
  * @param runs null unless the node keeps its rows in the listeners' store
  * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
+ * @param watermarkFile where a voter keeps its watermark, outside the data folder; null for nowhere
  */
 public record StorageOptions(
     Path folder,
@@ -23,7 +24,27 @@ public record StorageOptions(
     LogOptions log,
     StoreOptions store,
     @Nullable RunOptions runs,
-    Path markFolder) {
+    Path markFolder,
+    @Nullable Path watermarkFile) {
+  /** For a folder that is not opened from a configuration file. */
+  public StorageOptions(
+      Path folder,
+      String clusterId,
+      String nodeId,
+      boolean voter,
+      LogOptions log,
+      StoreOptions store,
+      @Nullable RunOptions runs,
+      Path markFolder) {
+    this(folder, clusterId, nodeId, voter, log, store, runs, markFolder, null);
+  }
+
+  /** These options, for a voter that keeps its watermark beside a configuration file. */
+  public StorageOptions withWatermarkBeside(Path configFile) {
+    Path file = configFile.resolveSibling(fileName(clusterId, nodeId) + ".watermark");
+    return new StorageOptions(folder, clusterId, nodeId, voter, log, store, runs, markFolder, file);
+  }
+
   Engine engine() {
     return runs == null ? Engine.ROCKSDB : Engine.RUNS;
   }
@@ -39,6 +60,10 @@ public record StorageOptions(
 
   /** The name of a voter's mark within the mark folder. */
   public static String markName(String clusterId, String nodeId) {
-    return clusterId.replaceAll("[^\\w.-]", "_") + "." + nodeId + ".mark";
+    return fileName(clusterId, nodeId) + ".mark";
+  }
+
+  private static String fileName(String clusterId, String nodeId) {
+    return clusterId.replaceAll("[^\\w.-]", "_") + "." + nodeId;
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.protocol.FormatLevel;
@@ -26,6 +27,12 @@ import quarry.meta.storage.rocks.StoreOptions;
 class ReplicaStorageTest {
   private static final ReplicaStorage.Host HOST =
       new ReplicaStorage.Host(Runnable::run, store -> {}, failure -> {});
+
+  private static final VoterState VERIFIED =
+      VoterState.newBuilder()
+          .setStartId(ByteString.copyFromUtf8("sixteen letters."))
+          .setVerified(true)
+          .build();
 
   @TempDir Path temp;
 
@@ -109,6 +116,73 @@ class ReplicaStorageTest {
     assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
     Disk.deleteTree(temp.resolve("marks"));
     assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherLogIsLostThoughItHasCountedFurther(boolean trimmed) throws IOException {
+    Path other = temp.resolve("other");
+    StorageOptions peer =
+        new StorageOptions(
+            other, "c", "v2", true, Logs.TINY, StoreOptions.SMALL, null, temp.resolve("marks"));
+    ReplicaStorage.format(peer, empty -> {}, CrashDisk.withoutSyncs());
+    try (ReplicaStorage storage = new ReplicaStorage(peer, HOST, CrashDisk.withoutSyncs())) {
+      Logs.fill(storage.log(), 300);
+      storage.log().compact(trimmed ? 280 : 0, 0);
+    }
+    Calls.copyTree(other.resolve("log"), data().resolve("log"));
+
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+    assertThat(data().resolve("damaged")).doesNotExist();
+  }
+
+  @Test
+  void aLogThatDropsTheMarkedSegmentWithoutBeingAskedToSyncStaysCurrent() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.log().reset(Position.newBuilder().setIndex(1_000).build());
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.CURRENT);
+  }
+
+  @Test
+  void aCopyThatWasRefusedIsLostAtEveryLaterTry() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      Calls.finish(done -> storage.voterStore().save(VERIFIED, done));
+      Calls.copyTree(data(), temp.resolve("copy"));
+      Logs.fill(storage.log(), 1);
+    }
+    for (int attempt = 0; attempt < 3; attempt++) {
+      Calls.copyTree(temp.resolve("copy"), data());
+      try (ReplicaStorage storage = open()) {
+        assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
+        save(storage, "refused-" + attempt, 4);
+        Logs.fill(storage.log(), 5);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"etc, false, 1", "etc, true, 1", "unwritable, false, 1", "unwritable, true, 0"})
+  void aWatermarkOutlastsTheFolderInTheMarkAndBesideTheConfiguration(
+      String configFolder, boolean rebooted, int found) throws IOException {
+    Files.createDirectory(temp.resolve("etc"));
+    StorageOptions options =
+        options("c", "v1").withWatermarkBeside(temp.resolve(configFolder).resolve("node.json"));
+    Watermark watermark = new Watermark(-1, (1L << 49) - 1, -1);
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      Calls.finish(done -> storage.voterStore().save(VERIFIED, done));
+      Calls.finish(done -> storage.voterStore().keep(watermark, done));
+    }
+    Disk.deleteTree(data());
+    if (rebooted) {
+      Disk.deleteTree(temp.resolve("marks"));
+    }
+    for (int start = 0; start < 2; start++) {
+      try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+        assertThat(storage.voterStore().watermarks()).hasSize(found).allMatch(watermark::equals);
+        save(storage, "emptied", 1);
+      }
+    }
   }
 
   @Test

@@ -49,7 +49,7 @@ public final class Raft {
       StateMetadata stateMetadata) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
     log = new RaftLog(entries, stateMetadata, Memberships.of(options.startupVoters()));
-    record = new VoterRecord(store, options, log.membership(), random);
+    record = new VoterRecord(store, options, log, random);
     voter = new VoterContext(options, awake, random, transport, record, log);
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
@@ -82,7 +82,8 @@ public final class Raft {
     ByteString startId = record.startId();
     record.review(
         Memberships.find(log.membership(), voter.id()),
-        Memberships.find(log.settledMembership(), voter.id()));
+        Memberships.find(log.settledMembership(), voter.id()),
+        voter.now());
     if (!startId.equals(record.startId())) {
       role = new Follower(voter);
     }

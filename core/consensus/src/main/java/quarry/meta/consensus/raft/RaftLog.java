@@ -96,9 +96,14 @@ final class RaftLog {
     return null;
   }
 
+  /** How much of the log is both committed and on this voter's disk. */
+  long settledIndex() {
+    return Math.min(commitIndex, durableIndex);
+  }
+
   /** The newest membership that is both committed and on this voter's disk. */
   Membership settledMembership() {
-    long settled = Math.min(commitIndex, durableIndex);
+    long settled = settledIndex();
     while (memberships.size() > 1 && memberships.higherKey(memberships.firstKey()) <= settled) {
       memberships.pollFirstEntry();
     }

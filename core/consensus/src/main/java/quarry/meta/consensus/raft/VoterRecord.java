@@ -27,6 +27,7 @@ final class VoterRecord {
   private static final int MAX_FORMER_START_IDS = 16;
 
   private final VoterStore store;
+  private final WatermarkKeeper watermarks;
   private final RandomGenerator random;
   private final List<String> configuredVoters;
   private final String address;
@@ -37,15 +38,17 @@ final class VoterRecord {
   private Incarnation incarnation = Incarnation.getDefaultInstance();
   private int unsavedPromises;
 
-  /** Takes the newest membership of the log that was found on the disk. */
-  VoterRecord(VoterStore store, RaftOptions options, Membership found, RandomGenerator random) {
+  /** Takes the log as it was found on the disk. */
+  VoterRecord(VoterStore store, RaftOptions options, RaftLog log, RandomGenerator random) {
+    Membership found = log.membership();
+    this.watermarks = new WatermarkKeeper(store, log);
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.address = options.self().address();
     this.store = store;
     this.random = random;
     this.runId = random.nextLong();
     this.state = store.initial();
-    VoterStore.Disk disk = store.disk();
+    VoterStore.Disk disk = watermarks.foundBehind() ? VoterStore.Disk.LOST : store.disk();
     // A configuration that is used again for a new cluster speaks of the old one.
     boolean justCreated = disk == VoterStore.Disk.CURRENT && state.getStartId().isEmpty();
     this.configuredVotersAdded = justCreated ? 0 : options.votersAdded();
@@ -118,14 +121,17 @@ final class VoterRecord {
    * @param newest this voter in the newest membership of its log
    * @param settled this voter in the newest membership that is committed and on its disk
    */
-  void review(@Nullable Member newest, @Nullable Member settled) {
+  void review(@Nullable Member newest, @Nullable Member settled, long now) {
     if (newest != null && MembershipRules.isSuperseded(newest, incarnation)) {
       LOG.warn("The log names another start of this voter; starting again unverified");
       startAgain(false, state.getLost());
     } else if ((!state.getVerified() || state.getFormerStartIdsCount() > 0)
         && namesThisStart(newest)
-        && namesThisStart(settled)) {
+        && namesThisStart(settled)
+        && watermarks.covers(state.getStartId())) {
       verify();
+    } else if (state.getVerified()) {
+      watermarks.refresh(now);
     }
   }
 

@@ -62,8 +62,14 @@ final class ModelFaults {
     }
     if (state.may(Event.WIPE)) {
       ModelState after = state.then("%d restarts on an empty disk", n).spend(Event.WIPE);
+      if (state.may(Event.RETURN) && node.former == null) {
+        after.nodes[n].former = node.folder();
+      }
       rollBack(after, n, 0);
       next.accept(after);
+    }
+    if (state.may(Event.RETURN) && node.former != null) {
+      returnTo(node.former, state, n);
     }
     if (state.may(Event.SWAP)) {
       swap(state, n);
@@ -130,6 +136,18 @@ final class ModelFaults {
     Start forgotten = new Start(0, false, kept == 0, 0, node.start.recorded(), 0);
     node.runOn(new Folder(log, log.term, false, forgotten));
     startAgain(state, n);
+  }
+
+  private void returnTo(Folder former, ModelState state, int n) {
+    ModelState after = state.then("%d returns to the folder that it left", n).spend(Event.RETURN);
+    ModelNode node = after.nodes[n];
+    boolean lost = former.start().lost() || rules.isBehind(former.log(), node.watermark);
+    Start start = new Start(0, false, lost, 0, node.start.recorded(), 0);
+    node.runOn(new Folder(former.log(), former.term(), former.voted(), start));
+    node.former = null;
+    node.watermark = null;
+    startAgain(after, n);
+    next.accept(after);
   }
 
   private void swap(ModelState state, int n) {

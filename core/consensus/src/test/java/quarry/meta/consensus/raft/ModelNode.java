@@ -74,6 +74,12 @@ final class ModelNode {
   /** Kept only while an {@link ModelState.Event#OLD_BRANCH} may still bring it back. */
   @Nullable ModelLog dropped;
 
+  /** Kept only while a {@link ModelState.Event#RETURN} may still bring it back. */
+  @Nullable Folder former;
+
+  /** The log up to the naming that it was last verified by, since it left that folder. */
+  @Nullable ModelLog watermark;
+
   int term;
   boolean voted;
   Start start;
@@ -138,6 +144,8 @@ final class ModelNode {
     ModelNode copy = new ModelNode(folder(), answers.length);
     copy.lastStartId = lastStartId;
     copy.dropped = dropped;
+    copy.former = former;
+    copy.watermark = watermark;
     copy.harmed = harmed;
     copy.role = role;
     copy.commit = commit;

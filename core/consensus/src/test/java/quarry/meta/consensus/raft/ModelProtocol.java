@@ -216,6 +216,7 @@ final class ModelProtocol {
       ModelState after = state.then("%d is verified", n);
       after.nodes[n].start = node.start.verify();
       after.nodes[n].harmed = false;
+      after.nodes[n].watermark = node.former == null ? null : settled;
       next.accept(after);
     } else if (state.may(Event.RECORD)
         && settled.membership.getVotersAdded() > node.start.recorded()) {

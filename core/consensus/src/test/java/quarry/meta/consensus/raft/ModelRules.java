@@ -112,6 +112,12 @@ enum ModelRules {
       return answers.edit(each -> each.setLost(false));
     }
   },
+  KEEPS_NO_WATERMARK {
+    @Override
+    boolean isBehind(ModelLog log, @Nullable ModelLog watermark) {
+      return false;
+    }
+  },
   IGNORES_CONFIGURATIONS {
     @Override
     Answers heard(Answers answers) {
@@ -267,6 +273,11 @@ enum ModelRules {
   boolean keepsStartId(boolean verified) {
     return VoterRecord.keepsStartId(
         VoterStore.Disk.CURRENT, VoterState.newBuilder().setVerified(verified).build());
+  }
+
+  /** As {@link quarry.meta.consensus.Watermark#isMissingFrom}, for logs that are never trimmed. */
+  boolean isBehind(ModelLog log, @Nullable ModelLog watermark) {
+    return watermark != null && !log.holds(watermark);
   }
 
   Answers heard(Answers answers) {

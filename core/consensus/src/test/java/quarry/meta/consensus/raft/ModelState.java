@@ -27,6 +27,8 @@ final class ModelState {
     OLD_BRANCH,
     /** An empty disk, however many others are harmed. */
     WIPE,
+    /** Back to the folder that the node had before a {@link #WIPE}, however many others are. */
+    RETURN,
     /** A change between a moved folder and the one left behind, each with its mark. */
     SWAP,
     /** An honest use of --trust-disk. */
@@ -165,6 +167,12 @@ final class ModelState {
     for (int place = 0; place < nodes.length; place++) {
       ModelNode node = nodes[order.node(place)];
       hash = mix(mix(hash, node.describe()), node.log.hash(order));
+      if (node.former != null) {
+        ModelNode.Folder former = node.former;
+        hash = mix(mix(hash, former.log().hash(order)), former.start().describe());
+        hash = mix(hash, 2 * former.term() + (former.voted() ? 1 : 0));
+        hash = mix(hash, node.watermark == null ? 0 : node.watermark.length);
+      }
       if (node.dropped != null) {
         hash = mix(hash, node.dropped.hash(order));
       }

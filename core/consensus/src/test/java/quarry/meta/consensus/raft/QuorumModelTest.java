@@ -19,6 +19,8 @@ class QuorumModelTest {
   private static final String MOVE = "voters=3 swap=2 terms=2 log=5 partial";
   private static final String READ = "voters=3 harm=2 read=1 terms=2 log=5";
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
+  private static final String WRONG_FOLDERS =
+      "voters=3 wipe=2 return=2 write=1 terms=2 log=6 visible";
   private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=8";
   private static final String HALF_REMOVES = "voters=2 remove=1 wipe=1 terms=3 log=6 visible";
   private static final String HALF_PROMOTES =
@@ -43,6 +45,7 @@ class QuorumModelTest {
         MOVE,
         READ,
         WIPES,
+        WRONG_FOLDERS,
         TWO_TO_THREE,
         ONE_TO_THREE,
         HALF_REMOVES,
@@ -67,6 +70,7 @@ class QuorumModelTest {
     "KEEPS_AN_UNVERIFIED_START, " + MOVE + " visible, " + FORK,
     "EVERY_MEMBER_CONFIRMS_A_READ, " + READ + ", a check misses a commit",
     "IGNORES_LOST_DISKS, " + WIPES + ", " + FORK,
+    "KEEPS_NO_WATERMARK, " + WRONG_FOLDERS + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,
     "TAKES_EVERY_CHANGE_FOR_COMMITTED, " + OPEN_REMOVAL + ", " + FORK,

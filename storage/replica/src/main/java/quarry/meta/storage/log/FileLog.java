@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
+import quarry.meta.consensus.Recovery.LogPoint;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.protocol.FormatLevel;
@@ -37,15 +38,15 @@ public final class FileLog implements Log, AutoCloseable {
   private final LogTail tail;
   private long rewrites;
 
-  /** Follows the log's write counter, which rises with every byte written. */
+  /** Follows how far the log's files have got. */
   public interface Counters {
     Counters IGNORED = new Counters() {};
 
-    /** Told what was found at start, before the log writes anything that would raise it. */
-    default void recovered(long counter) throws IOException {}
+    /** Told what was found at start, before the log adds anything. */
+    default void recovered(FoundLog found) throws IOException {}
 
-    /** Told after each sync, before its completions run. */
-    default void durable(long counter) {}
+    /** Told after a sync, before its completions run and before any segment is deleted. */
+    default void durable(LogPoint point) {}
   }
 
   /**
@@ -69,8 +70,7 @@ public final class FileLog implements Log, AutoCloseable {
     // A failure in the background can only cost the spare segment, which opening discards.
     Consumer<Throwable> ignore = failure -> {};
     try (var supply = new SegmentSupply(disk, folder, new LogOptions(1, 0, false), 1, ignore)) {
-      new LogWriter(disk, supply, start(base, true, 0), Runnable::run, counter -> {}, ignore)
-          .close();
+      new LogWriter(disk, supply, start(base, true, 0), Runnable::run, point -> {}, ignore).close();
     }
   }
 
@@ -86,9 +86,10 @@ public final class FileLog implements Log, AutoCloseable {
     this.host = host;
     this.core = host.core();
     this.tail = new LogTail(options.tailBytes());
-    this.index = LogRecovery.recover(host.disk(), folder, stateIndex);
+    LogRecovery recovery = LogRecovery.recover(host.disk(), folder, stateIndex);
+    this.index = recovery.index();
     Segment newest = index.newest();
-    host.counters().recovered(SegmentFile.counter(newest.sequence(), newest.end()));
+    host.counters().recovered(recovery.found());
     this.cold = new ColdLog(folder, index.base(), host);
     this.supply =
         new SegmentSupply(host.disk(), folder, options, newest.sequence() + 1, host.onFailure());

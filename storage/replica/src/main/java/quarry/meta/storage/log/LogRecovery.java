@@ -25,14 +25,15 @@ final class LogRecovery {
   static final int MAX_FILE_BYTES = 2 * Limits.FRAME_BYTES;
 
   private final LogIndex index = new LogIndex();
+  private final FoundLog found = new FoundLog();
   private final List<Path> unused = new ArrayList<>();
   private boolean begun;
   private int newestDurableOffset;
 
   private LogRecovery() {}
 
-  /** Returns the index of a log, all of which is then durable. */
-  static LogIndex recover(Disk disk, Path folder, long stateIndex) throws IOException {
+  /** Reads a log, all of which is then durable. */
+  static LogRecovery recover(Disk disk, Path folder, long stateIndex) throws IOException {
     List<SegmentFile> files = Files.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
     LogRecovery recovery = new LogRecovery();
     for (SegmentFile file : files) {
@@ -49,7 +50,15 @@ final class LogRecovery {
               .formatted(folder, baseIndex, stateIndex));
     }
     recovery.repair(disk, folder);
-    return recovery.index;
+    return recovery;
+  }
+
+  LogIndex index() {
+    return index;
+  }
+
+  FoundLog found() {
+    return found;
   }
 
   private void scan(SegmentFile file) throws IOException {
@@ -72,6 +81,7 @@ final class LogRecovery {
     }
     index.begin(new Segment(file.sequence(), base, scan.end()), start.getReset());
     scan.entries(base.getIndex() + 1, index::add);
+    found.add(file.sequence(), scan.salt(), scan.end());
     begun = true;
     newestDurableOffset = scan.durableOffset();
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import quarry.meta.consensus.Recovery.LogPoint;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -35,7 +35,7 @@ final class LogWriter implements AutoCloseable {
   private final Disk disk;
   private final SegmentSupply supply;
   private final Executor core;
-  private final LongConsumer onDurable;
+  private final Consumer<LogPoint> onDurable;
   private final DiskWorker worker;
   private final AtomicLong backlogBytes = new AtomicLong();
   private volatile long writtenCounter;
@@ -58,7 +58,7 @@ final class LogWriter implements AutoCloseable {
       SegmentSupply supply,
       SegmentStart start,
       Executor core,
-      LongConsumer onDurable,
+      Consumer<LogPoint> onDurable,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.disk = disk;
@@ -133,7 +133,7 @@ final class LogWriter implements AutoCloseable {
     enqueue(
         () -> {
           // A deletion must not reach the disk before the changes that made it safe.
-          appender.sync();
+          syncAndReport();
           supply.deleteBefore(sequence, first);
         },
         true);
@@ -167,12 +167,16 @@ final class LogWriter implements AutoCloseable {
     writtenCounter = counter();
     backlogBytes.addAndGet(-bytes);
     if (!awaitingSync.isEmpty()) {
-      appender.sync();
-      onDurable.accept(writtenCounter);
+      syncAndReport();
       List<Runnable> done = List.copyOf(awaitingSync);
       awaitingSync.clear();
       core.execute(() -> done.forEach(Runnable::run));
     }
+  }
+
+  private void syncAndReport() throws IOException {
+    appender.sync();
+    onDurable.accept(new LogPoint(counter(), appender.salt()));
   }
 
   private void roll(SegmentStart start) throws IOException {

@@ -30,6 +30,10 @@ final class SegmentAppender implements AutoCloseable {
     return file;
   }
 
+  long salt() {
+    return format.salt();
+  }
+
   int written() {
     return written;
   }

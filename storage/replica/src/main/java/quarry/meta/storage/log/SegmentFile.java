@@ -37,6 +37,10 @@ record SegmentFile(Path path, long sequence) {
     return sequence << Integer.SIZE | offset;
   }
 
+  static long sequenceOf(long counter) {
+    return counter >>> Integer.SIZE;
+  }
+
   /** Reads and checks the entries between two offsets, which have been written. */
   List<Entry> read(int from, int to) throws IOException {
     SegmentFormat format =

@@ -22,6 +22,10 @@ final class SegmentScan {
     this.format = SegmentFormat.fromHeader(bytes, file.sequence(), file.path());
   }
 
+  long salt() {
+    return format.salt();
+  }
+
   /** The end of the start record and the entries read so far. */
   int end() {
     return end;

@@ -3,15 +3,23 @@ package quarry.meta.storage.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.Recovery.LogPoint;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.format.StoredWatermark;
 import quarry.meta.storage.format.VoterRecord;
 import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.log.FoundLog;
 
 /**
  * A voter's state in one small file, replaced whole at each save, and the verdict on its disk.
@@ -21,6 +29,8 @@ import quarry.meta.storage.log.FileLog;
  * state carries the fact from there.
  */
 public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileVoterStore.class);
+
   private static final StoredFile<VoterRecord> FORMAT =
       new StoredFile<>("QVOT", VoterRecord.parser());
 
@@ -29,6 +39,12 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   private final StartMark mark;
   private final Executor core;
   private final DiskWorker worker;
+  private final WatermarkFile watermarkFile;
+  private final List<Watermark> watermarks;
+
+  /** Apart from the other, so that no vote waits for the configuration's disk. */
+  private final DiskWorker watermarkWorker;
+
   private VoterState initial;
   private Disk verdict = Disk.UNPROVEN;
 
@@ -40,7 +56,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
       throws IOException {
     VoterRecord first = VoterRecord.newBuilder().setCounter(1).build();
     FORMAT.write(storage, file, first);
-    mark.stateIsDurable(VoterState.getDefaultInstance().getStartId(), first.getCounter());
+    mark.stateIsDurable(VoterState.getDefaultInstance(), first.getCounter());
   }
 
   /** Writes the file of a voter that has lost its own. */
@@ -52,6 +68,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
       quarry.meta.storage.Disk storage,
       Path file,
       StartMark mark,
+      WatermarkFile watermarkFile,
       Executor core,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -65,7 +82,14 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedDataException(file + " cannot be parsed", e);
     }
+    this.watermarkFile = watermarkFile;
+    this.watermarks =
+        Stream.concat(Stream.ofNullable(mark.watermark()), Stream.ofNullable(watermarkFile.read()))
+            .map(each -> new Watermark(each.getHistory(), each.getIndex(), each.getHash()))
+            .distinct()
+            .toList();
     this.worker = new DiskWorker("voter-state", onFailure);
+    this.watermarkWorker = new DiskWorker("watermark", onFailure);
   }
 
   /** Durably notes that the disk has lost something. Only before {@link #recovered}. */
@@ -75,26 +99,29 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
 
   /** Judges the disk by its mark. */
   @Override
-  public void recovered(long logCounter) throws IOException {
+  public void recovered(FoundLog log) throws IOException {
     verdict =
-        stored.getLost()
-            ? Disk.LOST
-            : mark.judge(initial.getStartId(), stored.getCounter(), logCounter);
-    mark.logIsDurable(logCounter);
+        stored.getLost() ? Disk.LOST : mark.judge(initial.getStartId(), stored.getCounter(), log);
+    if (verdict == Disk.LOST && !stored.getLost()) {
+      LOG.error(
+          "This data folder lacks what this voter wrote before: all or part of it is a copy. It"
+              + " counts as lost until it has caught up");
+    }
+    mark.logIsDurable(log.end());
     if (verdict == Disk.CURRENT) {
       // The process may have died between a save's rename and its sync.
       write(initial, stored.getCounter() + 1, false);
-      mark.stateIsDurable(initial.getStartId(), stored.getCounter());
+      mark.stateIsDurable(initial, stored.getCounter());
     } else {
-      // The log's counter is about to rise, and must not bring an old copy level with some mark.
+      // The counters are about to rise, and must not bring an old copy level with some mark.
       VoterState unverified = initial.toBuilder().setVerified(false).build();
       write(unverified, stored.getCounter() + 1, verdict == Disk.LOST);
     }
   }
 
   @Override
-  public void durable(long logCounter) {
-    mark.logIsDurable(logCounter);
+  public void durable(LogPoint point) {
+    mark.logIsDurable(point);
   }
 
   @Override
@@ -112,7 +139,28 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
     worker.submit(
         () -> {
           write(state, stored.getCounter() + 1, false);
-          mark.stateIsDurable(state.getStartId(), stored.getCounter());
+          mark.stateIsDurable(state, stored.getCounter());
+          core.execute(done);
+        });
+  }
+
+  @Override
+  public List<Watermark> watermarks() {
+    return watermarks;
+  }
+
+  @Override
+  public void keep(Watermark watermark, Runnable done) {
+    StoredWatermark next =
+        StoredWatermark.newBuilder()
+            .setHistory(watermark.history())
+            .setIndex(watermark.index())
+            .setHash(watermark.hash())
+            .build();
+    watermarkWorker.submit(
+        () -> {
+          mark.keep(next);
+          watermarkFile.write(next);
           core.execute(done);
         });
   }
@@ -131,5 +179,6 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   @Override
   public void close() {
     worker.close();
+    watermarkWorker.close();
   }
 }

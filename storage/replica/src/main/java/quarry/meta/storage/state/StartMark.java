@@ -19,10 +19,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.Mark;
+import quarry.meta.storage.format.StoredWatermark;
+import quarry.meta.storage.log.FoundLog;
 
 /**
  * How far a voter's disk had got, in a file on tmpfs: memory that outlives the process but not the
@@ -32,18 +35,26 @@ import quarry.meta.storage.format.Mark;
 public final class StartMark implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StartMark.class);
 
-  /** The file is a length byte and a stored message, padded to this size. */
+  /**
+   * The file is a length byte and a stored message, padded to this size, the only one that earlier
+   * releases read. The message takes at most 122 bytes, with counters and indexes below 2^49.
+   */
   private static final int FILE_BYTES = 128;
 
   private static final StoredFile<Mark> FORMAT = new StoredFile<>("QMRK", Mark.parser());
 
   private final boolean existed;
-  private final Recovery.@Nullable Stamp found;
+  private final long place;
+  private final Recovery.@Nullable Mark found;
 
   /** Null where no mark can be kept. */
   private final @Nullable FileChannel channel;
 
-  private final Mark.Builder current = Mark.newBuilder();
+  private Recovery.@Nullable Mark written;
+  private @Nullable StoredWatermark watermark;
+  private Recovery.LogPoint log = new Recovery.LogPoint(0, Recovery.UNKNOWN_SALT);
+  private @Nullable VoterState state;
+  private long stateCounter;
 
   /**
    * Opens a mark, in a folder that is created if need be and that only its owner may enter.
@@ -51,7 +62,7 @@ public final class StartMark implements AutoCloseable {
    * @param dataFolder the one that this process has opened, which the mark will speak of
    */
   public StartMark(Disk disk, Path folder, String name, Path dataFolder) throws IOException {
-    current.setPlace(Hashing.xxh3_64().hashCharsToLong(disk.bootId() + dataFolder.toRealPath()));
+    place = Hashing.xxh3_64().hashCharsToLong(disk.bootId() + dataFolder.toRealPath());
     if (!canBeWritten(folder)) {
       LOG.warn(
           "{} cannot be written. This voter will treat every start as a restart of its machine",
@@ -74,7 +85,9 @@ public final class StartMark implements AutoCloseable {
           folder);
     }
     this.existed = stored != null;
-    this.found = stored != null && inMemory ? stampOf(stored) : null;
+    this.found = stored != null && inMemory ? read(stored) : null;
+    this.written = found;
+    this.watermark = stored != null && stored.hasWatermark() ? stored.getWatermark() : null;
     this.channel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
   }
 
@@ -98,9 +111,18 @@ public final class StartMark implements AutoCloseable {
     }
   }
 
-  private static Recovery.Stamp stampOf(Mark mark) {
-    return new Recovery.Stamp(
-        mark.getPlace(), mark.getStartId(), mark.getStateCounter(), mark.getLogCounter());
+  private static Recovery.Mark read(Mark mark) {
+    var latest =
+        new Recovery.Stamp(
+            mark.getPlace(),
+            mark.getStartId(),
+            mark.getStateCounter(),
+            new Recovery.LogPoint(mark.getLogCounter(), mark.getLogSalt()));
+    var verifiedLog =
+        new Recovery.LogPoint(mark.getVerifiedLogCounter(), mark.getVerifiedLogSalt());
+    return mark.getVerifiedStart() == 0
+        ? Recovery.Mark.after(null, latest, true)
+        : new Recovery.Mark(latest, mark.getVerifiedStart(), verifiedLog);
   }
 
   /** Whether an earlier process of this voter left one, for whichever folder. */
@@ -109,32 +131,55 @@ public final class StartMark implements AutoCloseable {
   }
 
   /** Judges what this process found in its data folder by what an earlier one left here. */
-  synchronized VoterStore.Disk judge(ByteString startId, long stateCounter, long logCounter) {
-    return Recovery.judge(
-        new Recovery.Stamp(current.getPlace(), startId, stateCounter, logCounter), found);
+  VoterStore.Disk judge(ByteString startId, long counter, FoundLog foundLog) {
+    var folder = new Recovery.Stamp(place, startId, counter, foundLog.end());
+    return Recovery.judge(folder, foundLog::evidenceOf, found);
   }
 
   /**
-   * Records that the log is durable up to a counter. Until {@link #stateIsDurable} has been called
+   * Records that the log is durable up to a point. Until {@link #stateIsDurable} has been called
    * the file is left alone, since it would vouch for a disk that has not been judged.
    */
-  synchronized void logIsDurable(long counter) {
-    current.setLogCounter(counter);
-    if (current.getStateCounter() > 0) {
-      write();
-    }
+  synchronized void logIsDurable(Recovery.LogPoint point) {
+    log = point;
+    write();
   }
 
-  synchronized void stateIsDurable(ByteString startId, long counter) {
-    current.setStartId(startId).setStateCounter(counter);
+  synchronized void stateIsDurable(VoterState saved, long counter) {
+    state = saved;
+    stateCounter = counter;
+    write();
+  }
+
+  synchronized @Nullable StoredWatermark watermark() {
+    return watermark;
+  }
+
+  synchronized void keep(StoredWatermark next) {
+    watermark = next;
     write();
   }
 
   private void write() {
-    if (channel == null) {
+    if (channel == null || state == null) {
       return;
     }
-    ByteBuffer mark = FORMAT.encode(current.build());
+    var stamp = new Recovery.Stamp(place, state.getStartId(), stateCounter, log);
+    written = Recovery.Mark.after(written, stamp, state.getVerified());
+    Mark.Builder next =
+        Mark.newBuilder()
+            .setPlace(place)
+            .setStartId(state.getStartId())
+            .setStateCounter(stateCounter)
+            .setLogCounter(log.counter())
+            .setLogSalt(log.salt())
+            .setVerifiedStart(written.verifiedStart())
+            .setVerifiedLogCounter(written.verifiedLog().counter())
+            .setVerifiedLogSalt(written.verifiedLog().salt());
+    if (watermark != null) {
+      next.setWatermark(watermark);
+    }
+    ByteBuffer mark = FORMAT.encode(next.build());
     ByteBuffer page = ByteBuffer.allocate(FILE_BYTES).put((byte) mark.limit()).put(mark);
     try {
       Disk.write(channel, page.clear(), 0);

@@ -30,7 +30,7 @@ public final class Machine {
     this.voter = voter;
     this.host = cluster.network().addHost();
     this.clock = new MachineClock(cluster.world());
-    this.disk = new Disk(cluster.world(), id);
+    this.disk = new Disk(cluster.world(), id, cluster::hasReadOnlyConfigurations);
     this.configuration = Configuration.of(cluster.checkers().history().membership());
   }
 

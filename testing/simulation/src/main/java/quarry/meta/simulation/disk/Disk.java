@@ -1,8 +1,13 @@
 package quarry.meta.simulation.disk;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.simulation.world.Dice;
@@ -14,31 +19,46 @@ public final class Disk {
   private static final long USUAL_PLACE = 1;
   private static final long MISTYPED_PLACE = 2;
 
-  /** A folder and its mark, on a machine that no longer runs the voter. */
+  /** A folder, its mark and its watermarks, on a machine that no longer runs the voter. */
   public static final class LeftBehind {
     private final DiskImage image;
-    private final Recovery.@Nullable Stamp mark;
+    private final Outside outside;
 
-    private LeftBehind(DiskImage image, Recovery.@Nullable Stamp mark) {
+    private LeftBehind(DiskImage image, Outside outside) {
       this.image = image;
-      this.mark = mark;
+      this.outside = outside;
     }
+  }
+
+  /** What a machine keeps outside the data folder. */
+  private static final class Outside {
+    Recovery.@Nullable Mark mark;
+    @Nullable Watermark watermarkInMark;
+    @Nullable Watermark watermarkFile;
   }
 
   private final World world;
   private final String owner;
+  private final BooleanSupplier isConfigurationReadOnly;
   private DiskImage image = new DiskImage();
   private long place = USUAL_PLACE;
-  private Recovery.@Nullable Stamp mark;
+  private Outside outside = new Outside();
+  private int openings;
 
   /** Whether the mark may follow writes, which it must not for a start id that is in doubt. */
   private boolean marking;
 
   /** A freshly formatted disk. */
   public Disk(World world, String owner) {
+    this(world, owner, () -> false);
+  }
+
+  /** A freshly formatted disk, on a machine that may be unable to write its watermark's file. */
+  public Disk(World world, String owner, BooleanSupplier isConfigurationReadOnly) {
     this.world = world;
     this.owner = owner;
-    this.mark = stamp();
+    this.isConfigurationReadOnly = isConfigurationReadOnly;
+    writeMark();
   }
 
   public VoterState voterState() {
@@ -76,9 +96,9 @@ public final class Disk {
 
   /** Moves the folder to a machine that has no mark, or returns to one that was left. */
   public LeftBehind moveTo(@Nullable LeftBehind other) {
-    LeftBehind left = new LeftBehind(image.copy(), mark);
+    LeftBehind left = new LeftBehind(image.copy(), outside);
     image = other == null ? image : other.image;
-    mark = other == null ? null : other.mark;
+    outside = other == null ? new Outside() : other.outside;
     return left;
   }
 
@@ -110,7 +130,30 @@ public final class Disk {
 
   /** The mark is in memory, which a power cut clears. */
   public void loseMark() {
-    mark = null;
+    outside.mark = null;
+    outside.watermarkInMark = null;
+  }
+
+  /** As when the configuration's folder is restored too, or was never kept. */
+  public void loseWatermarkFile() {
+    outside.watermarkFile = null;
+  }
+
+  public boolean hasWatermarkFile() {
+    return outside.watermarkFile != null;
+  }
+
+  List<Watermark> watermarks() {
+    return Stream.concat(
+            Stream.ofNullable(outside.watermarkInMark), Stream.ofNullable(outside.watermarkFile))
+        .toList();
+  }
+
+  void keep(Watermark watermark) {
+    outside.watermarkInMark = watermark;
+    if (!isConfigurationReadOnly.getAsBoolean()) {
+      outside.watermarkFile = watermark;
+    }
   }
 
   /** Judges the disk as a starting node does. */
@@ -120,7 +163,8 @@ public final class Disk {
       world.hit(Probe.LOG_DISCARDED, owner);
       discardLog();
     }
-    VoterStore.Disk verdict = Recovery.judge(stamp(), mark);
+    VoterStore.Disk verdict = Recovery.judge(stamp(), image::evidenceOf, outside.mark);
+    image.beginSegment((long) owner.hashCode() << Integer.SIZE | ++openings);
     if (verdict == VoterStore.Disk.LOST && !image.lossRecorded) {
       world.hit(Probe.DISK_BEHIND_ITS_MARK, owner);
       image.lossRecorded = true;
@@ -147,24 +191,27 @@ public final class Disk {
 
   void voterStateSynced() {
     marking = true;
-    mark = stamp();
+    writeMark();
   }
 
   void synced() {
-    image.logCounter++;
+    image.extendSegment();
     if (marking) {
-      mark = stamp();
+      writeMark();
     }
+  }
+
+  private void writeMark() {
+    outside.mark = Recovery.Mark.after(outside.mark, stamp(), image.voter.getVerified());
   }
 
   private void discardLog() {
     image.log = new LogContents();
-    image.logCounter = 0;
+    image.segments = new ArrayList<>();
     image.lossRecorded = true;
   }
 
   private Recovery.Stamp stamp() {
-    return new Recovery.Stamp(
-        place, image.voter.getStartId(), image.stateCounter, image.logCounter);
+    return new Recovery.Stamp(place, image.voter.getStartId(), image.stateCounter, image.logEnd());
   }
 }

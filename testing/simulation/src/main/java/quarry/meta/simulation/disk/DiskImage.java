@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.Recovery;
+import quarry.meta.consensus.Recovery.Evidence;
+import quarry.meta.consensus.Recovery.LogPoint;
 import quarry.meta.consensus.wire.CheckpointFile;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.listenerstore.RunStore;
@@ -28,7 +31,9 @@ public final class DiskImage {
 
   List<StagedFile> staged = new ArrayList<>();
 
-  long logCounter;
+  /** Where each of the log's segments ends. As on a real disk, each opening begins one. */
+  List<LogPoint> segments = new ArrayList<>();
+
   long stateCounter;
 
   /** The voter's state says that something is missing. */
@@ -38,9 +43,33 @@ public final class DiskImage {
   public static DiskImage mix(DiskImage ofLog, DiskImage ofVoter, DiskImage ofState) {
     DiskImage mixed = ofVoter.copy();
     mixed.log = ofLog.log.copy();
-    mixed.logCounter = ofLog.logCounter;
+    mixed.segments = new ArrayList<>(ofLog.segments);
     mixed.copyStateOf(ofState);
     return mixed;
+  }
+
+  public boolean wasVerified() {
+    return voter.getVerified();
+  }
+
+  LogPoint logEnd() {
+    return segments.isEmpty() ? new LogPoint(0, Recovery.UNKNOWN_SALT) : segments.getLast();
+  }
+
+  void beginSegment(long salt) {
+    segments.add(new LogPoint((segments.size() + 1L) << Integer.SIZE, salt));
+  }
+
+  void extendSegment() {
+    LogPoint end = segments.removeLast();
+    segments.add(new LogPoint(end.counter() + 1, end.salt()));
+  }
+
+  Evidence evidenceOf(LogPoint point) {
+    return segments.stream()
+            .anyMatch(end -> end.salt() == point.salt() && end.counter() >= point.counter())
+        ? Evidence.HOLDS
+        : Evidence.LACKS;
   }
 
   /** The index at which its store would open. */
@@ -65,7 +94,7 @@ public final class DiskImage {
     copy.voter = voter;
     copy.copyStateOf(this);
     copy.staged = new ArrayList<>(staged);
-    copy.logCounter = logCounter;
+    copy.segments = new ArrayList<>(segments);
     copy.stateCounter = stateCounter;
     copy.lossRecorded = lossRecorded;
     return copy;

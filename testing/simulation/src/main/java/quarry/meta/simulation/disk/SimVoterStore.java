@@ -1,8 +1,10 @@
 package quarry.meta.simulation.disk;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.WorkQueue;
@@ -12,14 +14,18 @@ public final class SimVoterStore implements VoterStore {
   private final Drive drive;
   private final VoterStore.Disk found;
   private final VoterState initial;
+  private final List<Watermark> watermarks;
   private final WorkQueue writer;
+  private final WorkQueue watermarkWriter;
   private final Queue<VoterState> unsynced = new ArrayDeque<>();
 
   public SimVoterStore(Drive drive) {
     this.drive = drive;
     this.found = drive.disk().open();
     this.initial = drive.disk().voterState();
+    this.watermarks = drive.disk().watermarks();
     this.writer = drive.queue(1.5);
+    this.watermarkWriter = drive.queue(1.5);
   }
 
   /** The process has died, perhaps between a write and the mark that would have covered it. */
@@ -51,6 +57,20 @@ public final class SimVoterStore implements VoterStore {
           observe(drive.disk().voterState(), state);
           drive.disk().write(unsynced.remove());
           drive.disk().voterStateSynced();
+          done.run();
+        });
+  }
+
+  @Override
+  public List<Watermark> watermarks() {
+    return watermarks;
+  }
+
+  @Override
+  public void keep(Watermark watermark, Runnable done) {
+    watermarkWriter.submit(
+        () -> {
+          drive.disk().keep(watermark);
           done.run();
         });
   }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Configuration;
@@ -69,6 +70,7 @@ final class DiskFaults {
       case STATE_DAMAGED -> disk.damageState();
       case WRONG_FOLDER -> forgot = mistakeOrReturn(machine);
       case FIRST_DISK_RESTORED -> forgot = disk.restore(copiesOf(machine).getFirst().image());
+      case LOG_SWAPPED -> forgot = disk.restore(withAnotherLog(machine));
       case TORN_COPY ->
           forgot =
               disk.restore(
@@ -85,6 +87,9 @@ final class DiskFaults {
     if (machine.isVoter()) {
       assumptions.onHarm(machine, forgot, !forgot);
       if (forgot && !machine.isPowered()) {
+        if (dice.chance(0.7)) {
+          disk.loseWatermarkFile();
+        }
         cluster.world().hit(Probe.OLD_DISK_UNNOTICED, machine.id());
       }
     }
@@ -135,15 +140,75 @@ final class DiskFaults {
     mistakenTogether = false;
   }
 
+  /**
+   * The next voter for a wrong folder that is rolled out to each in turn, or null after the last.
+   */
+  @Nullable Machine nextOnItsOwnFolder() {
+    return cluster.voters().stream()
+        .filter(voter -> !realFolders.containsKey(voter.id()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Once every voter is verified on a wrong folder, starts all of them on the folders that they
+   * left, twice, and then goes back. That is past what is promised, and the cluster must stop.
+   * Returns whether it began.
+   */
+  boolean tryFormerFolders(long nanos) {
+    List<Machine> voters = cluster.voters();
+    if (mistakenTogether
+        || assumptions.isAnyHarmed()
+        || !voters.stream().allMatch(this::knowsItsFormerFolderIsOld)) {
+      return false;
+    }
+    mistakenTogether = true;
+    Map<Machine, DiskImage> wrong = new HashMap<>();
+    Consumer<Machine> putBack =
+        voter -> voter.disk().restore(Objects.requireNonNull(realFolders.get(voter.id())));
+    Consumer<Machine> keepWrong = voter -> wrong.put(voter, voter.disk().copy());
+    whileStopped(voters, keepWrong.andThen(putBack));
+    cluster.world().after(nanos, () -> whileStopped(voters, putBack));
+    cluster
+        .world()
+        .after(
+            2 * nanos,
+            () -> {
+              whileStopped(
+                  voters, voter -> voter.disk().restore(Objects.requireNonNull(wrong.get(voter))));
+              mistakenTogether = false;
+              cluster.world().hit(Probe.FORMER_FOLDERS_TRIED_TWICE, "site");
+            });
+    return true;
+  }
+
+  private boolean knowsItsFormerFolderIsOld(Machine voter) {
+    DiskImage former = realFolders.get(voter.id());
+    return former != null && former.wasVerified() && voter.disk().hasWatermarkFile();
+  }
+
+  /** Its own earlier log, or that of any other voter, and perhaps the store that goes with it. */
+  private DiskImage withAnotherLog(Machine machine) {
+    List<Machine> owners = cluster.machines().stream().filter(Machine::isVoter).toList();
+    Machine owner = machine.isVoter() && dice.chance(0.6) ? dice.pick(owners) : machine;
+    DiskImage other = anyVersion(owner);
+    DiskImage own = machine.disk().copy();
+    return DiskImage.mix(other, own, dice.chance(0.5) ? other : own);
+  }
+
   /** Whether an honest operator could pass --trust-disk. */
   boolean isTrustworthy(Machine machine) {
     return assumptions.isTrustworthy(machine) && (move == null || !move.voter().equals(machine));
   }
 
   private void switchFolders(List<Machine> victims) {
+    whileStopped(victims, this::mistakeOrReturn);
+  }
+
+  private static void whileStopped(List<Machine> victims, Consumer<Machine> change) {
     List<Machine> running = victims.stream().filter(victim -> victim.node() != null).toList();
     running.forEach(Machine::kill);
-    victims.forEach(this::mistakeOrReturn);
+    victims.forEach(change);
     running.forEach(Machine::start);
   }
 
@@ -165,7 +230,7 @@ final class DiskFaults {
     machine.configure(old);
   }
 
-  private boolean mayHarm(Machine voter, boolean withConfiguration, boolean visibly) {
+  boolean mayHarm(Machine voter, boolean withConfiguration, boolean visibly) {
     return !mistakenTogether && assumptions.allow(voter, withConfiguration, visibly);
   }
 

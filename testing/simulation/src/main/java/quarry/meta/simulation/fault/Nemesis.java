@@ -42,6 +42,7 @@ public final class Nemesis {
           Probe.OLD_LOG_DELETED,
           Probe.STATE_DAMAGED,
           Probe.TORN_COPY,
+          Probe.LOG_SWAPPED,
           Probe.CONFIGURATION_ROLLED_BACK,
           Probe.WRONG_FOLDER);
 
@@ -133,6 +134,9 @@ public final class Nemesis {
       operator.grow();
       holdGrudge(Probe.VOTER_ADDED, _ -> operator.grow());
       holdGrudge(Probe.VOTER_ADDED, _ -> reviveFounders());
+    }
+    if (dice.chance(0.1)) {
+      world.after(meanGapNanos, this::rollOutWrongFolder);
     }
     if (dice.chance(0.8)) {
       world.after(dice.around(runNanos / 2), operator::upgrade);
@@ -275,6 +279,18 @@ public final class Nemesis {
     if (dice.chance(0.3) && disks.mistakeTogether(victims)) {
       world.after(duration(), () -> disks.returnTogether(victims));
     }
+  }
+
+  /** Each voter waits until the one before is verified again, as in a careful deployment. */
+  private void rollOutWrongFolder() {
+    Machine next = disks.nextOnItsOwnFolder();
+    if (healed || (next == null && disks.tryFormerFolders(dice.around(World.SECONDS)))) {
+      return;
+    }
+    if (next != null && disks.mayHarm(next, false, false)) {
+      takeDown(next, false, Probe.WRONG_FOLDER);
+    }
+    world.after(100 * World.MILLIS, this::rollOutWrongFolder);
   }
 
   private void crash(Machine machine) {

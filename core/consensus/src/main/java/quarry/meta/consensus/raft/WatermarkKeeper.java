@@ -1,0 +1,80 @@
+package quarry.meta.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
+
+/** Judges the log that a voter starts with by its {@link Watermark}s, and keeps them recent. */
+final class WatermarkKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(WatermarkKeeper.class);
+
+  /** A copy that is older than this is noticed even after a power cut. Each costs a small sync. */
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final VoterStore store;
+  private final RaftLog log;
+  private boolean foundBehind;
+  private long index;
+  private long dueAt = Long.MIN_VALUE;
+  private boolean saving;
+  private ByteString coveredStartId = ByteString.EMPTY;
+
+  WatermarkKeeper(VoterStore store, RaftLog log) {
+    this.store = store;
+    this.log = log;
+    for (Watermark found : store.watermarks()) {
+      if (!found.speaksOf(log.membership())) {
+        continue;
+      }
+      if (found.isMissingFrom(log.entries())) {
+        foundBehind = true;
+        LOG.error(
+            "This data folder lacks entry {}, which this voter has had: it is an old copy, or the"
+                + " voter has since run on another. It counts as lost until it has caught up",
+            found.index());
+      } else {
+        index = Math.max(index, found.index());
+      }
+    }
+  }
+
+  boolean foundBehind() {
+    return foundBehind;
+  }
+
+  /**
+   * Whether a watermark is kept that covers a start's naming, which must be settled. Otherwise it
+   * sees to that. So a folder that a voter has left is known to be old before the new one counts.
+   */
+  boolean covers(ByteString startId) {
+    if (!saving && !coveredStartId.equals(startId)) {
+      save(() -> coveredStartId = startId);
+    }
+    return coveredStartId.equals(startId);
+  }
+
+  /** For a verified voter only: a start on a wrong folder must say nothing against the real one. */
+  void refresh(long now) {
+    if (!saving && now >= dueAt && log.settledIndex() > index) {
+      dueAt = now + INTERVAL_NANOS;
+      save(() -> {});
+    }
+  }
+
+  private void save(Runnable done) {
+    if (log.settledIndex() < log.entries().base().getIndex()) {
+      return;
+    }
+    saving = true;
+    index = log.settledIndex();
+    store.keep(
+        Watermark.at(log.entries().positionAt(index), log.settledMembership()),
+        () -> {
+          saving = false;
+          done.run();
+        });
+  }
+}

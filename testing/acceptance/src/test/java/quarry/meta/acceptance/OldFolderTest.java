@@ -1,0 +1,84 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ChildProcess;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.storage.StorageOptions;
+
+/** A real voter's watermark, beside its configuration. */
+@Tag("slow")
+class OldFolderTest {
+  @Test
+  void aSoleVoterRefusesAnOldFolderAfterARebootAndGoesOnWithItsOwn(@TempDir Path temp)
+      throws Exception {
+    Path dir = temp.resolve("c");
+    LocalCluster cluster =
+        LocalCluster.start(
+            new ClusterSpec(dir)
+                .voters(1)
+                .listeners(0)
+                .basePort(LoopbackPorts.findFree(3))
+                .small()
+                .withoutLedgerview());
+    ClusterFile.Node voter = cluster.describe().voters().getFirst();
+    try (QuarryClient client = QuarryClient.connect(voter.address())) {
+      client.createBucket("early");
+      Path mark =
+          StorageOptions.defaultMarkFolder()
+              .resolve(StorageOptions.markName(client.clusterId(), voter.id()));
+      Path data = Path.of(voter.dataDir());
+      ChildProcess process = cluster.process(voter.id());
+      process.kill();
+      copy(data, temp.resolve("old"));
+      Files.delete(mark);
+      process.restart();
+      cluster.awaitReady();
+      client.createBucket("late");
+
+      process.kill();
+      Files.move(data, temp.resolve("own"));
+      Files.move(temp.resolve("old"), data);
+      Files.delete(mark);
+      process.restart();
+      NodeStatus status =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> cluster.status(voter.id()),
+                  seen ->
+                      seen != null && (seen.getReady() || seen.getProblem().contains("lost data")));
+      assertThat(status).matches(seen -> !seen.getReady(), "refuses");
+
+      process.kill();
+      Files.move(data, temp.resolve("old"));
+      Files.move(temp.resolve("own"), data);
+      process.restart();
+      cluster.awaitReady();
+      assertThat(client.listBuckets("")).hasSize(2);
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  private static void copy(Path from, Path to) throws Exception {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.disk.DiskImage;
+
+/** Old folders, and parts of them, that look current unless something outside them remembers. */
+class OldFoldersTest {
+  @OnManySeeds
+  void aPeersOldLogThatHasCountedFurtherDoesNotCount(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    Machine victim = story.followers().get(0);
+    Machine laggard = story.followers().get(1);
+    laggard.kill();
+    laggard.start();
+    story.read(laggard);
+    laggard.kill();
+    story.write();
+    long term = story.term();
+
+    victim.kill();
+    DiskImage peers = laggard.disk().copy();
+    victim.disk().restore(DiskImage.mix(peers, victim.disk().copy(), peers));
+    story.isolate(List.of(leader));
+    victim.start();
+    laggard.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    story.heal();
+    story.read(victim);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void foldersThatWereLeftInTurnAreRefusedAndThoseWithTheWritesGoOn(boolean rebooted) {
+    Story story = new Story(1, 3, 0);
+    List<Machine> voters = story.cluster.voters();
+    List<DiskImage> left = copies(voters);
+    for (Machine voter : voters) {
+      voter.kill();
+      voter.disk().mistakeFolder(true);
+      voter.start();
+      story.await(() -> node(voter).isVerified());
+    }
+    story.write();
+    voters.forEach(Machine::kill);
+    List<DiskImage> inUse = copies(voters);
+
+    restart(voters, rebooted ? Machine::cutPower : Machine::kill, left);
+    assertRefused(story);
+    restart(voters, Machine::kill, inUse);
+    story.write();
+  }
+
+  @OnManySeeds
+  void copiesThatWereRefusedAreRefusedAtASecondTry(long seed) {
+    Story story = new Story(seed, 3, 0);
+    List<Machine> voters = story.cluster.voters();
+    List<DiskImage> copies = copies(voters);
+    story.write();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      restart(voters, Machine::kill, copies);
+      assertRefused(story);
+    }
+  }
+
+  @OnManySeeds
+  void aCopyThatIsSomeSecondsOldCannotBeTrustedAfterAPowerCut(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    Machine victim = story.followers().get(0);
+    Machine laggard = story.followers().get(1);
+    DiskImage copy = victim.disk().copy();
+    laggard.cutPower();
+    story.write();
+    story.world.runFor(6 * SECONDS);
+    long term = story.term();
+
+    leader.cutPower();
+    victim.cutPower();
+    victim.disk().restore(copy);
+    victim.start(true);
+    laggard.start(true);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  private static List<DiskImage> copies(List<Machine> voters) {
+    return voters.stream().map(voter -> voter.disk().copy()).toList();
+  }
+
+  private static void restart(List<Machine> voters, Consumer<Machine> stop, List<DiskImage> on) {
+    voters.forEach(stop);
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).disk().restore(on.get(i));
+    }
+    voters.forEach(Machine::start);
+  }
+
+  private static void assertRefused(Story story) {
+    long term = story.term();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    assertThat(story.cluster.voters())
+        .anyMatch(voter -> status(voter).obstacle().contains("have lost data"));
+  }
+}
