@@ -60,13 +60,22 @@ final class PeriodVerification {
     long damaged = 0;
     long unchecked = 0;
     try (PeriodVerifier verifier = new PeriodVerifier(Archive.open(folder))) {
-      for (StoredPeriod stored : choose(snapshot)) {
+      List<StoredPeriod> all = choose(snapshot);
+      for (StoredPeriod stored : all) {
         List<ViewRow> own = snapshot.periods().rows(stored.period());
         PeriodVerifier.Outcome outcome = verifier.verify(stored, own);
-        if (outcome.unchecked() != null) {
+        String why = outcome.unchecked();
+        if (why == null
+            && outcome.agrees()
+            && stored.closedEarly()
+            && !isMeasuredAgain(stored, all)) {
+          // It agrees only with a log whose times were wrong.
+          why = PeriodVerifier.CLOSED_EARLY;
+        }
+        if (why != null) {
           unchecked++;
           if (chosen) {
-            report(printer, stored, outcome.unchecked(), "not checked: " + outcome.unchecked());
+            report(printer, stored, why, "not checked: " + why);
           }
           continue;
         }
@@ -94,8 +103,18 @@ final class PeriodVerification {
                     : "Rows that differ: %,d".formatted(differences),
                 unchecked == 0
                     ? ""
-                    : " Periods that the archive does not hold: %,d.".formatted(unchecked)));
+                    : " Periods that the archive does not hold or cannot date: %,d."
+                        .formatted(unchecked)));
     return periods > 0 && differences == 0 && damaged == 0 && !(chosen && unchecked > 0);
+  }
+
+  private static boolean isMeasuredAgain(StoredPeriod early, List<StoredPeriod> all) {
+    return all.stream()
+        .anyMatch(
+            other ->
+                !other.closedEarly()
+                    && other.period().startMs() <= early.period().startMs()
+                    && other.period().endMs() >= early.period().endMs());
   }
 
   private List<StoredPeriod> choose(DatabaseSnapshot snapshot) {
@@ -120,7 +139,7 @@ final class PeriodVerification {
   private static void report(Printer printer, StoredPeriod stored, Object problem, String text) {
     ClosedPeriod period = stored.period();
     printer.print(
-        new WrongPeriod(period.startMs(), period.endMs(), period.complete(), problem),
-        "%s%s: %s".formatted(period.span(), period.complete() ? "" : " (incomplete)", text));
+        new WrongPeriod(period.startMs(), period.endMs(), stored.isExact(), problem),
+        "%s%s: %s".formatted(period.span(), stored.isExact() ? "" : " (incomplete)", text));
   }
 }

@@ -94,12 +94,26 @@ class BillTest extends OnEachEngine {
     settle(PeriodLength.DAY);
 
     assertThat(bill(JANUARY).coverage().flaws())
-        .singleElement()
-        .asString()
-        .contains("closed early");
+        .containsExactly(
+            "the period from 2027-01-21T00:00:00Z to 2027-01-22T00:00:00Z is incomplete",
+            "20 periods are closed early by a wrong clock, the first from 2027-01-01T00:00:00Z to"
+                + " 2027-01-02T00:00:00Z");
+    assertThat(bill(JANUARY).byteMs()).isEqualTo((20 + 5 * 11) * 86_400_000L);
     Bill february = bill(JANUARY.plusMonths(1));
     assertThat(february.isComplete()).isTrue();
     assertThat(february.byteMs()).isEqualTo(5 * 28 * 86_400_000L);
+  }
+
+  @Test
+  void aRepeatOfTheLogsFirstPeriodLeavesNoTimeUncovered() throws Exception {
+    rig.stopCheckingPeriods();
+    onDay(20, Op.put("k", 1));
+    onDay(40);
+    onDay(20);
+    onDay(31);
+    settle(PeriodLength.DAY);
+
+    assertThat(bill(JANUARY).coverage().flaws()).singleElement().asString().contains("incomplete");
   }
 
   @ParameterizedTest
@@ -108,7 +122,8 @@ class BillTest extends OnEachEngine {
         "UPDATE ledgerview_period_rows SET byte_ms = byte_ms + 1 WHERE period = 2",
         "UPDATE ledgerview_period_rows SET bucket = 'other' WHERE period = 2",
         "DELETE FROM ledgerview_period_rows WHERE period = 2",
-        "UPDATE ledgerview_periods SET complete = 0 WHERE period = 2"
+        "UPDATE ledgerview_periods SET complete = 0 WHERE period = 2",
+        "UPDATE ledgerview_periods SET repeated = 1 WHERE period = 2"
       })
   void anEditedPeriodIsNotBilled(String edit) throws Exception {
     onDay(0, Op.put("k", 1));

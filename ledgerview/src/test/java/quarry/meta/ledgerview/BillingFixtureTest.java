@@ -1,10 +1,15 @@
 package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Random;
@@ -14,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
+import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 
@@ -51,6 +57,35 @@ class BillingFixtureTest {
               new Bill.Line("logs", "STANDARD", day.shiftLeft(Long.SIZE)),
               new Bill.Line("zoo", "GLACIER", BigInteger.valueOf(5 * DAY_MS)),
               new Bill.Line("zoo", "STANDARD", BigInteger.valueOf(7 * DAY_MS / 2)));
+    }
+  }
+
+  @Test
+  void itsMarksAreKeptAndThenShowInCompleteAndInTheChecksum(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    Engine.execute(
+        url, Files.readString(FIXTURE), "UPDATE ledgerview_periods SET closed_early = 1");
+    Bill before = bill(url);
+    try (Database database = new Database(Dialect.of(url))) {
+      database.periods().progress(cluster.clusterId());
+    }
+
+    assertThat(bill(url)).isEqualTo(before);
+    assertThat(before.coverage().flaws()).singleElement().asString().contains("closed early");
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT count(*), max(complete), format FROM usage_periods, ledgerview_meta")) {
+      assertThat(List.of(row.getInt(1), row.getInt(2), row.getInt(3))).containsExactly(2, 0, 3);
+    }
+    Engine.execute(url, "UPDATE ledgerview_periods SET closed_early = 0");
+    assertThatThrownBy(() -> bill(url)).hasMessageContaining("checksum");
+  }
+
+  private static Bill bill(String url) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(url))) {
+      return Bill.read(snapshot, MonthCoverage.read(snapshot, YearMonth.of(2027, 1)));
     }
   }
 

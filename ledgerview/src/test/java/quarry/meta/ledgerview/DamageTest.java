@@ -103,7 +103,7 @@ class DamageTest extends OnEachEngine {
     cluster.historyId = 7;
     rig.traffic(3, mirror);
     rig.settle(mirror);
-    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("2");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("3");
     Engine.execute(rig.url, USAGE + "objects = objects + 1");
     assertThatThrownBy(this::export).hasMessageContaining("checksum");
   }
@@ -155,7 +155,15 @@ class DamageTest extends OnEachEngine {
     for (String view : List.of("usage_periods", "repeated_usage_periods", "billing_periods")) {
       statements.add("DROP VIEW " + view);
     }
-    for (String table : List.of("definitions", "meter", "meter_pages", "periods", "period_rows")) {
+    for (String table :
+        List.of(
+            "definitions",
+            "meter",
+            "meter_pages",
+            "periods",
+            "period_rows",
+            "time_jumps",
+            "time_resets")) {
       statements.add("DROP TABLE ledgerview_" + table);
     }
     for (String column :

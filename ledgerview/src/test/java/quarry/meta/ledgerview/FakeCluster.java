@@ -14,6 +14,7 @@ import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
@@ -66,6 +67,7 @@ final class FakeCluster implements Source {
   private final List<NavigableMap<ByteString, Item>> states = new CopyOnWriteArrayList<>();
   private final List<Runnable> undelivered = new ArrayList<>();
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
+  private final Map<String, ByteString> settings = new TreeMap<>();
   private long compactedIndex;
 
   /** What the clients wrote, for a model to work from. */
@@ -120,6 +122,10 @@ final class FakeCluster implements Source {
   void write(Op... ops) {
     NavigableMap<ByteString, Item> objects = new TreeMap<>(objectsAt(head()));
     ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(head() + 1).setTimeMs(clockMs);
+    if (clockMs < log.getLast().getTimeMs()) {
+      TimeReset reset = new TimeReset(log.getLast().getTimeMs(), clockMs);
+      settings.put(TimeReset.nameOf(settings.size() + 1), reset.value());
+    }
     writes.add(new BillModel.Written(entry.getIndex(), clockMs, List.of(ops)));
     clockMs += entryGapMs;
     for (Op op : ops) {
@@ -216,7 +222,12 @@ final class FakeCluster implements Source {
     if (request.hasOpenPin()) {
       scansFromStart++;
       return Replies.ok(
-          applied, Pin.newBuilder().addAllSplits(SPLITS).setCursor(cursor(applied)).build());
+          applied,
+          Pin.newBuilder()
+              .addAllSplits(SPLITS)
+              .putAllSettings(settings)
+              .setCursor(cursor(applied))
+              .build());
     }
     if (request.hasScan()) {
       scannedRanges.add(request.getScan());

@@ -9,14 +9,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
+import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.PeriodVerifier;
+import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.StoredPeriod;
 import quarry.meta.ledgerview.view.BucketUsage;
 
 /** The meter and the verifier share no arithmetic, so each checks the other. */
 class PeriodVerifierTest {
+  private static final long HOUR_MS = 3_600_000;
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -57,5 +62,55 @@ class PeriodVerifierTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {18, 54})
+  void theTrueSumsOfAResetsPeriodCountLaterWritesFromTheirOwnTime(int jumpTo) throws Exception {
+    PeriodVerifier.Outcome outcome = verifyAfterReset(jumpTo);
+
+    assertThat(outcome.unchecked()).isNull();
+    assertThat(outcome.differences())
+        .extracting(Verifier.Difference::expected)
+        .containsExactly(
+            new ViewRow(List.of("logs", "STANDARD"), List.of((24 + 17 * 10) * HOUR_MS)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 18, 54})
+  void theTrueSumsAreNotGivenIfAWrongClockDatedAWrite(int jumpTo) throws Exception {
+    assertThat(verifyAfterReset(jumpTo, Op.put("misdated", 5)).unchecked()).contains("wrong clock");
+  }
+
+  /** At hour 1 the clocks jump to another. At hour 6 they are reset, from 3 hours after that. */
+  private PeriodVerifier.Outcome verifyAfterReset(int jumpTo, Op... meanwhile) throws Exception {
+    try (Rig rig = new Rig(Engine.SQLITE, folder)) {
+      rig.stopCheckingPeriods();
+      FakeCluster cluster = rig.cluster;
+      atHour(cluster, -1, Op.put("a", 1));
+      atHour(cluster, 1);
+      atHour(cluster, jumpTo, meanwhile);
+      atHour(cluster, jumpTo + 3);
+      atHour(cluster, 6);
+      atHour(cluster, 7, Op.put("b", 10));
+      atHour(cluster, 24);
+      rig.settlePeriods(rig.start(List.of(new BucketUsage())).withMeter(PeriodLength.DAY, null));
+      Archive archive =
+          ArchiveOfPage.write(
+              folder.resolve("archive"),
+              cluster.clusterId(),
+              cluster.changePage(0, cluster.head()));
+      try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect());
+          PeriodVerifier verifier = new PeriodVerifier(archive)) {
+        StoredPeriod day =
+            snapshot.periods().between(FakeCluster.START_MS, FakeCluster.START_MS + 1).getLast();
+        return verifier.verify(day, snapshot.periods().rows(day.period()));
+      }
+    }
+  }
+
+  private static void atHour(FakeCluster cluster, int hour, Op... ops) {
+    cluster.clockMs = FakeCluster.START_MS + hour * HOUR_MS;
+    cluster.write(ops);
   }
 }

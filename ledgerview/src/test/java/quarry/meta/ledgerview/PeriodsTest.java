@@ -167,6 +167,8 @@ class PeriodsTest extends OnEachEngine {
   void aStepBackInsideTheOpenPeriodCountsNoTimeTwice() throws Exception {
     rig.stopCheckingPeriods();
     at(0, Op.put("a", 1));
+    at(5);
+    at(10);
     at(18);
     at(12, Op.put("a", 2));
     at(30);
@@ -187,12 +189,15 @@ class PeriodsTest extends OnEachEngine {
     at(45);
     MirrorProcess mirror = meter(TEN, null);
     rig.settlePeriods(mirror);
-    List<String> closed = rig.query("SELECT * FROM usage_periods");
+    String amounts = "SELECT period, start_ms, bucket, byte_ms FROM usage_periods";
+    List<String> closed = rig.query(amounts);
     at(24, Op.put("a", 2));
     at(50);
     rig.settlePeriods(mirror);
 
-    assertThat(rig.query("SELECT * FROM usage_periods")).containsAll(closed).hasSize(5);
+    assertThat(rig.query(amounts)).containsAll(closed).hasSize(5);
+    assertThat(rig.query("SELECT period FROM usage_periods WHERE complete = 0"))
+        .containsExactly("2", "3", "4");
     assertThat(rig.query(CLOSED)).endsWith("40|logs|STANDARD|20000|1");
     assertThat(rig.query(ROWS.formatted("repeated_usage_periods")))
         .containsExactly("20|logs|STANDARD|12000|0", "30|logs|STANDARD|20000|1");

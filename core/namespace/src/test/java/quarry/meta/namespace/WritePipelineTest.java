@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -255,6 +256,18 @@ class WritePipelineTest {
     node.flushAndRestart();
     node.write(put("k", "e"));
     assertThat(node.stat("k").getModifiedMs()).isEqualTo(5);
+  }
+
+  @Test
+  void everyResetIsKeptAmongTheSettingsThatAPinGives() {
+    for (long wallMillis : new long[] {500, 5}) {
+      node.wallMillis = wallMillis;
+      node.attempt(PendingWrite::resetTime);
+    }
+    node.flushAndRestart();
+
+    assertThat(TimeReset.in(node.namespace.settings().ofData()))
+        .containsExactly(new TimeReset(1_000, 500), new TimeReset(500, 5));
   }
 
   @Test

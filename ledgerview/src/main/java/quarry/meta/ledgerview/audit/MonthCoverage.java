@@ -47,7 +47,7 @@ public record MonthCoverage(
         "partly in another month, and left out",
         stored,
         p -> p.period().startMs() < fromMs || p.period().endMs() > toMs);
-    long uncoveredMs = openFromMs - Math.max(fromMs, logStartMs(chosen, open, toMs));
+    long uncoveredMs = openFromMs - Math.max(fromMs, logStartMs(stored, chosen, open, toMs));
     for (StoredPeriod each : chosen) {
       uncoveredMs -= each.period().endMs() - each.period().startMs();
     }
@@ -69,12 +69,16 @@ public record MonthCoverage(
     return openFromMs < startMs(month.plusMonths(1));
   }
 
-  /** After the log's time was set back, some time has two periods. The better measured one wins. */
+  /**
+   * After the log's time was set back, some time has two periods. The better measured one wins, and
+   * one that was measured at its true time is better than any that closed early.
+   */
   private static List<StoredPeriod> withoutOverlap(Stream<StoredPeriod> candidates) {
     NavigableMap<Long, StoredPeriod> byStart = new TreeMap<>();
     candidates
         .sorted(
-            Comparator.comparing((StoredPeriod p) -> !p.period().complete() || p.closedEarly())
+            Comparator.comparing((StoredPeriod p) -> !p.isExact())
+                .thenComparing(StoredPeriod::closedEarly)
                 .thenComparingLong(p -> p.period().missingMs()))
         .forEachOrdered(
             each -> {
@@ -87,10 +91,14 @@ public record MonthCoverage(
   }
 
   /** If the log began in this month, a time before which nothing was stored. */
-  private static long logStartMs(List<StoredPeriod> chosen, @Nullable OpenPeriod open, long toMs) {
+  private static long logStartMs(
+      List<StoredPeriod> stored, List<StoredPeriod> chosen, @Nullable OpenPeriod open, long toMs) {
     if (!chosen.isEmpty()) {
-      ClosedPeriod first = chosen.getFirst().period();
-      return first.firstIndex() == 1 && first.complete() ? first.startMs() : Long.MIN_VALUE;
+      // A repeat may stand in for the log's first period.
+      ClosedPeriod first = stored.getFirst().period();
+      long startMs = chosen.getFirst().period().startMs();
+      boolean isFirst = first.firstIndex() == 1 && first.complete() && startMs <= first.startMs();
+      return isFirst ? startMs : Long.MIN_VALUE;
     }
     boolean isFirst = open != null && open.firstIndex() == 1 && open.complete();
     return open != null && isFirst && open.startMs() < toMs ? open.startMs() : Long.MIN_VALUE;

@@ -33,10 +33,18 @@ public final class PeriodVerifier implements Closeable {
   public record Outcome(
       @Nullable String unchecked, @Nullable String damage, List<Verifier.Difference> differences) {
 
+    public boolean agrees() {
+      return unchecked == null && damage == null && differences.isEmpty();
+    }
+
     private static Outcome notHeld(String why) {
       return new Outcome(why, null, List.of());
     }
   }
+
+  /** Why the archive cannot give such a period's true sums. */
+  public static final String CLOSED_EARLY =
+      "it was closed early by a wrong clock, so the true times of its writes are unknown";
 
   private final Archive archive;
   private final ArchivedUsage usage;
@@ -58,6 +66,8 @@ public final class PeriodVerifier implements Closeable {
     }
     if (period.complete()) {
       return compare(stored, rows, period.firstIndex() - 1, period.lastIndex());
+    } else if (stored.closedEarly()) {
+      return Outcome.notHeld(CLOSED_EARLY);
     }
     long afterIndex;
     long lastIndex;
@@ -82,13 +92,20 @@ public final class PeriodVerifier implements Closeable {
         .forEach((key, held) -> sums.put(key, held.times(period.endMs() - period.startMs())));
     boolean timesFit = usage.timeMs() < period.startMs();
     long nowMs = period.startMs();
+    MisdatedWrites misdated = new MisdatedWrites(period.startMs());
     ChangeEntry entry;
     while ((entry = usage.peek()) != null && entry.getIndex() <= lastIndex) {
       // A node of release 0.1.0 does not show a mirror the entries without changes.
       timesFit &=
           entry.getChangesCount() == 0
               || (entry.getTimeMs() >= nowMs && entry.getTimeMs() < period.endMs());
-      nowMs = Math.clamp(entry.getTimeMs(), nowMs, period.endMs());
+      if (!period.complete() && misdated.areShownBy(entry)) {
+        return Outcome.notHeld(
+            "writes before the reset at index %d may be dated by a wrong clock, so their true times"
+                    .formatted(entry.getIndex())
+                + " are unknown");
+      }
+      nowMs = Math.clamp(entry.getTimeMs(), period.startMs(), period.endMs());
       long restMs = period.endMs() - nowMs;
       usage.take((key, added) -> sums.merge(key, added.times(restMs), Amounts::plus));
     }

@@ -77,9 +77,14 @@ final class Meter {
     return new PeriodUsage(period, rows);
   }
 
-  /** Whether the entry's time is before the last one's, as only {@code reset-time} makes it. */
-  boolean setsTimeBack(ChangeEntry entry) {
-    return entry.getTimeMs() < lastEntryMs;
+  /** {@link Long#MIN_VALUE} before the first entry. */
+  long lastEntryMs() {
+    return lastEntryMs;
+  }
+
+  /** The number that the open period will be closed under. */
+  long openNumber() {
+    return nextNumber;
   }
 
   /** The entry must close no period. */

@@ -1,13 +1,16 @@
 package quarry.meta.ledgerview.billing;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.Pin;
 
 /**
  * Moves the meter forward from one stored version, and writes what it measures. A commit falls only
@@ -27,6 +30,7 @@ final class MeterUpdater {
   private final MeterEvents events;
   private final Meter meter;
   private final StagingQueue staging;
+  private final TimeSteps timeSteps;
   private MeterFeed feed;
   private PeriodStore.Version version;
   private Generation committed;
@@ -34,10 +38,13 @@ final class MeterUpdater {
   /** Taken from the feed, and waiting for the periods that it closes to be staged. */
   private @Nullable ChangeEntry held;
 
+  /** After a gap, until the cluster has told which resets it has made. */
+  private SourceReader.@Nullable Call<Pin> settings;
+
   // Since the last commit.
   private long closedComplete;
   private long closedIncomplete;
-  private OptionalLong setBackToMs = OptionalLong.empty();
+  private boolean isBehindReset;
   private boolean uncommitted;
   private int changes;
   private long oldestEntryMs;
@@ -58,6 +65,7 @@ final class MeterUpdater {
     this.meter =
         new Meter(stored, Objects.requireNonNullElse(options.length(), stored.state().length()));
     this.staging = new StagingQueue(pacing.batchRows());
+    this.timeSteps = new TimeSteps(meter);
     this.version = stored.version();
     this.feed = new MeterFeed(source, pacing, version.index(), stored.history());
     this.committed = progress(0);
@@ -75,6 +83,7 @@ final class MeterUpdater {
   void resume(UsageAtIndex usage) {
     meter.resume(usage);
     feed = new MeterFeed(source, pacing, usage.index(), usage.history());
+    askForSettings();
   }
 
   /**
@@ -83,15 +92,21 @@ final class MeterUpdater {
    * @throws QuarryException if a read failed; the updater is intact and may be called again
    */
   long advance(long nowMs, long wallMs) throws Fenced {
+    if (settings != null) {
+      if (!settings.isDone()) {
+        return Long.MAX_VALUE;
+      }
+      takeMissedResets(settings);
+    }
     if (staging.fillsATransaction()) {
       stage();
       return nowMs;
     }
-    if (setBackToMs.isEmpty() && !applyPage(wallMs)) {
+    if (!isBehindReset && !applyPage(wallMs)) {
       return nowMs;
     }
     boolean isAwaited =
-        setBackToMs.isPresent() || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
+        isBehindReset || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
     if (uncommitted && (isAwaited || nowMs >= nextCommitMs)) {
       nextCommitMs = nowMs + pacing.batchMs();
       flush(wallMs);
@@ -114,15 +129,16 @@ final class MeterUpdater {
     }
     Generation before = committed;
     committed = progress(wallMs);
+    List<TimeStep> steps = timeSteps.take();
     PeriodStore.Commit commit =
-        new PeriodStore.Commit(committed, meter.state(), meter.takeChangedPages(), setBackToMs);
+        new PeriodStore.Commit(committed, meter.state(), meter.takeChangedPages(), steps);
     wrote(store.commit(version, commit), committed.index());
     events.committed(before, committed, changes, oldestEntryMs);
     events.closed(closedComplete, closedIncomplete);
-    setBackToMs.ifPresent(this::reportSetBack);
+    steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
     closedComplete = 0;
     closedIncomplete = 0;
-    setBackToMs = OptionalLong.empty();
+    isBehindReset = false;
     uncommitted = false;
     changes = 0;
   }
@@ -133,11 +149,14 @@ final class MeterUpdater {
    * closed before that.
    */
   private boolean applyPage(long wallMs) {
-    while (setBackToMs.isEmpty()) {
+    while (!isBehindReset) {
       ChangeEntry entry = held != null ? held : feed.next();
       if (entry == null) {
         currentAtMs = uncommitted && feed.isCaughtUp() ? wallMs : currentAtMs;
         break;
+      }
+      if (held == null) {
+        timeSteps.beforeEntry(entry.getTimeMs());
       }
       held = entry;
       uncommitted = true;
@@ -149,9 +168,7 @@ final class MeterUpdater {
           return false;
         }
       }
-      if (meter.setsTimeBack(entry)) {
-        setBackToMs = OptionalLong.of(entry.getTimeMs());
-      }
+      isBehindReset = timeSteps.hasReset();
       meter.apply(entry);
       held = null;
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
@@ -159,6 +176,20 @@ final class MeterUpdater {
       changes += entry.getChangesCount();
     }
     return true;
+  }
+
+  private void askForSettings() {
+    settings = source.in(feed.history()).settings(feed.index());
+  }
+
+  private void takeMissedResets(SourceReader.Call<Pin> answered) {
+    try {
+      timeSteps.afterGap(TimeReset.in(answered.get().body().getSettingsMap()), store.resetTimes());
+      settings = null;
+    } catch (QuarryException e) {
+      askForSettings();
+      throw e;
+    }
   }
 
   private void stage() throws Fenced {
@@ -178,10 +209,11 @@ final class MeterUpdater {
     return new Generation(1, true, "", feed.index(), feed.history(), null, freshness);
   }
 
-  private void reportSetBack(long toMs) {
+  private void reportReset(TimeStep reset) {
     events.warned(
-        ("the log's time was set back to %s at index %d. The period of that time is incomplete,"
-                + " and any later ones that are closed already are marked as closed early")
-            .formatted(Instant.ofEpochMilli(toMs), committed.index()));
+        ("the log's time was set back from %s to %s. The period of that time is incomplete, and"
+                + " those that closed while the clocks may have been ahead are marked as closed"
+                + " early")
+            .formatted(Instant.ofEpochMilli(reset.fromMs()), Instant.ofEpochMilli(reset.toMs())));
   }
 }

@@ -3,7 +3,7 @@ package quarry.meta.ledgerview.billing;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.History;
@@ -47,13 +47,14 @@ public interface PeriodStore {
    *
    * @param progress its new index, with the history and freshness
    * @param pages those that changed
-   * @param setBackToMs present if the entry at that index set the log's time back
+   * @param timeSteps since the last commit, by the number of the period that was open. A reset
+   *     marks the periods that it puts in doubt, of those that are closed by the end of this commit
    */
   record Commit(
       Generation progress,
       MeterState state,
       Map<Integer, ByteString> pages,
-      OptionalLong setBackToMs) {}
+      List<TimeStep> timeSteps) {}
 
   /**
    * Creates what is missing.
@@ -73,6 +74,9 @@ public interface PeriodStore {
 
   /** The published rows of {@code bucket_usage}, if their index is at least this one. */
   @Nullable UsageAtIndex bucketUsage(long minIndex);
+
+  /** The times that the committed resets went back to. */
+  Set<Long> resetTimes();
 
   /** Records why the meter does not advance, until its next commit. */
   void setProblem(String problem);

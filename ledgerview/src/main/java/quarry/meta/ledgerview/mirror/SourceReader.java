@@ -90,8 +90,17 @@ public final class SourceReader {
 
   /** Asks where to divide the namespace. The pin that comes with the answer is left to expire. */
   Call<Pin> splits(int ranges) {
+    return pin(ranges, 0);
+  }
+
+  /** Asks for the cluster's settings, as they are at this index or later. */
+  public Call<Pin> settings(long minIndex) {
+    return pin(1, minIndex);
+  }
+
+  private Call<Pin> pin(int ranges, long minIndex) {
     OpenPin.Builder open = OpenPin.newBuilder().setRanges(ranges).setLeaseMs(1);
-    return call(stale(0).setOpenPin(open), Pin.parser());
+    return call(stale(minIndex).setOpenPin(open), Pin.parser());
   }
 
   /**
@@ -138,7 +147,7 @@ public final class SourceReader {
       this.parser = parser;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
       return future.isDone();
     }
 

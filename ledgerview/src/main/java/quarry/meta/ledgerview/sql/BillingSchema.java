@@ -1,21 +1,47 @@
 package quarry.meta.ledgerview.sql;
 
 import java.util.List;
+import java.util.Map;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 
-/** The tables of billing periods, in the form that {@link Schema} creates. Part of format 2. */
+/** The tables of billing periods, in the form that {@link Schema} creates. Part of the format. */
 final class BillingSchema {
   static final String METER = "ledgerview_meter";
 
+  static final String RESETS = "ledgerview_time_resets";
+
+  /** Kept apart from the period's checksum, since a reset marks periods without reading them. */
+  static final String MARKS_CHECKSUM = "(checksum + closed_early + 2 * repeated)";
+
+  /** A mirror of format 2 leaves the marks' checksum out. */
+  private static final String COMPLETE =
+      "CASE WHEN closed_early = 0 AND coalesce(marks_checksum, %1$s) = %1$s THEN complete ELSE 0 END"
+          .formatted(MARKS_CHECKSUM);
+
   private static final String PERIOD_ROWS =
       """
-      CREATE VIEW %s AS
-      SELECT start_ms, end_ms, bucket, storage_class, byte_ms, complete, missing_ms,
+      SELECT start_ms, end_ms, bucket, storage_class, byte_ms, %s AS complete, missing_ms,
         first_index, last_index, cluster_id, p.period
       FROM ledgerview_periods p JOIN ledgerview_period_rows r ON r.period = p.period
-      WHERE closed = 1 AND repeated = %d
+      WHERE closed = 1 AND repeated = %s
       """;
 
+  /** The queries of the SQL views, by name. */
+  static final Map<String, String> VIEWS =
+      Map.of(
+          PeriodUsage.VIEW,
+          PERIOD_ROWS.formatted(COMPLETE, 0),
+          "repeated_usage_periods",
+          PERIOD_ROWS.formatted(COMPLETE, 1),
+          "billing_periods",
+          """
+          SELECT period, start_ms, end_ms, %s AS complete, missing_ms, first_index, last_index,
+            cluster_id, repeated, closed_early
+          FROM ledgerview_periods WHERE closed = 1
+          """
+              .formatted(COMPLETE));
+
+  /** Those of format 2. */
   static final List<String> STATEMENTS =
       List.of(
           """
@@ -44,14 +70,20 @@ final class BillingSchema {
           CREATE TABLE ledgerview_period_rows (
             period {number} NOT NULL, bucket {text} NOT NULL, storage_class {text} NOT NULL,
             byte_ms {sum} NOT NULL, PRIMARY KEY (period, bucket, storage_class)) {appended}
-          """,
-          PERIOD_ROWS.formatted(PeriodUsage.VIEW, 0),
-          PERIOD_ROWS.formatted("repeated_usage_periods", 1),
+          """);
+
+  /** What format 3 adds. */
+  static final List<String> ADDITIONS =
+      List.of(
+          "ALTER TABLE ledgerview_periods ADD marks_checksum {number}",
+          "ALTER TABLE ledgerview_meter ADD closed_periods {number} NOT NULL DEFAULT 0",
           """
-          CREATE VIEW billing_periods AS
-          SELECT period, start_ms, end_ms, complete, missing_ms, first_index, last_index,
-            cluster_id, repeated, closed_early
-          FROM ledgerview_periods WHERE closed = 1
+          CREATE TABLE ledgerview_time_jumps (
+            period {number} PRIMARY KEY, from_ms {number} NOT NULL, to_ms {number} NOT NULL)
+          """,
+          """
+          CREATE TABLE ledgerview_time_resets (
+            period {number} NOT NULL, from_ms {number} NOT NULL, to_ms {number} PRIMARY KEY)
           """);
 
   static final String PROGRESS =

@@ -80,7 +80,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
   }
 
   private void addBilling(Sql sql) throws SQLException {
-    periods = new PeriodTables(sql);
+    periods = new PeriodTables(sql, new Schema(sql).hasTimeTables());
     MeterRow row = MeterRow.read(sql);
     if (row != null) {
       meterProgress = row.view(sql.nowMs());

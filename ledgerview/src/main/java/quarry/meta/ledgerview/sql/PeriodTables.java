@@ -10,14 +10,22 @@ import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 
 /**
- * The periods and their rows. No statement here changes or deletes what {@code usage_periods}
- * shows. Writers must hold the lock on {@link MeterRow}.
+ * The periods and their rows. No statement here changes a closed period's amounts, or deletes them.
+ * Writers must hold the lock on {@link MeterRow}.
  */
 public final class PeriodTables {
   private final Sql sql;
 
+  /** False in a database that no mirror of this version has opened. */
+  private final boolean checksumsMarks;
+
   PeriodTables(Sql sql) {
+    this(sql, true);
+  }
+
+  PeriodTables(Sql sql, boolean checksumsMarks) {
     this.sql = sql;
+    this.checksumsMarks = checksumsMarks;
   }
 
   /** The closed periods that overlap a span of time, in the order of their closing. */
@@ -25,7 +33,7 @@ public final class PeriodTables {
     return read(
         "SELECT * FROM ledgerview_periods"
             + " WHERE closed = 1 AND end_ms > ? AND start_ms < ? ORDER BY period",
-        StoredPeriod::read,
+        row -> StoredPeriod.read(row, checksumsMarks),
         fromMs,
         toMs);
   }
@@ -50,7 +58,7 @@ public final class PeriodTables {
 
   @Nullable ClosedPeriod lastClosed() throws SQLException {
     String query = "SELECT * FROM ledgerview_periods WHERE closed = 1 ORDER BY period DESC LIMIT 1";
-    return sql.query(query, StoredPeriod::read).stream()
+    return sql.query(query, row -> StoredPeriod.read(row, checksumsMarks)).stream()
         .map(StoredPeriod::period)
         .findAny()
         .orElse(null);
@@ -109,19 +117,26 @@ public final class PeriodTables {
   }
 
   void closeStaged() throws SQLException {
-    sql.update("UPDATE ledgerview_periods SET closed = 1 WHERE period > ?", lastClosedNumber());
+    sql.update(
+        "UPDATE ledgerview_periods SET closed = 1, marks_checksum = %s WHERE period > ?"
+            .formatted(BillingSchema.MARKS_CHECKSUM),
+        lastClosedNumber());
   }
 
   /**
-   * Marks the periods that end after the true time, and those that the same entry closed: that
-   * entry's time was wrong, so they may not have been over either.
+   * Marks the periods from a number on. It also marks those that end after the true time, and those
+   * that the same entry closed: that entry's time was wrong, so they may not have been over either.
    */
-  void markClosedEarly(long trueTimeMs) throws SQLException {
+  void markClosedEarly(long firstNumber, long trueTimeMs) throws SQLException {
     sql.update(
         """
-        UPDATE ledgerview_periods SET closed_early = 1 WHERE (history_id, last_index) IN
-          (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?)
-        """,
+        UPDATE ledgerview_periods
+        SET closed_early = 1, marks_checksum = coalesce(marks_checksum, %s) + 1
+        WHERE closed_early = 0 AND (period >= ? OR (history_id, last_index) IN
+          (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?))
+        """
+            .formatted(BillingSchema.MARKS_CHECKSUM),
+        firstNumber,
         trueTimeMs);
   }
 

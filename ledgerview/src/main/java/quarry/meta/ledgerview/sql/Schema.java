@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Column;
@@ -9,13 +10,15 @@ import quarry.meta.ledgerview.view.Column;
 /**
  * Creates and migrates the bookkeeping tables, and knows whose database this is.
  *
- * <p>Format 2 only adds to format 1, and a mirror that knows only format 1 can work beside the
- * additions. So a database gets them at once, but is called format 2, which shuts such mirrors out,
- * only when its cluster can no longer go back either.
+ * <p>Each format only adds to the one before, and a mirror that knows only format 1 can work beside
+ * the additions. So a database gets them at once, but one of format 1 keeps its number until its
+ * cluster can no longer go back either. One of format 2 is called format 3 at once, which shuts out
+ * the mirrors that would not keep its checksums.
  */
 final class Schema {
   private static final long FIRST_FORMAT = 1;
-  private static final long FORMAT = 2;
+  private static final long SECOND_FORMAT = 2;
+  private static final long FORMAT = 3;
 
   private static final List<String> FIRST_TABLES =
       List.of(
@@ -90,23 +93,43 @@ final class Schema {
       create(ADDITIONS);
       create(sql.dialect().functions());
     }
-    if (!hasBilling()) {
+    boolean hadBilling = hasBilling();
+    if (!hadBilling) {
       create(BillingSchema.STATEMENTS);
       create(sql.dialect().storeUncompressed("ledgerview_meter_pages", "accounts"));
-      create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
-      if (isFirstFormat()) {
+      if (isInFormat(FIRST_FORMAT)) {
         // Its billing starts where its bucket_usage stands.
         MeterRow.create(sql, MeterState.Phase.LOST);
       }
     }
+    if (!hasTimeTables()) {
+      create(BillingSchema.ADDITIONS);
+      create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
+      for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
+        create(
+            hadBilling
+                ? sql.dialect().replaceView(view.getKey(), view.getValue())
+                : List.of("CREATE VIEW " + view.getKey() + " AS " + view.getValue()));
+      }
+    }
+    if (isInFormat(SECOND_FORMAT)) {
+      // Counting a write makes a mirror of that format look again, and so stop.
+      sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
+      sql.update("UPDATE ledgerview_periods SET marks_checksum = " + BillingSchema.MARKS_CHECKSUM);
+      sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
+    }
+  }
+
+  boolean hasTimeTables() throws SQLException {
+    return sql.tables().contains(BillingSchema.RESETS);
   }
 
   boolean hasBilling() throws SQLException {
     return sql.tables().contains(BillingSchema.METER);
   }
 
-  private boolean isFirstFormat() throws SQLException {
-    return !sql.query("SELECT 1 FROM ledgerview_meta WHERE format = ?", _ -> true, FIRST_FORMAT)
+  private boolean isInFormat(long format) throws SQLException {
+    return !sql.query("SELECT 1 FROM ledgerview_meta WHERE format = ?", _ -> true, format)
         .isEmpty();
   }
 
@@ -131,7 +154,7 @@ final class Schema {
     }
     List<String> ids =
         sql.query(
-            "SELECT cluster_id FROM ledgerview_meta WHERE format IN (?, ?)",
+            "SELECT cluster_id FROM ledgerview_meta WHERE format BETWEEN ? AND ?",
             row -> row.getString(1),
             FIRST_FORMAT,
             FORMAT);

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
@@ -13,6 +14,7 @@ import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.billing.TimeStep;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.History;
@@ -152,10 +154,9 @@ final class SqlPeriodStore implements PeriodStore {
               progress.freshness().sourceIndex(),
               progress.freshness().currentAtMs(),
               progress.freshness().committedAtMs());
-          PeriodTables periods = new PeriodTables(sql);
-          periods.closeStaged();
-          if (commit.setBackToMs().isPresent()) {
-            periods.markClosedEarly(commit.setBackToMs().getAsLong());
+          new PeriodTables(sql).closeStaged();
+          for (TimeStep step : commit.timeSteps()) {
+            new TimeTables(sql).add(step);
           }
           return true;
         });
@@ -176,6 +177,11 @@ final class SqlPeriodStore implements PeriodStore {
           published.history(),
           Stream.generate(rows::next).takeWhile(Objects::nonNull).toList());
     }
+  }
+
+  @Override
+  public Set<Long> resetTimes() {
+    return own.transact(sql -> new TimeTables(sql).resetTimes());
   }
 
   @Override

@@ -11,15 +11,21 @@ import quarry.meta.ledgerview.mirror.ViewRow;
  * A closed period, as {@code ledgerview_periods} has it.
  *
  * @param clusterId of the cluster that its indexes belong to
- * @param closedEarly whether the log's time was ahead when it closed, as a later reset showed
+ * @param closedEarly whether a later reset showed that the log's time may have been ahead in it
  * @param checksum of the period and its rows
+ * @param marksFit whether {@code closed_early} and {@code repeated} are as a mirror left them
  */
 public record StoredPeriod(
-    ClosedPeriod period, String clusterId, boolean closedEarly, long checksum) {
+    ClosedPeriod period, String clusterId, boolean closedEarly, long checksum, boolean marksFit) {
+
+  /** What SQL readers see as {@code complete}. */
+  public boolean isExact() {
+    return period.complete() && !closedEarly && marksFit;
+  }
 
   /** Whether these are the rows that it was closed with. */
   public boolean matches(List<ViewRow> rows) {
-    return checksum == checksumOf(new PeriodUsage(period, rows));
+    return marksFit && checksum == checksumOf(new PeriodUsage(period, rows));
   }
 
   static long checksumOf(PeriodUsage usage) {
@@ -36,7 +42,9 @@ public record StoredPeriod(
     return sum.value();
   }
 
-  static StoredPeriod read(ResultSet row) throws SQLException {
+  static StoredPeriod read(ResultSet row, boolean checksumsMarks) throws SQLException {
+    long marks =
+        row.getLong("checksum") + row.getLong("closed_early") + 2 * row.getLong("repeated");
     return new StoredPeriod(
         new ClosedPeriod(
             row.getLong("period"),
@@ -49,6 +57,9 @@ public record StoredPeriod(
             row.getLong("history_id")),
         row.getString("cluster_id"),
         row.getLong("closed_early") == 1,
-        row.getLong("checksum"));
+        row.getLong("checksum"),
+        !checksumsMarks
+            || row.getObject("marks_checksum") == null
+            || row.getLong("marks_checksum") == marks);
   }
 }

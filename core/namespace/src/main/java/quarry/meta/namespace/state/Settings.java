@@ -14,6 +14,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.TimeReset;
 
 /**
  * Small named values that the whole cluster shares. They change by log entries, from format level
@@ -28,7 +29,7 @@ public final class Settings {
   public static final String REVOKED = "credentials/revoked/";
 
   /** The classes, and how far the survey of them has got. */
-  private static final String OF_DATA = "storage-class";
+  private static final String CLASSES = "storage-class";
 
   private final SortedMap<String, ByteString> values;
 
@@ -61,14 +62,14 @@ public final class Settings {
    * as its credentials do.
    */
   public SortedMap<String, ByteString> ofData() {
-    SortedMap<String, ByteString> found = new TreeMap<>();
-    under(OF_DATA).forEach((name, value) -> found.put(OF_DATA + name, value));
+    SortedMap<String, ByteString> found = new TreeMap<>(values);
+    found.keySet().removeIf(name -> !isOfData(name));
     return found;
   }
 
   /** Whether a setting of this name is one of {@link #ofData}. */
   public static boolean isOfData(String name) {
-    return name.startsWith(OF_DATA);
+    return name.startsWith(CLASSES) || name.startsWith(TimeReset.PREFIX);
   }
 
   public Settings with(String name, ByteString value) {

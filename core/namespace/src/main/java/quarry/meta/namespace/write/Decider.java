@@ -10,6 +10,7 @@ import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -50,9 +51,10 @@ final class Decider {
     return host.formatLevel() >= FormatLevel.SECOND && classes.needsSurvey();
   }
 
-  /** Changes the settings along with whatever else the draft does. */
+  /** Records a reset of the time, as the last one and in the list of them all. */
   void set(String name, ByteString value, Draft draft) {
-    settings.set(settings.decided().with(name, value), draft);
+    String numbered = TimeReset.nameOf(settings.decided().under(TimeReset.PREFIX).size() + 1);
+    settings.set(settings.decided().with(name, value).with(numbered, value), draft);
   }
 
   void startEntry(Draft draft) {

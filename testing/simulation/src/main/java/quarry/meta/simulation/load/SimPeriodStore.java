@@ -3,13 +3,16 @@ package quarry.meta.simulation.load;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.billing.TimeStep;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -32,6 +35,7 @@ final class SimPeriodStore implements PeriodStore {
   private History history = History.UNKNOWN;
   private MeterState state = new MeterState(LENGTH, MeterState.Phase.MEASURING, null);
   private long closedPeriods;
+  private final Set<Long> resetTimes = new HashSet<>();
 
   SimPeriodStore(World world, SimViewStore bucketUsage, ExactPeriods checker) {
     this.world = world;
@@ -79,6 +83,9 @@ final class SimPeriodStore implements PeriodStore {
           history = commit.progress().history();
           state = commit.state();
           pages.putAll(commit.pages());
+          commit.timeSteps().stream()
+              .filter(TimeStep::isReset)
+              .forEach(reset -> resetTimes.add(reset.toMs()));
           checker.onCommitted(version.index(), staged, LENGTH);
           for (PeriodUsage usage : staged) {
             boolean complete = usage.period().complete();
@@ -104,6 +111,11 @@ final class SimPeriodStore implements PeriodStore {
   public @Nullable UsageAtIndex bucketUsage(long minIndex) {
     UsageAtIndex usage = bucketUsage.published();
     return usage != null && usage.index() >= minIndex ? usage : null;
+  }
+
+  @Override
+  public Set<Long> resetTimes() {
+    return Set.copyOf(resetTimes);
   }
 
   @Override

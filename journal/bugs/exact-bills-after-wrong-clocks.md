@@ -1,0 +1,45 @@
+# Bills were wrong after wrong clocks, and said that they were exact
+
+- **Kind:** wrong answer
+- **State:** narrowed
+- **Found by:** a model-run review of bills, and independent model-run testing of known limits and of leads
+- **Cases:** known/bill-exact-after-unseen-reset-time, leads/month-stays-exact-after-clock-jump, known/usage-periods-wrong-after-reset-time
+
+## How it showed
+
+- `reset-time` was run while the mirror was behind the log. `bill` exited with 0 and `complete` true, with a thousandth of the true sum.
+- Clocks jumped over a month's end, and were reset after the true midnight. A bucket that was emptied at noon was billed for the whole day.
+- `usage_periods` kept `complete` 1 for periods that had closed early, and clearing `closed_early` by hand made `bill` take them.
+
+## Cause
+
+A reset marked only the periods that end after the time that it sets, and only if the meter read its entry. The mark was in neither
+the documented `complete` column nor a checksum.
+
+## Fix
+
+- The meter records each forward step of more than 5 s, by period. `TimeStep.firstInDoubt` tells from those since when the clocks may have been
+  ahead, and a reset marks every period from there. Taking only the latest step that is large enough was rejected: an outage while the
+  clocks are wrong looks the same, and would hide the real one.
+- The cluster keeps every reset as a setting, `time-reset/N`, which pins and backups carry. After a gap the meter asks for them before it goes on.
+  The last reset alone would not do, since a second, small one would hide the first.
+- `complete` in the three SQL views is 0 for a marked period. `marks_checksum` covers `closed_early` and `repeated`.
+- `bill --allow-incomplete` takes an incomplete repeat before a period that closed early.
+
+## Tests
+
+`WrongClocksTest`, `BillTest`, `BillingFixtureTest` for the migration, and `WritePipelineTest.everyResetIsKeptAmongTheSettingsThatAPinGives`.
+Three tests had asserted the bug: that a marked period keeps `complete` 1, that the early period wins over its repeat, and that a period
+which a jump closed stays exact. The first two now assert the opposite. The third has its jump inside the open period, as its name says.
+
+## Cost
+
+The database is at format 3, which mirrors of 0.2.0 refuse. A reset may mark periods that were right: back to an outage in the 31 days
+before it, and after a drift back to the previous reset. Their amounts stay, and `--allow-incomplete` gives them. Each reset keeps about 70 bytes of settings.
+
+## What remains
+
+- Until `reset-time` is run, and for good if the operator waits for the clocks to catch up instead, nothing in the log says that its time was wrong.
+- Clocks that were wrong for over 31 days, or in several steps, with an outage at least as long as their error since: the periods before that outage stay unmarked.
+  To cover that too, every reset would have to mark all of history.
+- A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.

@@ -1,0 +1,62 @@
+package quarry.meta.ledgerview.billing;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A move of the log's time that a running cluster with right clocks does not make. Backward it is a
+ * reset. Forward it is a jump: the clocks were set ahead, or the cluster was down, or entries were
+ * missed, and the log does not tell which.
+ *
+ * @param position where it begins, in any order that grows with the log
+ */
+public record TimeStep(long position, long fromMs, long toMs) {
+  /** Voters' clocks that are this near count as agreeing. */
+  public static final long TOLERANCE_MS = 5000;
+
+  /** How long before a reset an outage is taken to have perhaps hidden the clocks' own jump. */
+  private static final long DOUBT_MS = Duration.ofDays(31).toMillis();
+
+  public boolean isReset() {
+    return toMs < fromMs;
+  }
+
+  public boolean isJump() {
+    return toMs - fromMs > TOLERANCE_MS;
+  }
+
+  /** Whether it is a reset which shows that the clocks were wrong before it. */
+  public boolean undoesWrongClocks() {
+    return fromMs - toMs > TOLERANCE_MS;
+  }
+
+  /** This jump and a later one as a single one. */
+  public TimeStep plus(TimeStep later) {
+    return new TimeStep(position, later.fromMs - (toMs - fromMs), later.toMs);
+  }
+
+  /**
+   * For a reset: the first position at which the clocks may have been ahead. They were at the
+   * latest by the jumps that add up to the reset, and an earlier jump that is large enough may be
+   * the true one. If the jumps do not add up, the clocks crept ahead, since nobody knows when.
+   *
+   * @param jumps those since the last reset that {@link #undoesWrongClocks}, oldest first
+   * @return {@link Long#MIN_VALUE} for any position, and {@link Long#MAX_VALUE} for none
+   */
+  public long firstInDoubt(List<TimeStep> jumps) {
+    if (!undoesWrongClocks()) {
+      return Long.MAX_VALUE;
+    }
+    long aheadMs = fromMs - toMs - TOLERANCE_MS;
+    long unexplainedMs = aheadMs;
+    long first = Long.MIN_VALUE;
+    for (TimeStep jump : jumps.reversed()) {
+      long jumpMs = jump.toMs - jump.fromMs;
+      if (unexplainedMs > 0 || (jumpMs >= aheadMs && jump.toMs >= toMs - DOUBT_MS)) {
+        first = jump.position;
+      }
+      unexplainedMs -= jumpMs;
+    }
+    return unexplainedMs > 0 ? Long.MIN_VALUE : first;
+  }
+}

@@ -1,0 +1,63 @@
+package quarry.meta.ledgerview.sql;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import quarry.meta.ledgerview.billing.TimeStep;
+
+/**
+ * The resets of the log's time, and the jumps since the last one, which tell how far back the next
+ * one puts periods in doubt. Writers must hold the lock on {@link MeterRow}.
+ */
+final class TimeTables {
+  private final Sql sql;
+
+  TimeTables(Sql sql) {
+    this.sql = sql;
+  }
+
+  Set<Long> resetTimes() throws SQLException {
+    return Set.copyOf(sql.query("SELECT to_ms FROM ledgerview_time_resets", row -> row.getLong(1)));
+  }
+
+  /** Steps must come in the log's order. */
+  void add(TimeStep step) throws SQLException {
+    if (step.isReset()) {
+      addReset(step);
+      return;
+    }
+    sql.update(
+        """
+        INSERT INTO ledgerview_time_jumps AS stored VALUES (?, ?, ?) ON CONFLICT (period) DO UPDATE
+        SET from_ms = excluded.from_ms - (stored.to_ms - stored.from_ms), to_ms = excluded.to_ms
+        """,
+        step.position(),
+        step.fromMs(),
+        step.toMs());
+  }
+
+  private void addReset(TimeStep reset) throws SQLException {
+    List<TimeStep> jumps =
+        sql.query(
+            "SELECT period, from_ms, to_ms FROM ledgerview_time_jumps ORDER BY period",
+            row -> new TimeStep(row.getLong(1), row.getLong(2), row.getLong(3)));
+    // The reset before this one has judged the periods up to its own.
+    long unjudged =
+        sql.query(
+                "SELECT coalesce(max(period), 0) FROM ledgerview_time_resets"
+                    + " WHERE from_ms - to_ms > ?",
+                row -> row.getLong(1),
+                TimeStep.TOLERANCE_MS)
+            .getFirst();
+    new PeriodTables(sql)
+        .markClosedEarly(Math.max(unjudged, reset.firstInDoubt(jumps)), reset.toMs());
+    if (reset.undoesWrongClocks()) {
+      sql.update("DELETE FROM ledgerview_time_jumps");
+    }
+    sql.update(
+        "INSERT INTO ledgerview_time_resets VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+        reset.position(),
+        reset.fromMs(),
+        reset.toMs());
+  }
+}

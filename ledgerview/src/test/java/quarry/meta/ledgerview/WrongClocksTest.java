@@ -1,0 +1,176 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.time.YearMonth;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.audit.Bill;
+import quarry.meta.ledgerview.audit.MonthCoverage;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.view.BucketUsage;
+
+/** Which periods a reset of the log's time puts in doubt. They last 100 s, and times are in s. */
+class WrongClocksTest extends OnEachEngine {
+  @BeforeEach
+  void runWithRightClocks() throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    tick(0, 250);
+  }
+
+  @Test
+  void aPeriodThatAJumpClosedIsInDoubtThoughTheResetComesAfterItsTrueEnd() throws Exception {
+    tick(380, 440);
+    mirror();
+    tick(315, 520);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(200, 300);
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 400);
+  }
+
+  @Test
+  void anOutageWhileTheClocksAreWrongDoesNotHideTheirJump() throws Exception {
+    tick(380, 440);
+    tick(650, 660);
+    at(535);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(200, 300, 400, 500);
+  }
+
+  @Test
+  void jumpsAddUp() throws Exception {
+    tick(320, 540);
+    tick(610, 620);
+    at(490);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(200, 300, 400, 500);
+  }
+
+  @Test
+  void clocksThatCreptAheadPutEveryPeriodInDoubt() throws Exception {
+    at(230);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(0, 100);
+  }
+
+  @Test
+  void aResetWithinTheClocksToleranceNeitherMarksNorHidesAJump() throws Exception {
+    tick(380, 440);
+    at(438);
+    mirror();
+    assertThat(closedEarly()).isEmpty();
+    tick(440, 540);
+    at(415);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(200, 300, 400);
+  }
+
+  @Test
+  void aSecondResetLeavesWhatWasMeasuredRightlySinceTheFirst() throws Exception {
+    at(900);
+    tick(255, 450);
+    at(560);
+    tick(455, 500);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+    assertThat(exact("repeated_usage_periods")).containsExactly(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResetInAGapIsFound(boolean anotherFollows) throws Exception {
+    at(520);
+    mirror();
+    at(255, Op.put("a", 1000));
+    tick(260, 600);
+    if (anotherFollows) {
+      at(599);
+    }
+    missUpTo(610);
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+    assertThat(bill().coverage().flaws()).anyMatch(flaw -> flaw.contains("closed early"));
+  }
+
+  @Test
+  void aResetThatWasSeenIsNotTakenUpAgainAfterAGap() throws Exception {
+    at(900);
+    tick(255, 450);
+    mirror();
+    tick(455, 460);
+    missUpTo(470);
+
+    assertThat(exact("repeated_usage_periods")).containsExactly(300);
+  }
+
+  @Test
+  void aMarkThatIsClearedMakesNoPeriodExact() throws Exception {
+    at(520);
+    tick(255, 600);
+    mirror();
+    Engine.execute(rig.url, "UPDATE ledgerview_periods SET closed_early = 0");
+
+    assertThat(exact("usage_periods")).doesNotContain(200, 300, 400);
+    assertThatThrownBy(this::bill).hasMessageContaining("checksum");
+  }
+
+  private void missUpTo(int second) throws Exception {
+    cluster.compact();
+    MirrorProcess mirror = start();
+    rig.pollUnchecked(300, mirror);
+    at(second);
+    rig.settlePeriods(mirror);
+  }
+
+  private void mirror() throws Exception {
+    rig.settlePeriods(start());
+  }
+
+  private MirrorProcess start() {
+    return rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(100_000), null);
+  }
+
+  private Bill bill() {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
+      return Bill.read(snapshot, MonthCoverage.read(snapshot, YearMonth.of(2027, 1)));
+    }
+  }
+
+  private List<Integer> closedEarly() throws SQLException {
+    return starts("billing_periods WHERE closed_early = 1 AND complete = 0");
+  }
+
+  private List<Integer> exact(String view) throws SQLException {
+    return starts(view + " WHERE complete = 1");
+  }
+
+  private List<Integer> starts(String from) throws SQLException {
+    String query = "SELECT (start_ms - %d) / 1000 FROM %s".formatted(FakeCluster.START_MS, from);
+    return rig.query(query).stream().map(Integer::valueOf).sorted().toList();
+  }
+
+  /** Logs the time as often as it takes to make no jump. */
+  private void tick(int from, int to) {
+    IntStream.iterate(from, second -> second <= to, second -> second + 5).forEach(this::at);
+  }
+
+  private void at(int second, Op... ops) {
+    cluster.clockMs = FakeCluster.START_MS + second * 1000L;
+    cluster.write(ops);
+  }
+}
