@@ -15,6 +15,7 @@ import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.FolderLock;
 
 /** The names of an archive's files, and the format of its manifest. */
 record ArchiveFolder(Path path) {
@@ -60,19 +61,23 @@ record ArchiveFolder(Path path) {
     return String.format(Locale.ROOT, "%020d.%s", index, kind);
   }
 
-  /** Without its manifest, an archive's files would be taken for leftovers. */
-  void requireArchiveOrEmpty() throws IOException {
+  /**
+   * Whether it holds an archive, and not nothing. Anything else is refused: without its manifest,
+   * an archive's files would be taken for leftovers.
+   */
+  boolean holdsArchive() throws IOException {
     List<Path> files = list(path);
-    if (!files.contains(manifest())
-        && !files.stream().map(ArchiveFolder::nameOf).allMatch(BEFORE_MANIFEST::contains)) {
+    if (files.contains(manifest())) {
+      return true;
+    }
+    if (!files.stream().map(ArchiveFolder::nameOf).allMatch(BEFORE_MANIFEST::contains)) {
       throw new IOException(path + " is not empty, and has no archive's manifest");
     }
+    return false;
   }
 
   Manifest readManifest() throws IOException {
-    if (!Files.isRegularFile(manifest())) {
-      // Reports a folder that is missing or may not be read as such.
-      list(path);
+    if (!list(path).contains(manifest())) {
       throw new IOException(path + " is not an archive: it has no manifest");
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest()));
@@ -90,29 +95,47 @@ record ArchiveFolder(Path path) {
     return Manifest.parseFrom(bytes.slice(HEADER_BYTES, end - HEADER_BYTES));
   }
 
+  /** Starts an archive, unless one has appeared here. */
+  void createManifest(Manifest manifest, DurableFiles disk) throws IOException {
+    if (holdsArchive()) {
+      throw new IOException(
+          "an archive has appeared in %s, which was empty. Start the archiver again once all of it is there"
+              .formatted(path));
+    }
+    disk.createNew(manifest(), nextManifest(), encode(manifest));
+  }
+
   /** The one step by which anything joins or leaves the archive. */
   void writeManifest(Manifest manifest, DurableFiles disk) throws IOException {
+    // After a crash in createManifest, it is a second name of the manifest.
+    Files.deleteIfExists(nextManifest());
+    disk.replace(manifest(), nextManifest(), encode(manifest));
+  }
+
+  private Path nextManifest() {
+    return path.resolve("manifest.next");
+  }
+
+  private static DurableFiles.Contents<Manifest> encode(Manifest manifest) {
     ByteString body = manifest.toByteString();
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size() + Integer.BYTES);
     body.copyTo(bytes.putInt(MAGIC).putInt(VERSION));
     bytes.putInt(Block.checksum(bytes.slice(0, bytes.position())));
-    disk.replace(
-        manifest(),
-        path.resolve("manifest.next"),
-        out -> {
-          out.write(bytes.array());
-          return manifest;
-        });
+    return out -> {
+      out.write(bytes.array());
+      return manifest;
+    };
   }
 
   /** Deletes the numbered files that a durable manifest does not name. */
-  void deleteLeftovers(Manifest manifest) throws IOException {
+  void deleteLeftovers(Manifest manifest, FolderLock lock) throws IOException {
     Set<Path> named = new HashSet<>();
     manifest.getBasesList().forEach(base -> named.add(pathOf(base)));
     manifest.getFilesList().forEach(file -> named.add(pathOf(file)));
     for (Path folder : List.of(bases(), changes())) {
       for (Path file : list(folder)) {
         if (nameOf(file).matches("[0-9]{20}\\.(backup|changes)") && !named.contains(file)) {
+          lock.requireInPlace();
           Files.delete(file);
         }
       }

@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -15,12 +14,16 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.FolderLock;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
@@ -30,6 +33,8 @@ import quarry.meta.protocol.wire.ChangePage;
  * After a failure it must be closed. For one thread; {@link #archive} may be called from any.
  */
 final class ArchiveWriter implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
   /** Every file is a line in the manifest, which is written each second. */
   private static final long MAX_FILE_BYTES = 4L << 30;
 
@@ -38,35 +43,36 @@ final class ArchiveWriter implements Closeable {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   final ArchiveFolder folder;
-  private final DurableFiles disk;
-  private final FileChannel lock;
+
+  /** Writes nothing once the path leads to another folder than the one that was locked. */
+  final DurableFiles disk;
+
+  private final FolderLock lock;
+  private final LongSupplier monotonicMs;
   private volatile @Nullable Archive archive;
 
+  /** When the manifest was read or last written, by the monotonic clock. */
+  private long committedAtMs;
+
   /** Takes the folder, and changes nothing in an archive that is there. */
-  ArchiveWriter(Path path, DurableFiles disk) throws IOException {
+  ArchiveWriter(Path path, DurableFiles disk, LongSupplier monotonicMs) throws IOException {
     this.folder = new ArchiveFolder(path);
-    this.disk = disk;
     if (Files.notExists(path)) {
       disk.createFolder(path);
     }
-    folder.requireArchiveOrEmpty();
-    this.lock = FileChannel.open(folder.lock(), CREATE, WRITE);
+    // Somebody else's folder is refused before it gets a lock file.
+    folder.holdsArchive();
+    this.lock =
+        FolderLock.tryLock(folder.lock())
+            .orElseThrow(() -> new IOException("another archiver is writing " + path));
+    this.disk = lock.guard(disk);
+    this.monotonicMs = monotonicMs;
+    this.committedAtMs = monotonicMs.getAsLong();
     try {
-      if (!tryLock()) {
-        throw new IOException("another archiver is writing " + path);
-      }
-      this.archive = Files.exists(folder.manifest()) ? Archive.open(path) : null;
+      this.archive = folder.holdsArchive() ? Archive.open(path) : null;
     } catch (IOException e) {
       lock.close();
       throw e;
-    }
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException inThisProcess) {
-      return false;
     }
   }
 
@@ -83,21 +89,27 @@ final class ArchiveWriter implements Closeable {
             .setRetentionMs(ArchiveOptions.DEFAULT_RETENTION.toMillis())
             .setBaseIntervalMs(ArchiveOptions.DEFAULT_BASE_INTERVAL.toMillis())
             .addFiles(emptyFile(start));
-    return begin(options.applyTo(empty));
+    Archive created = new Archive(folder, options.applyTo(empty).build());
+    lock.requireInPlace();
+    folder.createManifest(created.manifest, disk);
+    archive = created;
+    committedAtMs = monotonicMs.getAsLong();
+    createSubfolders();
+    return created;
   }
 
   /** Clears away what an earlier run left unfinished. */
   Archive resume(ArchiveOptions options) throws IOException {
-    return begin(options.applyTo(edit()));
+    // Even if it is unchanged: a killed run may have renamed it without making that durable.
+    Archive begun = commit(options.applyTo(edit()));
+    createSubfolders();
+    folder.deleteLeftovers(begun.manifest, lock);
+    return begun;
   }
 
-  private Archive begin(Manifest.Builder manifest) throws IOException {
-    // Even if it is unchanged: a killed run may have renamed it without making that durable.
-    Archive begun = commit(manifest);
+  private void createSubfolders() throws IOException {
     disk.createFolder(folder.bases());
     disk.createFolder(folder.changes());
-    folder.deleteLeftovers(begun.manifest);
-    return begun;
   }
 
   /**
@@ -162,10 +174,12 @@ final class ArchiveWriter implements Closeable {
   }
 
   private void write(Path path, long durableBytes, ByteBuffer block) throws IOException {
+    lock.requireInPlace();
     if (durableBytes > 0 && Files.size(path) < durableBytes) {
       throw new IOException(path + " is damaged: it is shorter than the manifest says");
     }
     try (FileChannel channel = FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE)) {
+      lock.requireInPlace();
       // Anything beyond is from a run that ended before the manifest named it.
       channel.truncate(durableBytes).position(durableBytes);
       while (block.hasRemaining()) {
@@ -190,8 +204,10 @@ final class ArchiveWriter implements Closeable {
 
   /** Takes in {@link ArchiveFolder#nextBase}, once the changes have reached it. */
   void addBase(BaseFile base) throws IOException {
+    lock.requireInPlace();
     disk.rename(folder.nextBase(), folder.pathOf(base));
-    Manifest.Builder manifest = edit().addBases(base);
+    long steadyMs = steadyMs(monotonicMs.getAsLong());
+    Manifest.Builder manifest = edit().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs));
     // Retention deletes whole files.
     if (current().files().getLast().getBytes() > 0) {
       manifest.addFiles(emptyFile(current().end()));
@@ -199,13 +215,10 @@ final class ArchiveWriter implements Closeable {
     commit(manifest);
   }
 
-  /** Deletes what is not needed to give the namespace at this time or later. */
-  void deleteBefore(long timeMs) throws IOException {
+  /** Deletes what is not needed to give the moments within the retention. */
+  void deleteExpired(long nowMs) throws IOException {
     List<Point> bases = current().bases();
-    int oldest = bases.size() - 1;
-    while (oldest >= 0 && bases.get(oldest).timeMs() > timeMs) {
-      oldest--;
-    }
+    int oldest = Retention.oldestBaseNeeded(current(), nowMs);
     if (oldest < 0) {
       return;
     }
@@ -218,7 +231,8 @@ final class ArchiveWriter implements Closeable {
       manifest.removeFiles(0);
     }
     if (oldest > 0 || manifest.getFilesCount() < current().files().size()) {
-      folder.deleteLeftovers(commit(manifest).manifest);
+      LOG.info("Deleting the history before {}, which is past the retention", bases.get(oldest));
+      folder.deleteLeftovers(commit(manifest).manifest, lock);
     }
   }
 
@@ -239,10 +253,17 @@ final class ArchiveWriter implements Closeable {
   }
 
   private Archive commit(Manifest.Builder next) throws IOException {
-    Archive committed = new Archive(folder, next.build());
+    long nowMs = monotonicMs.getAsLong();
+    Archive committed = new Archive(folder, next.setSteadyMs(steadyMs(nowMs)).build());
+    lock.requireInPlace();
     folder.writeManifest(committed.manifest, disk);
     archive = committed;
+    committedAtMs = nowMs;
     return committed;
+  }
+
+  private long steadyMs(long nowMs) {
+    return Retention.steadyMs(current()) + nowMs - committedAtMs;
   }
 
   @Override

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.LogSource.Pinned;
@@ -67,14 +69,15 @@ public final class Archiver implements Closeable {
       ArchiveOptions options,
       DurableFiles disk,
       InstantSource clock,
+      LongSupplier monotonicMs,
       Executor baseThread)
       throws IOException {
-    this.writer = new ArchiveWriter(folder, disk);
+    this.writer = new ArchiveWriter(folder, disk, monotonicMs);
     this.source = source;
     this.options = options;
     this.clock = clock;
     this.baseThread = baseThread;
-    this.bases = new BaseCopier(writer.folder, source, disk, baseThread);
+    this.bases = new BaseCopier(writer.folder, source, writer.disk, baseThread);
     this.readAsOfMs =
         Math.min(clock.millis(), archive().map(a -> a.end().timeMs()).orElse(Long.MAX_VALUE));
     this.durableAsOfMs = readAsOfMs;
@@ -89,6 +92,7 @@ public final class Archiver implements Closeable {
         options,
         new DurableFiles(),
         InstantSource.system(),
+        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()));
   }
 
@@ -239,10 +243,7 @@ public final class Archiver implements Closeable {
       unwritten = ChangePage.newBuilder();
       unwrittenBytes = 0;
       writtenAtMs = clock.millis();
-      Archive archive = writer.current();
-      // Both clocks must agree, so that one that jumps ahead deletes nothing.
-      long nowMs = Math.min(writtenAtMs, archive.end().timeMs());
-      writer.deleteBefore(nowMs - archive.retention().toMillis());
+      writer.deleteExpired(writtenAtMs);
     }
     durableAsOfMs = readAsOfMs;
   }

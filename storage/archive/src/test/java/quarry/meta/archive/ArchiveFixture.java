@@ -32,7 +32,8 @@ abstract class ArchiveFixture {
   }
 
   Archiver archiver(ArchiveOptions options) throws IOException {
-    return new Archiver(folder(), cluster, options, NO_SYNCS, cluster, Runnable::run);
+    return new Archiver(
+        folder(), cluster, options, NO_SYNCS, cluster, cluster::monotonicMs, Runnable::run);
   }
 
   Archiver archiver() throws IOException {

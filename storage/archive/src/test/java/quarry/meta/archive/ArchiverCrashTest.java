@@ -44,7 +44,8 @@ class ArchiverCrashTest extends ArchiveFixture {
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
       try (Archiver again =
-          new Archiver(folder, cluster, keepAll, NO_SYNCS, cluster, Runnable::run)) {
+          new Archiver(
+              folder, cluster, keepAll, NO_SYNCS, cluster, cluster::monotonicMs, Runnable::run)) {
         catchUp(again);
         Archive resumed = catchUp(again);
         assertThat(resumed.gaps()).isSubsetOf(realGap);
@@ -67,7 +68,8 @@ class ArchiverCrashTest extends ArchiveFixture {
     CrashingDisk disk =
         new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
     cluster.churn(10);
-    try (Archiver archiver = new Archiver(folder, cluster, SHORT, disk, cluster, Runnable::run)) {
+    try (Archiver archiver =
+        new Archiver(folder, cluster, SHORT, disk, cluster, cluster::monotonicMs, Runnable::run)) {
       Archive archive = catchUp(archiver);
       long start = archive.start().index();
       for (int round = 0; round < 7; round++) {

@@ -6,15 +6,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiverTest extends ArchiveFixture {
   @Test
@@ -134,7 +139,14 @@ class ArchiverTest extends ArchiveFixture {
   void changesAreFollowedWhileABaseIsCopiedAndABaseFromBeforeAGapIsDropped() throws IOException {
     Queue<Runnable> copies = new ArrayDeque<>();
     try (Archiver archiver =
-        new Archiver(folder(), cluster, ArchiveOptions.UNCHANGED, NO_SYNCS, cluster, copies::add)) {
+        new Archiver(
+            folder(),
+            cluster,
+            ArchiveOptions.UNCHANGED,
+            NO_SYNCS,
+            cluster,
+            cluster::monotonicMs,
+            copies::add)) {
       catchUp(archiver);
       Archive early = churn(archiver, 9);
       assertThatThrownBy(() -> stateAt(early, 10)).hasMessageContaining("not complete yet");
@@ -223,5 +235,78 @@ class ArchiverTest extends ArchiveFixture {
       churn(archiver, 10);
       assertThat(churn(archiver, 10).bases()).extracting(Point::index).startsWith(1L, 11L);
     }
+  }
+
+  @Test
+  void clocksThatJumpAheadTogetherDeleteNothingEvenAcrossARestart() throws IOException {
+    long year = Duration.ofDays(365).toMillis();
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(600), ofSeconds(1)))) {
+      catchUp(archiver);
+      churn(archiver, 10);
+      cluster.nowMs += year;
+      cluster.steppedMs += year;
+      cluster.logTimeMs += year;
+      churn(archiver, 10);
+    }
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 10);
+      churn(archiver, 10);
+      assertThat(catchUp(archiver).bases()).extracting(Point::index).startsWith(1L, 11L);
+
+      cluster.nowMs += 600_000;
+      cluster.logTimeMs += 600_000;
+      assertThat(churn(archiver, 1).bases()).extracting(Point::index).startsWith(41L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void anArchiveThatTakesTheLockedFoldersPlaceIsLeftAsItIs(int entriesBefore) throws IOException {
+    Path volume = archiveElsewhere();
+    Map<Path, ByteString> before = contents(volume);
+    try (Archiver archiver = archiver()) {
+      if (entriesBefore > 0) {
+        churn(archiver, entriesBefore);
+      }
+      Files.move(folder(), temp.resolve("hidden"));
+      Files.move(volume, folder());
+      assertThatThrownBy(() -> churn(archiver, 3)).hasMessageContaining("no longer the folder");
+    }
+    assertThat(contents(folder())).isEqualTo(before);
+    try (Archiver archiver = archiver()) {
+      assertExact(churn(archiver, 3));
+    }
+  }
+
+  @Test
+  void anArchiveThatIsCopiedInWhileItWaitsIsLeftAsItIs() throws IOException {
+    Path original = archiveElsewhere();
+    Map<Path, ByteString> before = contents(original);
+    try (Archiver archiver = archiver()) {
+      for (String part : List.of("manifest", "bases", "changes")) {
+        Files.move(original.resolve(part), folder().resolve(part));
+      }
+      assertThatThrownBy(archiver::step).hasMessageContaining("an archive has appeared");
+    }
+    assertThat(contents(folder())).isEqualTo(before);
+  }
+
+  private Path archiveElsewhere() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 3);
+    }
+    cluster.churn(1);
+    return Files.move(folder(), temp.resolve("elsewhere"));
+  }
+
+  private static Map<Path, ByteString> contents(Path folder) throws IOException {
+    Map<Path, ByteString> contents = new HashMap<>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        contents.put(folder.relativize(file), ByteString.copyFrom(Files.readAllBytes(file)));
+      }
+    }
+    return contents;
   }
 }

@@ -57,6 +57,10 @@ final class ModelCluster implements LogSource, InstantSource {
   final List<Integer> scannedRanges = new ArrayList<>();
   long nowMs = START_MS;
   long logTimeMs = START_MS;
+
+  /** How much of the wall clock's reading comes from its being set. */
+  long steppedMs;
+
   long historyId = 7;
   long trimmedThrough;
   boolean down;
@@ -78,6 +82,10 @@ final class ModelCluster implements LogSource, InstantSource {
   ModelCluster() {
     states.add(state());
     createBucket("logs").createBucket("logs-2").commit();
+  }
+
+  long monotonicMs() {
+    return nowMs - steppedMs;
   }
 
   long index() {

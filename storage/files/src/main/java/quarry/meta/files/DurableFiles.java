@@ -56,12 +56,26 @@ public class DurableFiles {
    * @param temporary overwritten and then renamed, so it must be the caller's alone
    */
   public final <T> T replace(Path file, Path temporary, Contents<T> contents) throws IOException {
+    T result = write(temporary, contents);
+    rename(temporary, file);
+    return result;
+  }
+
+  /** As {@link #replace}, but throws if the file exists, and leaves it as it is. */
+  public final <T> T createNew(Path file, Path temporary, Contents<T> contents) throws IOException {
+    T result = write(temporary, contents);
+    Files.createLink(file, temporary);
+    Files.delete(temporary);
+    syncFolder(parentOf(file));
+    return result;
+  }
+
+  private <T> T write(Path temporary, Contents<T> contents) throws IOException {
     T result;
     try (OutputStream out = Files.newOutputStream(temporary)) {
       result = contents.writeTo(out);
     }
     syncFile(temporary);
-    rename(temporary, file);
     return result;
   }
 
