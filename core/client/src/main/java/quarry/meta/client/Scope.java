@@ -98,9 +98,13 @@ record Scope(
         : request.toBuilder().setHistoryId(historyId()).build();
   }
 
-  /** Sends a read, whose answer must not be behind the session. */
+  /**
+   * Sends a read, whose answer must not be behind the session. Other threads may have moved that on
+   * since a bounded-stale read was made, and it is held only to what it asks for.
+   */
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder, boolean decodeErrors) {
-    return start(request.build(), index.get(), decoder, decodeErrors);
+    long seen = request.hasMaxStalenessMs() ? request.getMinIndex() : index.get();
+    return start(request.build(), seen, decoder, decodeErrors);
   }
 
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder) {
@@ -133,7 +137,10 @@ record Scope(
             if (reply.getIndex() < seen && reply.getIndex() != 0) {
               throw wentBack(reply.getIndex(), seen);
             }
-            advanceTo(reply);
+            // Any node tells of itself, even one that is left over from another history.
+            if (!request.hasGetStatus() && !request.hasDiscover()) {
+              advanceTo(reply);
+            }
             return decoder.decode(decodeErrors ? reply : checked(reply), address);
           }
         });

@@ -103,6 +103,33 @@ class QuarryClientTest {
     assertThat(seen.get(2).hasMaxStalenessMs()).isTrue();
   }
 
+  @Test
+  void aStaleReadIsNotHeldToWhatAnotherThreadSawAfterItWasMade() {
+    node.script = request -> Replies.ok(request.hasWrite() ? 42 : 41);
+    Session stale = client.withMaxStaleness(Duration.ofSeconds(1));
+    Request.Builder made = stale.scope.newRead().setReadIndex(ReadIndex.getDefaultInstance());
+    client.delete("bucket", "key");
+
+    assertThat(stale.scope.read(made, (reply, from) -> reply.getIndex()).join()).isEqualTo(41);
+    assertThatThrownBy(stale::readIndex).hasMessageContaining("another history");
+  }
+
+  @Test
+  void theStatusOfANodeOfAnotherHistoryDoesNotMoveTheSession() {
+    List<Request> seen = new CopyOnWriteArrayList<>();
+    node.script =
+        request -> {
+          seen.add(request);
+          return request.hasGetStatus()
+              ? Replies.ok(500).toBuilder().setHistoryId(9).build()
+              : Replies.ok(3);
+        };
+    client.admin().status(node.address());
+
+    assertThat(client.readIndex()).isEqualTo(3);
+    assertThat(seen).extracting(Request::getHistoryId).containsOnly(0L);
+  }
+
   /** Release 0.1.0 would ignore the id and answer from its own log. */
   @Test
   void anOldNodeIsNotAskedForAHistoryThatHasAnId() {
