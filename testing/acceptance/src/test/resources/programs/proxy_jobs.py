@@ -157,6 +157,39 @@ def list_while_killing(pid):
     print("every listing had", *counts, "keys")
 
 
+def list_across_an_outage(voter):
+    """Begins listings on each side, and goes on with them once new ones go to the other."""
+    s3 = client(retries={"total_max_attempts": 1})
+
+    def objects(**token):
+        return s3.list_objects_v2(Bucket=BUCKET, Prefix="table/", MaxKeys=2, **token)
+
+    def buckets(**token):
+        return s3.list_buckets(MaxBuckets=1, **token)
+
+    def show(name, call, token):
+        try:
+            response = call(ContinuationToken=token)
+            side = "store" if answerer(headers(response)) == "store" else "listener"
+        except ClientError as error:
+            side = error.response["ResponseMetadata"]["HTTPStatusCode"]
+        print(f"{name}: {side}")
+
+    ours = await_answerers({"listener-1", "listener-2"}, objects)["NextContinuationToken"]
+    our_buckets = buckets()["ContinuationToken"]
+    os.kill(int(voter), signal.SIGSTOP)
+    try:
+        stores = await_answerers({"store"}, objects)["NextContinuationToken"]
+        show("a listener's objects, with none ready", objects, ours)
+        show("a listener's buckets, with none ready", buckets, our_buckets)
+    finally:
+        os.kill(int(voter), signal.SIGCONT)
+    await_answerers({"listener-1", "listener-2"}, objects)
+    show("a listener's objects", objects, ours)
+    show("a listener's buckets", buckets, our_buckets)
+    show("the store's objects", objects, stores)
+
+
 def await_store_listing():
     s3 = client()
     page = await_answerers(

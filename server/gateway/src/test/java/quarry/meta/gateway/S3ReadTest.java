@@ -299,6 +299,14 @@ class S3ReadTest extends S3Fixture {
   }
 
   @Test
+  void aTokenOfAnotherServiceIsNotTakenForABucketsName() {
+    for (String token : List.of("photos", "photos!00000000", "!")) {
+      assertError(() -> s3.listBuckets(r -> r.continuationToken(token)), 400, "InvalidArgument");
+    }
+    assertThat(node.requests).isEmpty();
+  }
+
+  @Test
   void bucketQuestionsDependOnItsExistence() {
     assertThat(s3.headBucket(r -> r.bucket(BUCKET)).bucketRegion()).isEqualTo("us-east-1");
     assertThat(s3.getBucketLocation(r -> r.bucket(BUCKET)).locationConstraintAsString()).isEmpty();

@@ -46,7 +46,8 @@ final class ProxySite implements AutoCloseable {
     this.port = LoopbackPorts.findFree(STORE + 8);
     String hosts = "127.0.0.1," + DOMAIN + ",*." + DOMAIN;
     Cli.PLAIN.ok("init", folder(""), "--voters", address(0), "--host", hosts);
-    Cli.PLAIN.ok("credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET);
+    Cli.PLAIN.ok(
+        "credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET + "*");
   }
 
   void start() throws IOException {

@@ -98,6 +98,21 @@ class ProxyTest {
 
   @Test
   @Order(2)
+  void aListingStaysWithTheSideOnWhichItBegan() throws IOException {
+    site.admin("mb", ProxySite.BUCKET + "-2");
+    assertThat(site.python("list_across_an_outage", site.pid("voter")))
+        .isEqualTo(
+            """
+            a listener's objects, with none ready: 503
+            a listener's buckets, with none ready: 503
+            a listener's objects: listener
+            a listener's buckets: listener
+            the store's objects: store
+            """);
+  }
+
+  @Test
+  @Order(3)
   void killingAListenerInMidListingFailsNoCall() throws IOException {
     assertThat(site.python("list_while_killing", site.pid("listener-1")))
         .isEqualTo(
@@ -110,7 +125,7 @@ class ProxyTest {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void withNoListenerReadyTheStoreAnswers() throws IOException {
     ProcessHandle.of(site.pid("voter")).orElseThrow().destroyForcibly();
     assertThat(site.python("await_store_listing")).isEqualTo("6 partitions\n");

@@ -34,7 +34,7 @@ final class BucketListing {
 
   void start() {
     xml.markup(Xml.OWNER).markup("<Buckets>");
-    fetchAfter(request.getOrEmpty(RequestField.CONTINUATION_TOKEN));
+    fetchAfter(BucketTokens.startAfter(request.getOrEmpty(RequestField.CONTINUATION_TOKEN)));
   }
 
   private void fetchAfter(String bucket) {
@@ -57,7 +57,8 @@ final class BucketListing {
     listed += page.getBucketsCount();
     String next = page.getTruncated() ? page.getBucketsList().getLast().getName() : null;
     if (next == null || request.has(RequestField.MAX_BUCKETS)) {
-      xml.markup("</Buckets>").element("ContinuationToken", next);
+      xml.markup("</Buckets>");
+      xml.element("ContinuationToken", next == null ? null : BucketTokens.after(next));
       xml.element("Prefix", request.get(RequestField.PREFIX));
       call.respond(xml.finish(HttpResponseStatus.OK));
     } else if (listed < MAX_UNPAGED_BUCKETS) {
