@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.ObjectInfo;
@@ -46,14 +47,20 @@ import quarry.meta.storage.runs.ListenerStore;
 import quarry.meta.storage.runs.RunOptions;
 
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class FixtureTest {
-  private static final Path FIXTURE = Path.of("src/test/fixtures/0.1.0.zip");
+  private final String release;
 
   @TempDir Path temp;
 
+  FixtureTest(String release) {
+    this.release = release;
+  }
+
   @BeforeEach
   void unpack() throws IOException {
-    unzip(FIXTURE, temp);
+    unzip(Path.of("src/test/fixtures", release + ".zip"), temp);
   }
 
   static void unzip(Path fixture, Path folder) throws IOException {
@@ -86,13 +93,13 @@ class FixtureTest {
       if (voter) {
         assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.UNPROVEN);
         assertThat(storage.voterStore().initial().getVerified()).isTrue();
-      } else {
+      } else if (release.equals("0.1.0")) {
         assertThat(storage.checkpoints().unfinishedConversion()).isNotNull();
         CompletableFuture<Boolean> converted = new CompletableFuture<>();
         storage.checkpoints().install(converted::complete);
         assertThat(converted).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
-        assertThat(storage.store()).isInstanceOf(ListenerStore.class);
       }
+      assertThat(storage.store() instanceof ListenerStore).isEqualTo(!voter);
       try (Namespace stored = open(storage.store())) {
         assertThat(
                 HashChain.holds(

@@ -20,35 +20,43 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeStatus;
 
-/**
- * A cluster made by a real build of release 0.1.0, whose processes can change release one by one.
- */
+/** A cluster made by a real build of a release, whose processes can change release one by one. */
 final class MixedCluster implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
 
   /** Which code a process runs. */
   enum Build {
-    OLD(ROOT.resolve("target/release-0.1.0")),
-    NEW(ROOT);
+    OLD("0.1.0"),
+    SECOND("0.2.0"),
+    NEW("");
 
+    final String release;
     final Path root;
 
-    Build(Path root) {
-      this.root = root;
+    Build(String release) {
+      this.release = release;
+      this.root = release.isEmpty() ? ROOT : ROOT.resolve("target/release-" + release);
     }
   }
 
   final ClusterFile file;
   final QuarryClient client;
   private final Path dir;
+  private final Build first;
   private final Process up;
   private final Map<String, ProcessHandle> running = new HashMap<>();
   private final List<Process> started = new ArrayList<>();
 
   MixedCluster(Path dir, int voters, int listeners) throws IOException, InterruptedException {
+    this(dir, Build.OLD, voters, listeners);
+  }
+
+  MixedCluster(Path dir, Build first, int voters, int listeners)
+      throws IOException, InterruptedException {
     this.dir = dir;
-    assertThat(spawn("build", List.of(ROOT.resolve(".ci/build-release").toString())).waitFor())
+    this.first = first;
+    assertThat(spawn("build", List.of(ROOT + "/.ci/build-release", first.release)).waitFor())
         .as(() -> log("build"))
         .isZero();
     String options =
@@ -67,7 +75,7 @@ final class MixedCluster implements AutoCloseable {
 
   /** Starts a command of the old release. */
   Process old(String logName, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>(List.of(Build.OLD.root + "/quarry-meta"));
+    List<String> command = new ArrayList<>(List.of(first.root + "/quarry-meta"));
     command.addAll(List.of(arguments));
     return spawn(logName, command);
   }
@@ -86,7 +94,7 @@ final class MixedCluster implements AutoCloseable {
             : file.node(id).command();
     List<String> arguments = old.subList(old.indexOf("quarry.meta.cli.Main") + 1, old.size());
     Process process =
-        spawn(id, build == Build.OLD ? old : Commands.small(arguments.toArray(String[]::new)));
+        spawn(id, build == first ? old : Commands.small(arguments.toArray(String[]::new)));
     running.put(id, process.toHandle());
     return process;
   }
