@@ -19,9 +19,7 @@ damage if any later record says that it had been synced. The usual rule, "a bad 
 good one is damage", is wrong for group commit: the sectors of one unsynced write land in any order.
 A clean stop adds an empty record to vouch for the last sync.
 
-One case cannot be told apart: power is lost, *and* a bit flips in the very last synced batch. That
-looks like a tear. After a power cut the voter is unverified anyway, and this is one more old disk,
-of which a minority is tolerated. After a process crash the start mark catches it.
+That leaves the very last synced batch after a power cut. There, [only a record with a gap](bugs/damaged-log-end-passes-for-a-tear.md) is taken for a tear.
 
 **Segments are numbered, not named by first index.** So the next one can be created, filled with
 zeros, named and synced by another thread beforehand, and a roll changes no folder.

@@ -65,9 +65,21 @@ public final class StoppedFolder implements AutoCloseable {
     return LiveStore.inspect(StateFolder.liveIn(root.resolve(DataFolder.STATE)));
   }
 
-  /** See {@link StoppedLog#replay}. */
+  /**
+   * See {@link StoppedLog#replay}. A node that has found its log damaged and could copy no other,
+   * like a sole voter, has its entries only in the log that it set aside.
+   */
   public StoppedLog replayLog(Position from, Consumer<Entry> each) throws IOException {
-    return StoppedLog.replay(root.resolve(DataFolder.LOG), from, each);
+    StoppedLog live = StoppedLog.replay(root.resolve(DataFolder.LOG), from, each);
+    if (live.lastIndexSeen() > from.getIndex()) {
+      return live;
+    }
+    Path aside = root.resolve(DamagedParts.FOLDER).resolve(DataFolder.LOG);
+    if (Files.notExists(aside)) {
+      return live;
+    }
+    StoppedLog damaged = StoppedLog.replay(aside, from, each);
+    return damaged.lastIndexSeen() >= from.getIndex() ? damaged : live;
   }
 
   @Override

@@ -40,7 +40,13 @@ public final class CrashDisk extends Disk implements AutoCloseable {
       this.isFolder = isFolder;
     }
 
+    /** Reads again if another thread was writing, since a disk never keeps part of a sector. */
     byte[] current() throws IOException {
+      byte[] first = read();
+      return Arrays.equals(first, read()) ? first : current();
+    }
+
+    private byte[] read() throws IOException {
       ByteBuffer bytes = ByteBuffer.allocate((int) channel.size());
       channel.read(bytes, 0);
       return bytes.array();

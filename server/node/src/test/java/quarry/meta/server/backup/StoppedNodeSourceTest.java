@@ -133,8 +133,31 @@ class StoppedNodeSourceTest {
     try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
       assertThat(survivor.index()).isEqualTo(29);
       assertThat(survivor.reach().problems())
-          .containsExactly("the log goes on to index 40, but not from index 29");
+          .satisfiesExactly(
+              first -> assertThat(first).contains(".log is damaged at byte"),
+              second ->
+                  assertThat(second)
+                      .isEqualTo("the log goes on to index 40, but not from index 29"));
       assertBackedUp(survivor, 29);
+    }
+  }
+
+  @Test
+  void aLogThatTheNodeSetAsideAndCouldNotReplaceIsStillRead() throws IOException {
+    write(true, 40, storage -> {});
+    for (Path segment : Disk.list(data().resolve("log"))) {
+      String text = Files.readString(segment, StandardCharsets.ISO_8859_1);
+      String payload = history.getLast().entry().getPayload().toString(StandardCharsets.ISO_8859_1);
+      Files.writeString(
+          segment,
+          text.replace(payload, "x".repeat(payload.length())),
+          StandardCharsets.ISO_8859_1);
+    }
+    write(true, 0, storage -> assertThat(storage.log().last().getIndex()).isZero());
+
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach().problems()).anyMatch(problem -> problem.contains("is damaged"));
+      assertBackedUp(survivor, 39);
     }
   }
 

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.protocol.Limits;
@@ -21,6 +23,8 @@ import quarry.meta.storage.format.SegmentStart;
  * file is changed.
  */
 final class LogRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
   /** A full segment and one entry are far below this; a longer file is not ours. */
   static final int MAX_FILE_BYTES = 2 * Limits.FRAME_BYTES;
 
@@ -81,6 +85,13 @@ final class LogRecovery {
     }
     index.begin(new Segment(file.sequence(), base, scan.end()), start.getReset());
     scan.entries(base.getIndex() + 1, index::add);
+    if (scan.isTorn()) {
+      LOG.warn(
+          "{} ends in an unfinished write at byte {}, after entry {}",
+          file.path(),
+          scan.end(),
+          index.last().getIndex());
+    }
     found.add(file.sequence(), scan.salt(), scan.end());
     begun = true;
     newestDurableOffset = scan.durableOffset();

@@ -79,20 +79,29 @@ record SegmentFormat(long salt) {
 
   /** Returns the record at a place in a buffer, or null if there is no whole, valid one. */
   @Nullable Frame get(ByteBuffer in, int at, int fileOffset) {
-    int room = in.limit() - at - FRAME_BYTES;
-    if (room < 0) {
-      return null;
-    }
-    int length = in.getInt(at);
-    int durableOffset = in.getInt(at + 4);
-    if (durableOffset < HEADER_BYTES || durableOffset > fileOffset || length < 0 || length > room) {
+    int length = bodyLength(in, at, fileOffset);
+    if (length < 0 || length > in.limit() - at - FRAME_BYTES) {
       return null;
     }
     ByteBuffer body = in.slice(at + FRAME_BYTES, length);
+    return in.getInt(at + 8) == StoredFile.checksum(body.duplicate())
+        ? new Frame(body, in.getInt(at + 4))
+        : null;
+  }
+
+  /**
+   * What the frame at a place says of its body, or a negative number if there is no valid frame.
+   */
+  int bodyLength(ByteBuffer in, int at, int fileOffset) {
+    if (in.limit() - at < FRAME_BYTES) {
+      return -1;
+    }
+    int durableOffset = in.getInt(at + 4);
     boolean valid =
-        in.getInt(at + 12) == frameChecksum(in, at, fileOffset)
-            && in.getInt(at + 8) == StoredFile.checksum(body.duplicate());
-    return valid ? new Frame(body, durableOffset) : null;
+        durableOffset >= HEADER_BYTES
+            && durableOffset <= fileOffset
+            && in.getInt(at + 12) == frameChecksum(in, at, fileOffset);
+    return valid ? in.getInt(at) : -1;
   }
 
   private int frameChecksum(ByteBuffer bytes, int at, int fileOffset) {

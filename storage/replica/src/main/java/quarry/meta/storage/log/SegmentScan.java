@@ -10,6 +10,12 @@ import quarry.meta.storage.log.SegmentFormat.Frame;
 
 /** Walks the records of one segment at start, and tells a torn tail from damage. */
 final class SegmentScan {
+  /** The least that a disk writes whole. */
+  private static final int SECTOR_BYTES = 512;
+
+  /** So many zeros at a sector's end are taken for a write that stopped there, and not for data. */
+  private static final int CUT_BYTES = 16;
+
   private final SegmentFile file;
   private final ByteBuffer bytes;
   private final SegmentFormat format;
@@ -40,7 +46,7 @@ final class SegmentScan {
   @Nullable SegmentStart start() throws IOException {
     Frame frame = format.get(bytes, end, end);
     if (frame == null) {
-      requireNothingDurableIsLost();
+      requireTear();
       return null;
     }
     end += frame.bytes();
@@ -51,7 +57,11 @@ final class SegmentScan {
   void entries(long firstIndex, ObjIntConsumer<Entry> each) throws IOException {
     for (long index = firstIndex; ; index++) {
       Frame frame = format.get(bytes, end, end);
-      if (frame == null || !frame.body().hasRemaining()) {
+      if (frame == null) {
+        requireTear();
+        return;
+      }
+      if (!frame.body().hasRemaining()) {
         requireNothingDurableIsLost();
         return;
       }
@@ -63,6 +73,45 @@ final class SegmentScan {
       end += frame.bytes();
       durableOffset = frame.durableOffset();
     }
+  }
+
+  /** Whether an unfinished write follows the records read, once they have all been read. */
+  boolean isTorn() {
+    return format.get(bytes, end, end) == null && zerosBefore(bytes.limit()) > end;
+  }
+
+  /**
+   * Nothing is ever overwritten, so what a write did not reach is zeros, or past the file's end. A
+   * bad record with no such gap was written whole, and has been damaged since.
+   */
+  private void requireTear() throws IOException {
+    int body = format.bodyLength(bytes, end, end);
+    int from = body < 0 ? end : end + SegmentFormat.FRAME_BYTES;
+    long to = (long) end + SegmentFormat.FRAME_BYTES + Math.max(body, 0);
+    if (to <= bytes.limit() && !hasGap(from, (int) to)) {
+      throw file.damagedAt(end);
+    }
+    requireNothingDurableIsLost();
+  }
+
+  private boolean hasGap(int from, int to) {
+    for (int sector = from - from % SECTOR_BYTES; sector < to; sector += SECTOR_BYTES) {
+      int sectorEnd = Math.min(sector + SECTOR_BYTES, bytes.limit());
+      int zeros = zerosBefore(sectorEnd);
+      if (zeros <= Math.max(sector, end) || Math.min(sectorEnd, to) - zeros >= CUT_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Where the run of zeros that ends at an offset begins, but not before the last good record. */
+  private int zerosBefore(int offset) {
+    int at = offset;
+    while (at > end && bytes.get(at - 1) == 0) {
+      at--;
+    }
+    return at;
   }
 
   /** Writes between two syncs reach the disk in any order, so valid records may follow a tear. */

@@ -51,6 +51,11 @@ public final class StoppedLog {
     return reached;
   }
 
+  /** The highest index that its files speak of, whether or not that could be reached. */
+  public long lastIndexSeen() {
+    return lastIndexSeen;
+  }
+
   /** What was found that could hide later entries. */
   public List<String> problems() {
     return List.copyOf(problems);

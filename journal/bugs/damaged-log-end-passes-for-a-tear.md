@@ -1,0 +1,39 @@
+# Damage at a log's end passed for a torn write
+
+- **Kind:** lost data
+- **State:** narrowed
+- **Found by:** the project's own notes, and shown by independent model-run testing of the known bugs
+- **Cases:** known/damaged-log-tail-loses-writes-silently, also with `--block` and `--backup`
+
+## How it showed
+
+A sole voter lost power, and one bit of its last record flipped. It started without that write, and said nothing. One garbled 4 KiB block took 30 separately synced writes.
+`backup --data-dir` left them out with no warning.
+
+## Cause
+
+A bad record was damage only if a later one said that it had been synced. Nothing follows the last record, or a last block.
+
+## Fix
+
+A segment's bytes are written once, over zeros or past the file's end. So a torn record has a gap: the file ends within it, or it is zeros up to the end of one of its
+sectors. `SegmentScan` calls any other bad record damage, at a start and in a rescue. A start also logs each tear that it cuts off.
+
+The rule as first suggested knew only zero-filled segments. The first segment after a start is bare, and so are those of a busy log, so a short file must count as a gap too.
+
+A damaged log is set aside whole, and a sole voter can copy no other. So `backup --data-dir` now reads `damaged/log` when the live log adds nothing, and warns.
+
+## Tests
+
+`LogEndTest` flips every bit of a last record, garbles a last block, and tears a write in every set of sectors, in filled and bare files. `LogPowerCutTest` cuts power before every
+sync, from just after a start, with segments rolling faster than they are filled. `StoppedNodeSourceTest` rescues from a log that was set aside.
+
+## Cost
+
+The rule assumes that a disk writes a sector whole or not at all, and that a file system shows no old bytes in a file that grew. Where that fails, a real tear makes the voter lost.
+
+## What remains
+
+A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage to a last record that itself ends a sector with zeros. The start mark notices
+both after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a sole voter, or on a majority.
+Noticing it always would take a second sync, in another block, before each acknowledgement. That was not built.
