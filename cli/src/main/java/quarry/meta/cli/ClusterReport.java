@@ -98,6 +98,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         advice.add(
             "%s has only %,d MiB of disk free."
                 .formatted(node.id(), node.status().getDisk().getFreeBytes() >> 20));
+      } else if (isStalled(node)) {
+        advice.add(node.id() + " does not count: it takes " + slowParts(node) + ".");
       } else if (node.voter() && !isHeardByLeader(node)) {
         advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
       } else if (!slowParts(node).isEmpty()) {
@@ -127,6 +129,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     if (failureTolerance() >= 0) {
       return "Enough voters are up, so an election should end within seconds. "
           + "If it does not, check the network between them.";
+    } else if (voters().stream().anyMatch(this::isStalled)) {
+      return "Too few voters store the leader's entries, so no write can commit.";
     } else if (absent.isEmpty() && voters().stream().allMatch(ClusterReport::isBlank)) {
       return "No voter knows of any election. If this lasts, and the cluster is new, they were"
           + " started without --create: run 'init' again, and use empty data folders.";
@@ -158,6 +162,11 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
   private boolean counts(Survey.Node voter) {
     NodeStatus status = voter.status();
     return status != null && status.getVerified() && !isJoining(voter) && isHeardByLeader(voter);
+  }
+
+  /** Whether it answers the leader, and yet has stopped getting or storing entries. */
+  private boolean isStalled(Survey.Node voter) {
+    return voter.status() != null && !isHeardByLeader(voter) && !slowParts(voter).isEmpty();
   }
 
   private boolean isHeardByLeader(Survey.Node voter) {

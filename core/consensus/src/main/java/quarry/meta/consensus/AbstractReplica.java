@@ -10,6 +10,11 @@ abstract class AbstractReplica implements Replica {
   abstract ReplicaParts parts();
 
   @Override
+  public void onArriving(Peer from, long bytes) {
+    parts().tree().onArriving(from, bytes);
+  }
+
+  @Override
   public void requestCheck() {
     parts().checks().request();
   }

@@ -16,10 +16,19 @@ public final class ApplyBacklog {
   /** A checkpoint leaves a long backlog, so only growth from the least since then is limited. */
   private long leastBytes = Long.MAX_VALUE;
 
+  /** Counted as committed from the start, since a voter learns that only later. */
+  private long spooledIndex;
+
   public ApplyBacklog(ReplicaSettings settings, Log log, LocalProgress progress) {
     this.log = log;
     this.progress = progress;
     this.allowedBytes = settings.replayBytes() + (long) SPARE_BATCHES * settings.batchBytes();
+  }
+
+  /** For a voter that joins Raft: what its log already holds is no growth. */
+  void allowForSpool() {
+    leastBytes = Long.MAX_VALUE;
+    spooledIndex = log.last().getIndex();
   }
 
   /** Call it at every poll. */
@@ -29,7 +38,7 @@ public final class ApplyBacklog {
       return false;
     }
     long applied = progress.appliedIndex();
-    long committed = progress.commitIndex();
+    long committed = Math.max(progress.commitIndex(), Math.min(spooledIndex, log.last().getIndex()));
     // Spares a healthy replica the walk over its log's segments.
     long bytes =
         committed - applied <= SPARE_BATCHES

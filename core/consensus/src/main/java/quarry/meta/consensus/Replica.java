@@ -15,6 +15,12 @@ public interface Replica {
    */
   void onMessage(Peer from, boolean fromVoter, PeerMessage message);
 
+  /**
+   * So much has come of a message on the stream lane, and more is to follow. Only a hint, which
+   * tells a slow link from a dead one.
+   */
+  void onArriving(Peer from, long bytes);
+
   /** A connection to a peer closed or was refused. Only a hint: the peer may be well. */
   void onDisconnected(Peer peer);
 

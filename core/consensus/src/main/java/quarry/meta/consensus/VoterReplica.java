@@ -1,9 +1,12 @@
 package quarry.meta.consensus;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ProbeTarget;
@@ -97,6 +100,11 @@ public final class VoterReplica extends AbstractReplica {
     writesWaiting = waiting;
   }
 
+  /** Call when a request arrives whose answer may rest on what this voter believes. */
+  public ConfirmedRequest onceConfirmed(Supplier<AdminResult> request) {
+    return new ConfirmedRequest(this, host.clock(), request);
+  }
+
   public AdminResult addVoter(Peer peer) {
     return raft == null ? CATCHING_UP : raft.addVoter(peer);
   }
@@ -108,6 +116,26 @@ public final class VoterReplica extends AbstractReplica {
   /** Hands over to the given voter, or with null to the one that is furthest along. */
   public AdminResult transferLeadership(@Nullable String id) {
     return raft == null ? CATCHING_UP : raft.transferLeadership(id);
+  }
+
+  /**
+   * Hands over to one of these voters that could take over at once, and returns its id; or null if
+   * there is none. One that has lately failed to comes last.
+   */
+  public @Nullable String giveWayToOneOf(List<String> ids) {
+    if (raft == null || ids.isEmpty() || !raft.acceptsProposals()) {
+      return null;
+    }
+    String chosen =
+        raft.status().followers().stream()
+            .filter(follower -> follower.fitToLead() && ids.contains(follower.id()))
+            .min(Comparator.comparing(RaftStatus.FollowerStatus::failedToTakeOver))
+            .map(RaftStatus.FollowerStatus::id)
+            .orElse(null);
+    if (chosen != null) {
+      raft.transferLeadership(chosen);
+    }
+    return chosen;
   }
 
   /**
@@ -157,6 +185,14 @@ public final class VoterReplica extends AbstractReplica {
       voters.setCaller(from);
     }
     parts.onMessage(from, fromVoter, message);
+  }
+
+  @Override
+  public void onArriving(Peer from, long bytes) {
+    if (raft != null) {
+      raft.onArriving(from, bytes);
+    }
+    super.onArriving(from, bytes);
   }
 
   @Override
@@ -243,6 +279,7 @@ public final class VoterReplica extends AbstractReplica {
   private void joinRaft() {
     syncingToJoin = false;
     voters.setCaller(null);
+    unapplied.allowForSpool();
     StateMetadata stateMetadata = applier.applied();
     if (suspended == null) {
       raft =

@@ -45,11 +45,9 @@ final class AutomaticHandover {
    * links to the other voters keep it in office. On the core thread.
    */
   static void beginIfClockIsWrong(VoterReplica voter) {
-    for (String id : voter.clocks().fitterToLead()) {
-      if (voter.transferLeadership(id).outcome() == AdminResult.Outcome.ACCEPTED) {
-        LOG.warn("This leader's clock is wrong, so it hands over to {}", id);
-        return;
-      }
+    String successor = voter.giveWayToOneOf(voter.clocks().fitterToLead());
+    if (successor != null) {
+      LOG.warn("This leader's clock is wrong, so it hands over to {}", successor);
     }
   }
 

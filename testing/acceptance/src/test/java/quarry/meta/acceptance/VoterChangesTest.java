@@ -58,6 +58,14 @@ class VoterChangesTest {
   }
 
   @Test
+  void aLeaderThatMayHaveBeenDeposedDoesNotSayThatAVoterIsGone() throws Exception {
+    cluster.process("voter-2").pause();
+    cluster.process("voter-3").pause();
+
+    assertThat(removeByJson("voter-1", "voter-4")).isIn(503, 504);
+  }
+
+  @Test
   void aFollowerForwardsTheRemovalOfTheLeaderAndAnswersOnceItIsDone() throws Exception {
     assertThat(removeByJson("voter-2", "voter-1")).isEqualTo(200);
 

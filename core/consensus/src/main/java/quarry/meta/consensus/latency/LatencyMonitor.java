@@ -65,7 +65,7 @@ public final class LatencyMonitor {
     long heardNanos;
   }
 
-  private record Rival(String id, long cost, boolean shortOfSpace, boolean cpuContended) {
+  private record Rival(FollowerStatus follower, long cost, boolean shortOfSpace, boolean cpuContended) {
     long weighedCost() {
       return cpuContended ? CONTENDED_WEIGHT * cost : cost;
     }
@@ -92,6 +92,9 @@ public final class LatencyMonitor {
   private LossRange loss = new LossRange(0, 0);
   private long distanceNanos;
   private long nextLookNanos;
+
+  /** How long the deciding of some write has hung, or zero. */
+  private long stuckNanos;
 
   public LatencyMonitor(
       RaftOptions options, Clock clock, Transport transport, BackgroundSendRate backgroundRate) {
@@ -152,12 +155,13 @@ public final class LatencyMonitor {
     // Writes that wait behind an uncommitted entry say nothing of this voter.
     boolean undecided = writesWaiting && raft.acceptsProposals() && raft.commitIndex() == lastIndex;
     deciding.observe(undecided ? lastIndex + 1 : lastIndex, lastIndex, now);
-    reads.showTo(reading, now);
+    reads.ordinary().showTo(reading, now);
     if (now >= nextLookNanos) {
       nextLookNanos = now + heartbeatNanos;
       RaftStatus status = raft.status();
       List<Member> voters = Memberships.voters(status.membership());
       forgetAbsent(voters, now);
+      stuckNanos = longestHang(reads, now);
       measure(status, voters.size() / 2, now);
       if (raft.acceptsProposals()) {
         judge(raft, status, now);
@@ -188,7 +192,7 @@ public final class LatencyMonitor {
             Math.max(trip.orElse(0), slowestOfBest(needed, transits).orElse(0) - slack),
             syncs.typical(),
             applies.typical(),
-            Math.max(Math.max(0, reading.takeLongest(now) - slack), stuckNanos(now)));
+            Math.max(Math.max(0, reading.takeLongest(now) - slack), stuckNanos));
     networks.add(own.network());
     decides.add(own.decide());
     report
@@ -216,10 +220,13 @@ public final class LatencyMonitor {
         others.values().stream().mapToLong(other -> other.trips.typicalNanos(now) + charge));
   }
 
-  /** Bulk writes are held back on purpose, so only a long wait without any progress counts. */
-  private long stuckNanos(long now) {
-    long waited = deciding.waitingNanos(now);
-    return waited >= 2 * HUNG * heartbeatNanos ? waited : 0;
+  /** Bulk writes are held back on purpose, so they get twice as long. */
+  private long longestHang(OldRecordWaits reads, long now) {
+    long ordinary = Math.max(reading.waitingNanos(now), reads.ordinary().stalledNanos(now));
+    long bulk = Math.max(deciding.waitingNanos(now), reads.bulk().stalledNanos(now));
+    return Math.max(
+        ordinary >= HUNG * heartbeatNanos ? ordinary : 0,
+        bulk >= 2 * HUNG * heartbeatNanos ? bulk : 0);
   }
 
   private void judge(Raft raft, RaftStatus status, long now) {
@@ -232,20 +239,18 @@ public final class LatencyMonitor {
         .forEach(other -> slowLeaderRule.owe(other.report.getProofHeartbeats()));
     long unsynced = Math.min(status.lastIndex(), raft.durableIndex() + 1);
     boolean hung =
-        LongStream.of(
-                syncing.waitingNanos(now),
-                applying.waitingNanos(now),
-                reading.waitingNanos(now),
-                stuckNanos(now))
-            .anyMatch(nanos -> nanos >= HUNG * heartbeatNanos);
+        Math.max(syncing.waitingNanos(now), applying.waitingNanos(now)) >= HUNG * heartbeatNanos
+            || slowLeaderRule.isOwnFault(stuckNanos);
     // A leader that is short of space refuses new keys, which is worse than taking them slowly.
     Rival best =
         status.followers().stream()
-            .filter(follower -> Memberships.isVoter(status.membership(), follower.id()))
-            .filter(follower -> follower.verified() && follower.reachable())
+            .filter(FollowerStatus::fitToLead)
             .flatMap(follower -> asRival(follower, unsynced).stream())
             .filter(rival -> !rival.shortOfSpace() || report.getShortOfSpace() || hung)
-            .min(Comparator.comparing(Rival::shortOfSpace).thenComparingLong(Rival::weighedCost))
+            .min(
+                Comparator.comparing((Rival rival) -> rival.follower().failedToTakeOver())
+                    .thenComparing(Rival::shortOfSpace)
+                    .thenComparingLong(Rival::weighedCost))
             .orElse(null);
     if (best == null) {
       return;
@@ -256,7 +261,7 @@ public final class LatencyMonitor {
       LOG.warn(
           "This leader takes {}, and another would serve better: {}",
           own.describe(),
-          raft.transferLeadership(best.id()).message());
+          raft.transferLeadership(best.follower().id()).message());
     }
   }
 
@@ -266,7 +271,7 @@ public final class LatencyMonitor {
     if (other != null && other.report.hasOfferNanos()) {
       return Optional.of(
           new Rival(
-              follower.id(),
+              follower,
               other.report.getOfferNanos(),
               other.report.getShortOfSpace(),
               other.report.getCpuContended()));
@@ -275,7 +280,7 @@ public final class LatencyMonitor {
             && follower.durableIndex() >= unsyncedIndex
         ? Optional.of(
             new Rival(
-                follower.id(), PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
+                follower, PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
         : Optional.empty();
   }
 

@@ -25,6 +25,7 @@ final class Follower implements Role {
   /** The log equals the leader's up to here. */
   private long matchedIndex;
 
+  private long arrivingBytes;
   private long highestSerial;
   private long ackedIndex;
   private boolean ackDue;
@@ -35,8 +36,13 @@ final class Follower implements Role {
   private @Nullable Runnable heldVote;
 
   Follower(VoterContext voter) {
+    this(voter, 0);
+  }
+
+  /** Gives the other voters a head start in the next election. */
+  Follower(VoterContext voter, long headStartNanos) {
     this.voter = voter;
-    campaignAt = voter.now() + voter.options().electionNanos() + stagger();
+    campaignAt = voter.now() + headStartNanos + voter.options().electionNanos() + stagger();
   }
 
   @Nullable Peer leader() {
@@ -68,6 +74,12 @@ final class Follower implements Role {
       ackDue = true;
     } else {
       takeOver = voter.mayCampaign();
+    }
+  }
+
+  void onArriving(Peer from, long bytes) {
+    if (leader != null && leader.id().equals(from.id())) {
+      arrivingBytes = bytes;
     }
   }
 
@@ -127,6 +139,7 @@ final class Follower implements Role {
 
   private void onAppend(Append append) {
     RaftLog log = voter.log();
+    arrivingBytes = 0;
     highestSerial = Math.max(highestSerial, append.getSerial());
     Position previous = append.getPrevious();
     if (!HashChain.holds(log.entries(), previous)) {
@@ -174,6 +187,7 @@ final class Follower implements Role {
     ackDue = false;
     ackedIndex = durableMatch();
     ack.setMatched(matchedIndex).setDurable(ackedIndex).setCommit(voter.log().commitIndex());
+    ack.setArrivingBytes(arrivingBytes);
     voter.reply(
         Objects.requireNonNull(leader), leaderStartId, RaftMessage.newBuilder().setAck(ack));
   }

@@ -1,5 +1,7 @@
 package quarry.meta.consensus.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,9 +27,24 @@ final class Followers {
    */
   private long usedSerial;
 
+  /** The commit index at the last sample, and at the one before. */
+  private long sampledCommit;
+
+  private long earlierCommit;
+  private long sampleAt;
+
   Followers(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
     this.rollCall = rollCall;
+  }
+
+  /** Call at every heartbeat. */
+  void sampleCommit() {
+    if (voter.now() >= sampleAt) {
+      sampleAt = voter.now() + voter.options().electionNanos();
+      earlierCommit = sampledCommit;
+      sampledCommit = voter.log().commitIndex();
+    }
   }
 
   /** One link for each other member of the newest membership. */
@@ -80,9 +97,35 @@ final class Followers {
     return member != null && incarnation != null && Quorum.isVerified(member, incarnation);
   }
 
-  /** Whether it has answered so recently that it is probably up. */
+  /** Whether a write can count on it: it answers, and what it lacks reaches it and is stored. */
   boolean isReachable(Replicator link) {
-    return link.answeredWithin(voter.options().electionNanos());
+    return isAnswering(link) && !isStalled(link);
+  }
+
+  /** Whether it answers, and yet has stopped getting or storing entries. */
+  boolean isStalled(Replicator link) {
+    return isAnswering(link) && link.stalledNanos() >= voter.options().patienceNanos();
+  }
+
+  /** Whether it could take over at once. A voter that is still being fed an old log could not. */
+  boolean isFitToLead(Replicator link) {
+    return Memberships.isVoter(voter.log().membership(), link.peer().id())
+        && isVerified(link)
+        && isReachable(link)
+        && link.durableIndex() >= earlierCommit;
+  }
+
+  /** Why a member that answers does not count, or empty. */
+  String describeStall(Replicator link) {
+    if (!isStalled(link)) {
+      return "";
+    }
+    return "over %d ms to %s"
+        .formatted(
+            NANOSECONDS.toMillis(link.stalledNanos()),
+            link.unstoredNanos() >= link.undeliveredNanos()
+                ? "store an entry (disk)"
+                : "get an entry from the leader (network, or the leader's disk)");
   }
 
   /** The highest index that a quorum has on disk, if above the commit index. */
@@ -108,8 +151,16 @@ final class Followers {
                     link.durableIndex(),
                     isVerified(link),
                     isReachable(link),
+                    describeStall(link),
+                    isFitToLead(link),
+                    link.hasFailedToTakeOver(),
+                    link.silenceNanos(),
                     link.transitNanos()))
         .toList();
+  }
+
+  private boolean isAnswering(Replicator link) {
+    return link.answeredWithin(voter.options().electionNanos());
   }
 
   private long raise(long best, long index) {

@@ -90,8 +90,12 @@ final class Leader implements Role {
       handoverEndsAt = voter.now() + voter.options().patienceNanos();
     }
     if (successor == null) {
+      Replicator named = id == null ? null : followers.get(id);
+      if (named != null && followers.isStalled(named)) {
+        return AdminResult.refused(id + " takes " + followers.describeStall(named));
+      }
       return AdminResult.refused(
-          (id == null ? "no other voter is" : id + " is not") + " up and verified");
+          (id == null ? "no other voter is working" : id + " is not up") + " and verified");
     }
     String chosen = successor.peer().id();
     return id == null || id.equals(chosen)
@@ -115,6 +119,14 @@ final class Leader implements Role {
         LOG.warn("Stepping down in term {}: no quorum is answering", voter.record().term());
         return new Follower(voter);
       }
+      if (isFeedingNoQuorum()) {
+        LOG.warn(
+            "Stepping down in term {}: entries do not reach a quorum, although heartbeats do."
+                + " Check this voter's name service, firewall, MTU, clock and disk",
+            voter.record().term());
+        return new Follower(voter, voter.options().patienceNanos());
+      }
+      followers.sampleCommit();
       boolean unheard = isUnheard();
       followers.all().forEach(link -> link.heartbeat(unheard));
     }
@@ -141,6 +153,18 @@ final class Leader implements Role {
         && !followers.isQuorum(link -> link.answeredWithin(patience));
   }
 
+  /** Such a leader cannot hand over either, since no successor would get the end of its log. */
+  private boolean isFeedingNoQuorum() {
+    long committedTerm = voter.log().entries().positionAt(voter.log().commitIndex()).getTerm();
+    long patience =
+        voter.options().deliveryPatienceNanos(voter.record().term() - committedTerm - 1);
+    return voter.now() - electedAt >= patience
+        && !followers.isQuorum(
+            link ->
+                link.answeredWithin(voter.options().patienceNanos())
+                    && link.undeliveredNanos() < patience);
+  }
+
   /** A leader that can send and not hear would otherwise keep its followers from replacing it. */
   private boolean isUnheard() {
     long silence = voter.options().unheardNanos();
@@ -158,6 +182,7 @@ final class Leader implements Role {
     }
     if (voter.now() >= handoverEndsAt) {
       LOG.warn("{} did not take over; still leading", successor.peer().id());
+      successor.onFailedToTakeOver();
       successor = null;
     } else if (successor.durableIndex() == voter.log().lastIndex()
         && voter.now() >= takeOverDueAt) {
@@ -181,7 +206,10 @@ final class Leader implements Role {
         .filter(link -> id == null || link.peer().id().equals(id))
         .filter(link -> Memberships.isVoter(voter.log().membership(), link.peer().id()))
         .filter(link -> followers.isVerified(link) && followers.isReachable(link))
-        .max(Comparator.comparingLong(Replicator::durableIndex))
+        .max(
+            Comparator.comparing(followers::isFitToLead)
+                .thenComparing(link -> !link.hasFailedToTakeOver())
+                .thenComparingLong(Replicator::durableIndex))
         .orElse(null);
   }
 }

@@ -65,6 +65,13 @@ public final class Raft {
     }
   }
 
+  /** So much has come of a message that is still arriving. */
+  public void onArriving(Peer from, long bytes) {
+    if (role instanceof Follower follower) {
+      follower.onArriving(from, bytes);
+    }
+  }
+
   public void onDisconnected(Peer peer) {
     voter.clock().advance();
     if (role instanceof Follower follower) {

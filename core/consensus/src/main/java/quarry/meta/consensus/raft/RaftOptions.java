@@ -36,6 +36,8 @@ public record RaftOptions(
   /** Carries 160 MB/s when a round trip and a sync take 50 ms. */
   private static final int DEFAULT_MAX_IN_FLIGHT_BYTES = 8 << 20;
 
+  private static final int MAX_DOUBLINGS = 4;
+
   public RaftOptions {
     startupVoters = List.copyOf(startupVoters);
     if (heartbeatNanos <= 0 || maxAppendBytes <= 0 || maxInFlightBytes <= 0) {
@@ -89,7 +91,20 @@ public record RaftOptions(
     return 20 * heartbeatNanos;
   }
 
-  /** How long a voter that answers, but whose disk hangs, may hold up a promotion. */
+  /**
+   * How long a leader may bring no entry any nearer to a quorum. It doubles with each earlier term
+   * that committed nothing, so that what delays every leader does not unseat one after another.
+   */
+  long deliveryPatienceNanos(long fruitlessTerms) {
+    return (2 * patienceNanos()) << Math.clamp(fruitlessTerms, 0, MAX_DOUBLINGS);
+  }
+
+  /** How long other successors come before one that has failed to take over. */
+  long passOverNanos() {
+    return 30 * patienceNanos();
+  }
+
+  /** How long a voter that answers, but whose disk hangs, may hold up a change of voters. */
   long witnessWaitNanos() {
     return 10 * patienceNanos();
   }

@@ -31,8 +31,13 @@ public record RaftStatus(
   /**
    * A follower as its leader sees it.
    *
+   * @param reachable whether it answers, and what it lacks reaches it and is stored
+   * @param stall what it has stopped doing although it answers, or empty
+   * @param fitToLead whether it is a voter that could take over at once
+   * @param failedToTakeOver whether a recent handover to it came to nothing
+   * @param silenceNanos the time since its last answer
    * @param transitNanos how long an entry that was sent to it has been on its way
    */
   public record FollowerStatus(
-      String id, long durableIndex, boolean verified, boolean reachable, long transitNanos) {}
+      String id, long durableIndex, boolean verified, boolean reachable, String stall, boolean fitToLead, boolean failedToTakeOver, long silenceNanos, long transitNanos) {}
 }

@@ -126,11 +126,7 @@ final class Reconfiguration {
     }
     Membership rest = MembershipRules.remove(membership(), member, voter.id());
     if (!Quorum.isMet(rest, followers.standingsIf(followers::isReachable))) {
-      List<Member> voters = Memberships.voters(rest);
-      long up = voters.stream().filter(each -> !followers.isDown(each.getId())).count();
-      return 2 * up > voters.size()
-          ? AdminResult.busy("without " + id + ", too few voters are verified and answering")
-          : AdminResult.refused("without " + id + ", the voters that are up would be no quorum");
+      return refusalToShrink(id, Memberships.voters(rest));
     }
     if (!Memberships.isVoter(member) || announce()) {
       append(rest);
@@ -141,6 +137,25 @@ final class Reconfiguration {
   /** Whether the newest membership is committed, and no earlier leader's can replace it. */
   boolean isSettled() {
     return voter.log().commitIndex() >= barrierIndex && voter.log().isMembershipCommitted();
+  }
+
+  /** Says why the voters that would remain are no quorum. A short stall may soon be over. */
+  private AdminResult refusalToShrink(String id, List<Member> rest) {
+    StringBuilder stalls = new StringBuilder();
+    int up = 0;
+    for (Member each : rest) {
+      Replicator link = followers.get(each.getId());
+      boolean hangs = false;
+      if (link != null && followers.isStalled(link)) {
+        stalls.append("; %s takes %s".formatted(each.getId(), followers.describeStall(link)));
+        hangs = link.stalledNanos() >= voter.options().witnessWaitNanos();
+      }
+      up += hangs || followers.isDown(each.getId()) ? 0 : 1;
+    }
+    return 2 * up > rest.size()
+        ? AdminResult.busy("without " + id + ", too few voters are verified and working" + stalls)
+        : AdminResult.refused(
+            "without " + id + ", the voters that are up would be no quorum" + stalls);
   }
 
   private AdminResult onceSettled(String message) {

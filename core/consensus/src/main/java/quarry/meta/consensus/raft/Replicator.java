@@ -31,6 +31,8 @@ final class Replicator {
   private long windowBytes;
   private final LagTimer transit = new LagTimer();
 
+  private LinkProgress progress = new LinkProgress();
+  private long passedOverUntil;
   private @Nullable Incarnation incarnation;
   private long heardAt;
   private long serial;
@@ -96,6 +98,28 @@ final class Replicator {
     return transit.waitingNanos(voter.now());
   }
 
+  /** How long the entries that it lacks have come no nearer to it. */
+  long undeliveredNanos() {
+    return progress.undeliveredNanos(voter.now());
+  }
+
+  /** How long it has held entries, and stored none of them. */
+  long unstoredNanos() {
+    return progress.unstoredNanos(voter.now());
+  }
+
+  long stalledNanos() {
+    return Math.max(undeliveredNanos(), unstoredNanos());
+  }
+
+  void onFailedToTakeOver() {
+    passedOverUntil = voter.now() + voter.options().passOverNanos();
+  }
+
+  boolean hasFailedToTakeOver() {
+    return voter.now() < passedOverUntil;
+  }
+
   /** Whether it is at most one window behind. */
   boolean isCaughtUp() {
     return streaming && sentIndex == voter.log().lastIndex();
@@ -105,6 +129,11 @@ final class Replicator {
     if (ack.getSerial() < firstSerial || !recognise(sender, ack.getSerial())) {
       return;
     }
+    if (silenceNanos() >= voter.options().electionNanos()) {
+      // A member that was away could not have received anything.
+      progress.excuseDelivery(voter.now());
+    }
+    progress.onAck(ack, voter.now());
     heardAt = voter.now();
     reportedCommit = ack.getCommit();
     matchedIndex = ack.getMatched();
@@ -116,6 +145,10 @@ final class Replicator {
       return;
     }
     if (ack.hasRetryAfter()) {
+      if (!streaming && Math.max(ack.getRetryAfter(), baseIndex()) < sentIndex) {
+        // The search for where the logs meet has come a step further.
+        progress.excuseDelivery(voter.now());
+      }
       rewind(ack.getRetryAfter());
     } else if (!streaming && ack.getMatched() >= sentIndex && sentIndex >= baseIndex()) {
       streaming = true;
@@ -153,6 +186,8 @@ final class Replicator {
       append(List.of());
     }
     transit.observe(streaming ? sentIndex : 0, matchedIndex, voter.now());
+    // Only the member's disk can open a full window.
+    progress.owe(hasRoom() ? voter.log().lastIndex() : sentIndex, voter.now());
   }
 
   private RaftMessage.Builder message() {
@@ -175,6 +210,7 @@ final class Replicator {
     }
     if (incarnation != null) {
       durableIndex = 0;
+      progress = new LinkProgress();
       rewind(voter.log().lastIndex());
     }
     incarnation = sender;

@@ -66,8 +66,23 @@ final class ParentJudge {
       calmSinceNanos = now;
       patienceNanos = Math.max(MIN_PATIENCE_NANOS, patienceNanos / 2);
     }
-    return (starved && ownIndex < overdueIndex)
-        || parent.silenceNanos(now) > patienceNanos + slackNanos;
+    long waited = isOutOfMoves() ? parent.stalledNanos(now) : parent.silenceNanos(now);
+    return (starved && ownIndex < overdueIndex) || waited > patienceNanos + slackNanos;
+  }
+
+  /**
+   * Part of a message has come. A move would have it sent again, so once moves have proved no cure,
+   * this is progress.
+   *
+   * @param isLarge whether it is longer than a batch, and so may outlast any patience
+   */
+  void onArriving(long now, boolean isLarge) {
+    if (isOutOfMoves()) {
+      startAfresh(now);
+    }
+    if (isLarge) {
+      calmSinceNanos = now;
+    }
   }
 
   /** Nothing that has happened so far is held against the parent. */
@@ -80,6 +95,10 @@ final class ParentJudge {
   void leftSlowParent(long now) {
     calmSinceNanos = now;
     patienceNanos = Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2);
+  }
+
+  private boolean isOutOfMoves() {
+    return patienceNanos == MAX_PATIENCE_NANOS;
   }
 
   private void sample(long knownCommitIndex, long ownIndex) {

@@ -24,7 +24,7 @@ final class ParentLink {
   private final Peer peer;
   private final boolean voter;
 
-  /** When each unanswered ping was sent. Bounded, since a long silence ends the link. */
+  /** When each unanswered ping was sent. Bounded, since a stall ends the link. */
   private final Deque<Long> pings = new ArrayDeque<>();
 
   private final RecentDurations trips = new RecentDurations();
@@ -37,6 +37,7 @@ final class ParentLink {
   private Feeding newest = Feeding.getDefaultInstance();
   private List<String> ownPath = List.of();
   private long rootedNanos;
+  private long arrivedNanos;
 
   ParentLink(TreeNode node, Peer peer, boolean voter, long subscription) {
     this.node = node;
@@ -45,6 +46,7 @@ final class ParentLink {
     this.subscription = subscription;
     this.openedNanos = node.now();
     this.rootedNanos = openedNanos;
+    this.arrivedNanos = openedNanos;
     this.nextPingNanos = rootedNanos + pingIntervalNanos();
   }
 
@@ -109,6 +111,16 @@ final class ParentLink {
   /** How long the oldest unanswered ping has waited. */
   long silenceNanos(long now) {
     return pings.isEmpty() ? 0 : now - pings.getFirst();
+  }
+
+  /** Part of a message has come, behind which the answers wait. */
+  void onArriving() {
+    arrivedNanos = node.now();
+  }
+
+  /** How long an answer has been owed, and nothing has come. */
+  long stalledNanos(long now) {
+    return Math.min(silenceNanos(now), now - arrivedNanos);
   }
 
   /** How long the parent has had no way to the voters. */

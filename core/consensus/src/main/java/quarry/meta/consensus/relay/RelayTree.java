@@ -180,6 +180,11 @@ public final class RelayTree {
     }
   }
 
+  /** So much has come of a message that is still arriving. */
+  public void onArriving(Peer from, long bytes) {
+    uplink.onArriving(from, bytes);
+  }
+
   public void onDisconnected(Peer peer) {
     children.onDisconnected(peer);
     uplink.onDisconnected(peer);

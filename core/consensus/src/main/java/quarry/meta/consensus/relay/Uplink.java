@@ -166,6 +166,13 @@ final class Uplink {
     }
   }
 
+  void onArriving(Peer from, long bytes) {
+    if (parent != null && parent.peer().id().equals(from.id())) {
+      parent.onArriving();
+      judge.onArriving(node.now(), bytes > node.settings().batchBytes());
+    }
+  }
+
   void onDisconnected(Peer peer) {
     if (parent != null && parent.peer().address().equals(peer.address())) {
       search.avoid(parent.peer());
@@ -181,7 +188,7 @@ final class Uplink {
       judge.startAfresh(now);
     }
     lastPollNanos = now;
-    if (parent != null && parent.silenceNanos(now) > MAX_SILENCE_NANOS) {
+    if (parent != null && parent.stalledNanos(now) > MAX_SILENCE_NANOS) {
       search.avoid(parent.peer());
       leaveParent();
     }

@@ -45,6 +45,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final PeerNetwork network;
   private final Lane lane;
   private final long createdNanos = System.nanoTime();
+  private final Arrivals arrivals = new Arrivals(this::onArriving);
   private volatile Peer peer;
   private volatile int newestLevel;
   private volatile boolean greeted;
@@ -133,6 +134,9 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   void connected(Channel connected) {
     channel = connected;
     connected.pipeline().addFirst(new Keepalive(this));
+    if (lane == Lane.STREAM) {
+      connected.pipeline().addFirst(arrivals);
+    }
     flush();
   }
 
@@ -197,6 +201,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+    arrivals.onFrame();
     if (refused) {
       return;
     }
@@ -212,6 +217,12 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
         UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame)).newCodedInput();
     in.enableAliasing(true);
     network.received(this, saysListener, PeerMessage.parseFrom(in));
+  }
+
+  private void onArriving(long bytes) {
+    if (greeted) {
+      network.arriving(peer, bytes);
+    }
   }
 
   private void onWelcome(ChannelHandlerContext context, Welcome welcome) {

@@ -191,6 +191,15 @@ public final class PeerNetwork implements Transport {
         });
   }
 
+  void arriving(Peer from, long bytes) {
+    onCore(
+        () -> {
+          if (replica != null) {
+            replica.onArriving(from, bytes);
+          }
+        });
+  }
+
   /**
    * Of two nodes whose links have crossed, the one with the higher id sends on the other's choice.
    * TCP acknowledges each message of a one-way link in a packet of its own, and an answer on the

@@ -70,18 +70,12 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
 
   @Override
   public void read(Runnable task) {
-    runOn(
-        readers,
-        () -> {
-          reads.begin();
-          task.run();
-          reads.end();
-        });
+    runOn(readers, timed(reads.ordinary(), task));
   }
 
   @Override
   public void readBulk(Runnable task) {
-    runOn(bulkReaders, task);
+    runOn(bulkReaders, timed(reads.bulk(), task));
   }
 
   @Override
@@ -101,6 +95,14 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
     readers.close();
     bulkReaders.close();
     encoder.shutdownNow();
+  }
+
+  private static Runnable timed(OldRecordWaits.Pool pool, Runnable task) {
+    return () -> {
+      long read = pool.begin();
+      task.run();
+      pool.end(read);
+    };
   }
 
   private void runOn(Executor threads, Runnable task) {

@@ -8,7 +8,6 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.RaftStatus;
-import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.NewFields;
@@ -73,10 +72,14 @@ public final class ClusterLevel {
             AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + String.join(", ", old));
       }
       Set<String> heard = nodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
-      for (Member member : raft.membership().getMembersList()) {
-        if (!heard.contains(member.getId())) {
-          return new AdminResult(
-              AdminResult.Outcome.BUSY, member.getId() + " is not answering; start or remove it");
+      // The directory keeps a dead node's last report for some seconds.
+      for (RaftStatus.FollowerStatus member : raft.followers()) {
+        if (!member.reachable() || !heard.contains(member.id())) {
+          String problem =
+              member.stall().isEmpty()
+                  ? " is not answering; start or remove it"
+                  : " takes " + member.stall() + "; repair or remove it";
+          return new AdminResult(AdminResult.Outcome.BUSY, member.id() + problem);
         }
       }
       peers.requireLevel(level);

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.ConfirmedRequest;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
@@ -30,6 +31,8 @@ public final class ControlRequests implements RequestHandler {
   private static final Reply IN_DOUBT =
       Replies.error(
           ErrorCode.OUTCOME_UNKNOWN, "the change was logged, but may never commit; ask again");
+  private static final Reply UNCONFIRMED =
+      Replies.unavailable("this voter cannot confirm that it still leads; nothing was changed");
   private static final Reply PONG = Replies.ok(0);
   private static final Reply OVERLOADED = Replies.unavailable("too many status requests");
 
@@ -100,19 +103,40 @@ public final class ControlRequests implements RequestHandler {
     } else if (voter == null) {
       done.accept(notLeader());
     } else {
-      seeThrough(() -> administer(voter, request.getAdmin()), 0, done);
+      Admin admin = request.getAdmin();
+      Supplier<AdminResult> change = () -> administer(voter, admin);
+      if (admin.hasTransferLeader() && !admin.getTransferLeader().equals(voter.status().self().getId())) {
+        // A leader that cannot confirm anything must still be able to hand over.
+        seeThrough(change, change.get(), 0, done);
+      } else {
+        confirm(voter.onceConfirmed(change), change, 0, done);
+      }
     }
   }
 
+  private void confirm(
+      ConfirmedRequest request, Supplier<AdminResult> change, int waits, Consumer<Reply> done) {
+    AdminResult verdict = request.ask();
+    if (verdict != null) {
+      seeThrough(change, verdict, 0, done);
+    } else if (waits < MAX_REPEATS) {
+      soon(() -> confirm(request, change, waits + 1, done));
+    } else {
+      done.accept(UNCONFIRMED);
+    }
+  }
+
+  private void soon(Runnable task) {
+    var _ = core.eventLoop().schedule(() -> core.run(task), REPEAT_MS, TimeUnit.MILLISECONDS);
+  }
+
   /** Asks until a change that was logged is committed. From then on no refusal proves anything. */
-  private void seeThrough(Supplier<AdminResult> change, int repeats, Consumer<Reply> done) {
-    AdminResult verdict = change.get();
+  private void seeThrough(Supplier<AdminResult> change, AdminResult verdict, int repeats, Consumer<Reply> done) {
     boolean underWay =
         verdict.outcome() == AdminResult.Outcome.PENDING
             || (verdict.outcome() == AdminResult.Outcome.BUSY && repeats > 0);
     if (underWay && repeats < MAX_REPEATS) {
-      Runnable again = () -> core.run(() -> seeThrough(change, repeats + 1, done));
-      var _ = core.eventLoop().schedule(again, REPEAT_MS, TimeUnit.MILLISECONDS);
+      soon(() -> seeThrough(change, change.get(), repeats + 1, done));
     } else {
       boolean certain = repeats == 0 || verdict.outcome() == AdminResult.Outcome.ACCEPTED;
       done.accept(certain ? reply(verdict) : IN_DOUBT);

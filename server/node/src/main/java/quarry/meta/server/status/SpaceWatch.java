@@ -129,14 +129,11 @@ public final class SpaceWatch implements AutoCloseable {
     periodsShortAlone = disk.isShort() && !clusterIsShort ? periodsShortAlone + 1 : 0;
     if (periodsShortAlone >= PERIODS_BEFORE_HANDOVER) {
       periodsShortAlone = 0;
-      nodes.stream()
-          .filter(
-              node ->
-                  node.getRole() == NodeInfo.Role.FOLLOWER
-                      && node.getServing()
-                      && !node.getShortOfSpace())
-          .findFirst()
-          .ifPresent(roomy -> voter.transferLeadership(roomy.getId()));
+      voter.giveWayToOneOf(
+          nodes.stream()
+              .filter(node -> node.getServing() && !node.getShortOfSpace())
+              .map(NodeInfo::getId)
+              .toList());
     }
   }
 

@@ -70,7 +70,7 @@ public final class StatusReporter {
       node.setVerified(raft.verified());
       Map<String, VoterLatency> latencies = ((VoterReplica) replica).latencies();
       for (Member member : raft.membership().getMembersList()) {
-        node.addVoters(withLatency(voterStatus(member, raft, self), latencies));
+        node.addVoters(voterStatus(member, raft, self, latencies));
       }
       problem = voterProblem(raft, self, problem);
     } else {
@@ -126,12 +126,13 @@ public final class StatusReporter {
             .build();
   }
 
-  private static VoterStatus.Builder voterStatus(Member member, RaftStatus raft, NodeInfo self) {
+  private static VoterStatus.Builder voterStatus(Member member, RaftStatus raft, NodeInfo self, Map<String, VoterLatency> latencies) {
     VoterStatus.Builder voter =
         VoterStatus.newBuilder()
             .setId(member.getId())
             .setAddress(member.getAddress())
             .setJoining(!Memberships.isVoter(member));
+    addLatency(voter, latencies);
     if (member.getId().equals(self.getId())) {
       voter.setVerified(raft.verified()).setReachable(true).setMatchIndex(raft.lastIndex());
     }
@@ -141,12 +142,15 @@ public final class StatusReporter {
             .setVerified(follower.verified())
             .setReachable(follower.reachable())
             .setMatchIndex(follower.durableIndex());
+        if (!follower.reachable()) {
+          voter.setSlow(follower.stall());
+        }
       }
     }
     return voter;
   }
 
-  private static VoterStatus withLatency(VoterStatus.Builder voter, Map<String, VoterLatency> all) {
+  private static void addLatency(VoterStatus.Builder voter, Map<String, VoterLatency> all) {
     VoterLatency latency = all.get(voter.getId());
     if (latency != null) {
       voter
@@ -155,7 +159,6 @@ public final class StatusReporter {
           .setApplyMicros(TimeUnit.NANOSECONDS.toMicros(latency.apply()))
           .setSlow(latency.slowParts(all.values()));
     }
-    return voter.build();
   }
 
   private static ListenerStatus listenerStatus(NodeInfo listener) {

@@ -2,9 +2,13 @@ package quarry.meta.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +22,7 @@ import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Frames;
 import quarry.meta.server.access.LoopbackAccess;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -120,6 +125,39 @@ class PeerNetworkTest {
 
     assertThat(ours.outboundMessages()).hasSize(follows ? 0 : 1);
     assertThat(theirs.outboundMessages()).hasSize(follows ? 1 : 0);
+  }
+
+  @Test
+  void theReplicaHearsHowMuchHasComeOfAMessageThatIsSlowToArrive() {
+    PeerNetwork network = network(false);
+    List<Object> reports = new ArrayList<>();
+    network.deliverTo(
+        (Replica)
+            Proxy.newProxyInstance(
+                Replica.class.getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (_, method, args) -> {
+                  if (method.getName().equals("onArriving")) {
+                    reports.add(args[1]);
+                  }
+                  return null;
+                }));
+    EmbeddedChannel link = adopt(network, new Peer("leader", "127.0.0.1:2"));
+    link.pipeline().addBefore(link.pipeline().context(PeerLink.class).name(), "frames", Frames.decoder(1000));
+    link.freezeTime();
+    PeerMessage.Builder message = PeerMessage.newBuilder();
+    message.getRaftBuilder().getAppendBuilder().addEntriesBuilder().setPayload(ByteString.copyFrom(new byte[300]));
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      ByteBuf frame = Unpooled.buffer();
+      Frames.write(frame, message.build());
+      while (frame.isReadable()) {
+        link.writeInbound(frame.readBytes(Math.min(100, frame.readableBytes())));
+        link.advanceTimeBy(20, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    assertThat(reports).containsExactly(200L, 300L, 200L, 300L);
   }
 
   private EmbeddedChannel adopt(PeerNetwork network, Peer peer) {

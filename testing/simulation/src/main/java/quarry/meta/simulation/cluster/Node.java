@@ -200,6 +200,16 @@ public final class Node {
     writes.stallReads(nanos);
   }
 
+  /** Stalls one of the reads on which writes are decided, and lets the others pass. */
+  public void stallNextRead(long nanos) {
+    writes.stallNextRead(nanos);
+  }
+
+  /** Stalls the reads of entries that have left the log's cache. */
+  public void stallLogReads(long nanos) {
+    log.stallReads(nanos);
+  }
+
   /** Starts to make what is applied durable. */
   public void flush() {
     state.requestFlush();

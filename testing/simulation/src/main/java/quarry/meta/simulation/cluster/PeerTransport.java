@@ -8,6 +8,7 @@ import quarry.meta.consensus.AddressBook;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.simulation.world.Network;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
@@ -54,14 +55,21 @@ final class PeerTransport implements Transport {
     }
     Peer sender = self.peer();
     Node meant = target.node();
-    cluster
-        .network()
-        .carry(
-            self.host(),
-            target.host(),
-            LANES.indexOf(lane),
-            message.getSerializedSize(),
-            () -> deliver(sender, target, meant, message));
+    Network network = cluster.network();
+    int bytes = message.getSerializedSize();
+    Runnable carry =
+        () ->
+            network.carry(
+                self.host(),
+                target.host(),
+                LANES.indexOf(lane),
+                bytes,
+                () -> deliver(sender, target, meant, message));
+    if (lane == Lane.STREAM) {
+      network.streams().pass(self.host(), target.host(), bytes, part -> tellOfPart(sender, target, part), carry);
+    } else {
+      carry.run();
+    }
   }
 
   @Override
@@ -76,6 +84,17 @@ final class PeerTransport implements Transport {
         .printToString(message)
         .replaceAll("(payload|data|\\w*start_ids?): \"(\\\\.|[^\"\\\\])*+\" ", "")
         .replaceAll("(hash|address|asker_run|run_id|\\w*membership\\w*): \\S+ ", "");
+  }
+
+  private void tellOfPart(Peer sender, Machine target, long bytes) {
+    Runnable tell =
+        () -> {
+          Node node = target.node();
+          if (node != null) {
+            node.process().run(() -> node.replica().onArriving(sender, bytes));
+          }
+        };
+    cluster.network().carryOnce(self.host(), target.host(), LANES.indexOf(Lane.STREAM), tell);
   }
 
   private void deliver(Peer sender, Machine target, @Nullable Node meant, PeerMessage message) {

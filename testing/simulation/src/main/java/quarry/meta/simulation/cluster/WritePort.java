@@ -29,6 +29,7 @@ final class WritePort implements WritePath.Threads, Leadership {
   private final OldRecordWaits reads = new OldRecordWaits();
   private final long readNanos;
   private long readsStalledUntil;
+  private long nextReadStallNanos;
   private boolean isReading;
   private long pollAt = Long.MAX_VALUE;
 
@@ -56,6 +57,10 @@ final class WritePort implements WritePath.Threads, Leadership {
 
   void stallReads(long nanos) {
     readsStalledUntil = world.now() + nanos;
+  }
+
+  void stallNextRead(long nanos) {
+    nextReadStallNanos = nanos;
   }
 
   void lead(long epoch) {
@@ -119,24 +124,26 @@ final class WritePort implements WritePath.Threads, Leadership {
 
   @Override
   public void read(Runnable task) {
-    reads.begin();
-    readBulk(
-        () -> {
-          task.run();
-          reads.end();
-        });
+    read(reads.ordinary(), task);
   }
 
-  /** As in a node, these are not timed. */
   @Override
   public void readBulk(Runnable task) {
+    read(reads.bulk(), task);
+  }
+
+  private void read(OldRecordWaits.Pool pool, Runnable task) {
+    long read = pool.begin();
+    long stallNanos = Math.max(nextReadStallNanos, readsStalledUntil - world.now());
+    nextReadStallNanos = 0;
     node.process()
         .after(
-            Math.max(0, readsStalledUntil - world.now()) + readDelay(),
+            stallNanos + readDelay(),
             () -> {
               isReading = true;
               task.run();
               isReading = false;
+              pool.end(read);
             });
   }
 

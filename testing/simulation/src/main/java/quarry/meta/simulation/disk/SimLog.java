@@ -61,6 +61,10 @@ public final class SimLog implements Log {
     appendedInStall = 0;
   }
 
+  public void stallReads(long nanos) {
+    reader.stall(nanos);
+  }
+
   /** For checkers: any entry held, at once. */
   public Entry entry(long index) {
     return log.get(index);

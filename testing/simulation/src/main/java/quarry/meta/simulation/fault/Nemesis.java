@@ -163,6 +163,7 @@ public final class Nemesis {
         machine -> forAWhile(() -> network.partition(machine, true)),
         _ -> forAWhile(network::cutSomeLinks),
         machine -> forAWhile(() -> network.slowDown(machine)),
+        this::harmStreams,
         _ -> network.changeWeather(),
         machines::disconnectFalsely,
         machine -> machines.pause(machine, absence(dice.scale(longestNanos / 8, longestNanos))),
@@ -234,6 +235,12 @@ public final class Nemesis {
   private void forAWhile(Runnable networkFault) {
     networkFault.run();
     world.after(dice.scale(longestNanos / 4, longestNanos), cluster.network()::heal);
+  }
+
+  /** Often for longer than a leader may go on without delivering an entry. */
+  private void harmStreams(Machine machine) {
+    network.harmStreams(machine);
+    world.after(dice.scale(longestNanos / 4, 4 * longestNanos), cluster.network()::heal);
   }
 
   /** A leader that wakes only for moments never learns that its quorum has gone. */

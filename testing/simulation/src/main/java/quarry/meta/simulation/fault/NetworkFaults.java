@@ -54,6 +54,19 @@ final class NetworkFaults {
     }
   }
 
+  /** The machine's entries are lost or crawl, while its heartbeats and votes pass. */
+  void harmStreams(Machine machine) {
+    world.hit(Probe.STREAMS_HARMED, machine.id());
+    if (dice.chance(0.6)) {
+      network.streams().loseLongerThan(machine.host(), dice.chance(0.5) ? 0 : 200);
+      return;
+    }
+    long bytesPerSecond = dice.scale(500, 50_000);
+    for (int to = 0; to < network.hostCount(); to++) {
+      network.streams().setSpeed(machine.host(), to, bytesPerSecond);
+    }
+  }
+
   void changeWeather() {
     network.setWeather(new Network.Weather(mishap(), mishap(), mishap(), mishap()));
   }

@@ -55,6 +55,7 @@ public final class Network {
   private final long[] extraNanos;
   private final Uplink[] uplinks;
   private final long[] lastArrival;
+  private final Streams streams;
   private Weather weather = Weather.CALM;
   private int hosts;
 
@@ -67,6 +68,7 @@ public final class Network {
     this.world = world;
     this.oneWayNanos = oneWayNanos;
     this.maxHosts = maxHosts;
+    this.streams = new Streams(world);
     this.cut = new boolean[maxHosts * maxHosts];
     this.extraNanos = new long[maxHosts];
     this.uplinks = new Uplink[maxHosts];
@@ -81,6 +83,10 @@ public final class Network {
 
   public int hostCount() {
     return hosts;
+  }
+
+  public Streams streams() {
+    return streams;
   }
 
   public void setWeather(Weather weather) {
@@ -108,6 +114,7 @@ public final class Network {
   }
 
   public void heal() {
+    streams.heal();
     Arrays.setAll(uplinks, _ -> new Uplink());
     Arrays.fill(cut, false);
     Arrays.fill(extraNanos, 0);

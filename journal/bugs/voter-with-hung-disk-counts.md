@@ -1,0 +1,32 @@
+# A voter whose disk hangs counts as sound
+
+- **Kind:** wrong answer
+- **State:** fixed
+- **Found by:** independent model-run testing of the replicated core, and of monitoring
+- **Cases:** consensus/remove-counts-voter-with-hung-disk, user/hung-disks-stop-writes-with-no-alert
+
+## How it showed
+
+With one disk of three hung, `voter remove` of a sound voter was logged, and stopped all writes. With most disks hung, no write could commit, yet `status` exited
+with 0, `spare_voters` was 1, and no alert was pending.
+
+## Cause
+
+`Followers.isReachable` was satisfied by the ack of any heartbeat.
+
+## Fix
+
+It now also requires that the voter has not gone 1 s without getting or storing an entry that it lacks. Removals, promotions, successors, revocations, `status`
+and `spare_voters` all go by it. `status` and the refusals say which of the two has stopped.
+
+## Tests
+
+`StalledVotersTest`: `aVoterWhoseDiskHangsCountsForNoRemovalAndNoHandover` and `aLeaderStaysWhileMostDisksHangAndSaysWhichDo`.
+
+## Cost
+
+A voter whose syncs take over 1 s counts only now and then, so a change of voters may have to be asked for again.
+
+## What remains
+
+A hung disk shows only once an entry is owed. That takes up to 2 s in an idle cluster, and until the next write at format level 1 or while the log's time is stuck.
