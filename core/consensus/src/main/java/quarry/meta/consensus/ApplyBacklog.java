@@ -38,7 +38,8 @@ public final class ApplyBacklog {
       return false;
     }
     long applied = progress.appliedIndex();
-    long committed = Math.max(progress.commitIndex(), Math.min(spooledIndex, log.last().getIndex()));
+    long committed =
+        Math.max(progress.commitIndex(), Math.min(spooledIndex, log.last().getIndex()));
     // Spares a healthy replica the walk over its log's segments.
     long bytes =
         committed - applied <= SPARE_BATCHES

@@ -7,8 +7,8 @@ import quarry.meta.consensus.raft.RaftStatus;
 
 /**
  * An operator's request, held until the leader knows as much as was true when it arrived. Otherwise
- * a deposed leader would answer from an old membership, and any leader would count a voter that
- * has just died. Used on the core thread.
+ * a deposed leader would answer from an old membership, and any leader would count a voter that has
+ * just died. Used on the core thread.
  */
 public final class ConfirmedRequest {
   private final VoterReplica voter;

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.world.Probe;
 
@@ -68,6 +69,58 @@ class CatchUpTest {
     story.read(listener);
 
     assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReceiverLeavesASourceWhoseDiskHangs(boolean isVoter) {
+    Story story = story(1, 1);
+    Machine machine = isVoter ? story.followers().getFirst() : story.cluster.machine("l1");
+    comeBackEmpty(story, List.of(machine));
+    story.await(() -> Tree.statusOf(machine).transfer() != null);
+    String source = Objects.requireNonNull(Tree.statusOf(machine).transfer()).sourceId();
+    node(story.cluster.machine(source)).checkpoints().stallSource(10_000 * SECONDS);
+    story.world.runFor(15 * SECONDS);
+
+    story.read(machine);
+  }
+
+  @Test
+  void aReceiverLeavesASourceThatHangsBeforeItHasACheckpoint() {
+    Story story = story(1, 0);
+    Machine voter = story.followers().getFirst();
+    node(story.followers().getLast()).checkpoints().stallSource(10_000 * SECONDS);
+    comeBackEmpty(story, List.of(voter));
+    story.world.runFor(60 * SECONDS);
+
+    story.read(voter);
+  }
+
+  @OnManySeeds
+  void aReceiverLeavesASourceThatFailsAtTheSamePlaceAfterEachStart(long seed) {
+    Story story = story(seed, 2);
+    Machine bad = story.cluster.machine("l1");
+    Machine empty = story.cluster.machine("l2");
+    story.world.runFor(3 * SECONDS);
+    restartAtLastChunk(bad);
+    comeBackEmpty(story, List.of(empty));
+    story.await(() -> Tree.statusOf(empty).transfer() != null);
+    assertThat(Objects.requireNonNull(Tree.statusOf(empty).transfer()).sourceId()).isEqualTo("l1");
+
+    story.read(empty);
+  }
+
+  @Test
+  void aVoterThatIsSlowToApplyALongSpoolNeedsNoSecondCheckpoint() {
+    Story story = new Story(1, Setup.plain(3, 0).withCatchUp(200, CHUNK_BYTES, 20));
+    keepWriting(story);
+    Machine voter = story.followers().getFirst();
+    comeBackEmpty(story, List.of(voter));
+    story.every(71 * MILLIS, () -> node(voter).stallApply(70 * MILLIS));
+    story.world.runFor(150 * SECONDS);
+
+    assertThat(Tree.statusOf(voter).counters().checkpointsInstalled()).isEqualTo(1);
+    assertThat(story.servesRead(voter)).isTrue();
   }
 
   @OnManySeeds
@@ -213,6 +266,19 @@ class CatchUpTest {
     assertThat(story.world.now() - start)
         .as("the rate limit")
         .isGreaterThan((transfer.totalBytes() - CHUNK_BYTES) * SECONDS / BYTES_PER_SECOND * 9 / 10);
+  }
+
+  private static void restartAtLastChunk(Machine source) {
+    Node run = node(source);
+    run.checkpoints()
+        .failAtLastChunk(
+            () -> {
+              if (run.process().isAlive()) {
+                source.kill();
+                source.start();
+                restartAtLastChunk(source);
+              }
+            });
   }
 
   private static Story story(long seed, int listeners) {

@@ -9,6 +9,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,7 +69,10 @@ class StalledVotersTest {
     Story story = new Story(1, 5, 0);
     Machine leader = story.leader();
     long term = story.term();
-    story.followers().subList(0, 2).forEach(f -> streams(story).setSpeed(leader.host(), f.host(), 1));
+    story
+        .followers()
+        .subList(0, 2)
+        .forEach(f -> streams(story).setSpeed(leader.host(), f.host(), 1));
     story.world.runFor(10 * SECONDS);
 
     assertThat(story.acceptsWrite(leader)).isTrue();
@@ -106,7 +110,10 @@ class StalledVotersTest {
   void aLargeEntryReachesAListenerOverASlowLink(int voters) {
     Story story = new Story(1, voters, 1);
     Machine listener = story.cluster.machine("l1");
-    story.cluster.voters().forEach(v -> streams(story).setSpeed(v.host(), listener.host(), SLOW_LINK / 2));
+    story
+        .cluster
+        .voters()
+        .forEach(v -> streams(story).setSpeed(v.host(), listener.host(), SLOW_LINK / 2));
     List<Reply> replies = writeLarge(story);
     story.await(() -> !replies.isEmpty());
 
@@ -142,7 +149,7 @@ class StalledVotersTest {
     Machine leader = story.leader();
     List<Machine> willing = story.followers().subList(0, 2);
     List<String> ids = willing.stream().map(Machine::id).toList();
-    String first = node(leader).voter().giveWayToOneOf(ids);
+    String first = Objects.requireNonNull(node(leader).voter().giveWayToOneOf(ids));
     node(story.cluster.machine(first)).process().pause(1100 * MILLIS, false);
     story.cut(leader, story.cluster.machine(first));
     story.world.runFor(1100 * MILLIS);
@@ -199,7 +206,8 @@ class StalledVotersTest {
     AdminResult handover = story.ask(leader, voter -> voter.transferLeadership(hung.id()));
 
     assertThat(List.of(early, late, handover))
-        .allMatch(result -> result.message().matches(".*" + hung.id() + " takes over .*store an entry.*"))
+        .allMatch(
+            result -> result.message().matches(".*" + hung.id() + " takes over .*store an entry.*"))
         .extracting(AdminResult::outcome)
         .containsExactly(Outcome.BUSY, Outcome.REFUSED, Outcome.REFUSED);
     story.removeVoter(hung);
@@ -245,7 +253,9 @@ class StalledVotersTest {
     followers.getFirst().cutPower();
     story.world.runFor(5 * MILLIS);
 
-    assertThat(askConfirmed(story, leader, voter -> voter.removeVoter(followers.getLast().id())).outcome())
+    assertThat(
+            askConfirmed(story, leader, voter -> voter.removeVoter(followers.getLast().id()))
+                .outcome())
         .isEqualTo(Outcome.BUSY);
     assertThat(story.acceptsWrite(leader)).isTrue();
   }
@@ -257,7 +267,9 @@ class StalledVotersTest {
     List<AdminResult> verdicts = new ArrayList<>();
     story.await(
         () -> {
-          node(machine).process().run(() -> Optional.ofNullable(request.ask()).ifPresent(verdicts::add));
+          node(machine)
+              .process()
+              .run(() -> Optional.ofNullable(request.ask()).ifPresent(verdicts::add));
           return !verdicts.isEmpty();
         });
     return verdicts.getFirst();
@@ -269,12 +281,19 @@ class StalledVotersTest {
 
   private static void slowEveryLink(Story story) {
     for (Machine from : story.cluster.voters()) {
-      story.cluster.voters().forEach(to -> streams(story).setSpeed(from.host(), to.host(), SLOW_LINK));
+      story
+          .cluster
+          .voters()
+          .forEach(to -> streams(story).setSpeed(from.host(), to.host(), SLOW_LINK));
     }
   }
 
   private static void writeAtLeaders(Story story) {
-    story.cluster.leaders().forEach(leader -> story.workload.writeAt(leader, story.workload.putOrCreateBucket(), _ -> {}));
+    story
+        .cluster
+        .leaders()
+        .forEach(
+            leader -> story.workload.writeAt(leader, story.workload.putOrCreateBucket(), _ -> {}));
   }
 
   /** No cache knows the key, so a leader has to read its disk. */

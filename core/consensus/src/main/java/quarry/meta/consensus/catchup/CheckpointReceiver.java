@@ -25,6 +25,7 @@ import quarry.meta.consensus.wire.Chunk;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * One catch-up: finds a source, downloads a checkpoint that includes the log's base, and installs
@@ -37,10 +38,13 @@ public final class CheckpointReceiver {
   private static final long PICK_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /**
-   * A source that answers but sends nothing for this long is given up, and the next gets twice as
-   * long. So no size is too large: below format level 2, a source first reads every file.
+   * A source that answers but makes no checkpoint for this long is given up, and the next gets
+   * twice as long. So no size is too large.
    */
-  private static final long FIRST_STALL_LIMIT_NANOS = SECONDS.toNanos(600);
+  private static final long PREPARING_NANOS = SECONDS.toNanos(60);
+
+  /** Below format level 2, a source first reads every file. */
+  private static final long FIRST_LEVEL_PREPARING_NANOS = SECONDS.toNanos(600);
 
   /** With no transfer for this long, the spool is cut back to the log's retention. */
   private static final long SPOOL_HOLD_NANOS = SECONDS.toNanos(30);
@@ -79,8 +83,12 @@ public final class CheckpointReceiver {
   /** Where the checkpoint stands that is being installed. */
   private @Nullable Position installing;
 
-  private long stallLimitNanos = FIRST_STALL_LIMIT_NANOS;
+  /** Each doubles when it runs out, so that what is slow at every source still ends. */
+  private long preparingFactor = 1;
+
+  private long chunkLimitNanos = MAX_PATIENCE_NANOS;
   private long chosenNanos;
+  private long manifestOwedNanos;
   private long heardNanos;
 
   private long nextActionNanos;
@@ -139,6 +147,10 @@ public final class CheckpointReceiver {
       download.requestMissingAgain();
       return;
     }
+    if (download != null && picker.brokeOff(from, download.missingBytes())) {
+      leaveSource(heardNanos, 0);
+      return;
+    }
 
     Download started =
         new Download(
@@ -183,6 +195,7 @@ public final class CheckpointReceiver {
       return Long.MAX_VALUE;
     }
     if (download != null && !joinsLog(download.manifest())) {
+      manifestOwedNanos = now;
       setDownload(null);
     }
     Download current = download;
@@ -215,17 +228,24 @@ public final class CheckpointReceiver {
             ? MIN_PATIENCE_NANOS
             : Math.clamp(
                 download.advancedNanos() - chosenNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
-    long stalled = now - (download == null ? chosenNanos : download.advancedNanos());
-    if (source != null && stalled > stallLimitNanos) {
-      stallLimitNanos *= 2;
+    if (source != null && now - heardNanos > patience) {
+      if (download != null) {
+        picker.brokeOff(source.source(), download.missingBytes());
+      }
       leaveSource(now, 0);
-    } else if (source != null && now - heardNanos > patience) {
+    } else if (source != null && hasHung(now)) {
+      LOG.warn(
+          "{} leaves {}, which answers but sends nothing",
+          settings.self().id(),
+          source.source().id());
+      picker.distrust(source.source());
       leaveSource(now, 0);
     }
     if (source == null) {
       trimSpool(now);
       source = picker.pick(owner.directory(), owner.parent(), host.log().base().getIndex(), now);
       chosenNanos = now;
+      manifestOwedNanos = now;
       heardNanos = now;
     }
     nextActionNanos = now + (download == null ? PICK_INTERVAL_NANOS : REPEAT_NANOS);
@@ -237,6 +257,22 @@ public final class CheckpointReceiver {
               .setLastResort(source.lastResort() || download != null);
       lane.send(source.source(), CatchUpMessage.newBuilder().setRequest(request));
     }
+  }
+
+  /**
+   * Whether the source has owed a manifest or a chunk for too long. If so, the next gets longer.
+   */
+  private boolean hasHung(long now) {
+    if (download != null) {
+      boolean hung = now - download.advancedNanos() > chunkLimitNanos;
+      chunkLimitNanos *= hung ? 2 : 1;
+      return hung;
+    }
+    boolean readsAll = host.transport().requiredLevel() < FormatLevel.SECOND;
+    long limit = preparingFactor * (readsAll ? FIRST_LEVEL_PREPARING_NANOS : PREPARING_NANOS);
+    boolean hung = now - manifestOwedNanos > limit;
+    preparingFactor *= hung ? 2 : 1;
+    return hung;
   }
 
   private void trimSpool(long now) {

@@ -74,6 +74,10 @@ final class Download {
     return bytesHeld == null ? 0 : Arrays.stream(bytesHeld).sum();
   }
 
+  long missingBytes() {
+    return totalBytes() - copiedBytes();
+  }
+
   boolean holds(ChunkRequest range) {
     return bytesHeld != null && range.getOffset() + range.getLength() <= bytesHeld[range.getFile()];
   }

@@ -2,6 +2,7 @@ package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import quarry.meta.consensus.wire.NodeInfo;
 /**
  * Chooses whom to ask for a checkpoint: a receiver that a busy source has named, or a node where an
  * earlier transfer can resume, or any that offers one, listeners before voters, or the parent. The
- * leader is asked only after all else has failed. A voter asks only voters.
+ * leader is asked only after all else has failed. A voter asks only voters. A node that has hung,
+ * or keeps breaking off, comes after all others.
  */
 final class SourcePicker {
   /** The directory takes about this long to show that a node has stopped offering. */
@@ -34,6 +36,13 @@ final class SourcePicker {
   private final KnownVoters voters;
   private final RandomGenerator random;
   private final Map<String, Long> failedNanos = new HashMap<>();
+
+  /** How near to its end each source's best copy was when it broke off. */
+  private final Map<String, Long> leastMissingBytes = new HashMap<>();
+
+  /** How often each source has hung, or broken off with nothing gained. */
+  private final Map<String, Integer> faults = new HashMap<>();
+
   private long promisingNanos;
   private @Nullable Peer referral;
 
@@ -50,11 +59,30 @@ final class SourcePicker {
     failedNanos.put(source.id(), now);
   }
 
+  void distrust(Peer source) {
+    faults.merge(source.id(), 1, Integer::sum);
+  }
+
+  /**
+   * A copy has ended unfinished. Returns whether it came no nearer to its end than an earlier one
+   * from there, as when the source fails at the same place each time.
+   */
+  boolean brokeOff(Peer source, long missingBytes) {
+    boolean fruitless = missingBytes >= leastMissingBytes.getOrDefault(source.id(), Long.MAX_VALUE);
+    if (fruitless) {
+      distrust(source);
+    } else {
+      leastMissingBytes.put(source.id(), missingBytes);
+    }
+    return fruitless;
+  }
+
   /** Takes the receivers of a source that had no place. Returns whether one is worth asking. */
   boolean refer(List<Member> receivers) {
     List<Member> fresh =
         receivers.stream()
             .filter(m -> !m.getId().equals(selfId) && !failedNanos.containsKey(m.getId()))
+            .filter(m -> !faults.containsKey(m.getId()))
             .toList();
     if (fresh.isEmpty() || progress.isVoter()) {
       return false;
@@ -80,7 +108,8 @@ final class SourcePicker {
                         && (!node.getCatchingUp() || isOffering(node) || canResume(node)))
             .filter(node -> !progress.isVoter() || node.getRole() != NodeInfo.Role.LISTENER)
             .toList();
-    if (filled.stream().anyMatch(node -> isMerelyBusy(node, atLeastIndex))) {
+    if (filled.stream()
+        .anyMatch(node -> isMerelyBusy(node, atLeastIndex) && !faults.containsKey(node.getId()))) {
       promisingNanos = now;
     }
     boolean lastResort = now - promisingNanos > LAST_RESORT_NANOS;
@@ -89,8 +118,14 @@ final class SourcePicker {
             .filter(node -> !failedNanos.containsKey(node.getId()))
             .filter(node -> lastResort || progress.isVoter() || canResume(node) || isOffering(node))
             .toList();
-    int bestRank = usable.stream().mapToInt(this::rank).min().orElse(0);
-    List<NodeInfo> best = usable.stream().filter(node -> rank(node) == bestRank).toList();
+    Comparator<NodeInfo> order =
+        Comparator.comparingInt((NodeInfo node) -> faults.getOrDefault(node.getId(), 0))
+            .thenComparingInt(this::rank);
+    List<NodeInfo> best =
+        usable.stream()
+            .min(order)
+            .map(first -> usable.stream().filter(node -> order.compare(node, first) == 0).toList())
+            .orElse(List.of());
     if (best.isEmpty()) {
       Choice voter = lastResort ? anyVoter() : null;
       // Not before the directory has come, which may show a better source.

@@ -65,7 +65,8 @@ public final class LatencyMonitor {
     long heardNanos;
   }
 
-  private record Rival(FollowerStatus follower, long cost, boolean shortOfSpace, boolean cpuContended) {
+  private record Rival(
+      FollowerStatus follower, long cost, boolean shortOfSpace, boolean cpuContended) {
     long weighedCost() {
       return cpuContended ? CONTENDED_WEIGHT * cost : cost;
     }
@@ -279,8 +280,7 @@ public final class LatencyMonitor {
     return transport.requiredLevel() < FormatLevel.SECOND
             && follower.durableIndex() >= unsyncedIndex
         ? Optional.of(
-            new Rival(
-                follower, PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
+            new Rival(follower, PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
         : Optional.empty();
   }
 

@@ -39,5 +39,13 @@ public record RaftStatus(
    * @param transitNanos how long an entry that was sent to it has been on its way
    */
   public record FollowerStatus(
-      String id, long durableIndex, boolean verified, boolean reachable, String stall, boolean fitToLead, boolean failedToTakeOver, long silenceNanos, long transitNanos) {}
+      String id,
+      long durableIndex,
+      boolean verified,
+      boolean reachable,
+      String stall,
+      boolean fitToLead,
+      boolean failedToTakeOver,
+      long silenceNanos,
+      long transitNanos) {}
 }

@@ -105,7 +105,8 @@ public final class ControlRequests implements RequestHandler {
     } else {
       Admin admin = request.getAdmin();
       Supplier<AdminResult> change = () -> administer(voter, admin);
-      if (admin.hasTransferLeader() && !admin.getTransferLeader().equals(voter.status().self().getId())) {
+      if (admin.hasTransferLeader()
+          && !admin.getTransferLeader().equals(voter.status().self().getId())) {
         // A leader that cannot confirm anything must still be able to hand over.
         seeThrough(change, change.get(), 0, done);
       } else {
@@ -131,7 +132,8 @@ public final class ControlRequests implements RequestHandler {
   }
 
   /** Asks until a change that was logged is committed. From then on no refusal proves anything. */
-  private void seeThrough(Supplier<AdminResult> change, AdminResult verdict, int repeats, Consumer<Reply> done) {
+  private void seeThrough(
+      Supplier<AdminResult> change, AdminResult verdict, int repeats, Consumer<Reply> done) {
     boolean underWay =
         verdict.outcome() == AdminResult.Outcome.PENDING
             || (verdict.outcome() == AdminResult.Outcome.BUSY && repeats > 0);

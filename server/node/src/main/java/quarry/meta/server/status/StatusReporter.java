@@ -126,7 +126,8 @@ public final class StatusReporter {
             .build();
   }
 
-  private static VoterStatus.Builder voterStatus(Member member, RaftStatus raft, NodeInfo self, Map<String, VoterLatency> latencies) {
+  private static VoterStatus.Builder voterStatus(
+      Member member, RaftStatus raft, NodeInfo self, Map<String, VoterLatency> latencies) {
     VoterStatus.Builder voter =
         VoterStatus.newBuilder()
             .setId(member.getId())

@@ -143,10 +143,15 @@ class PeerNetworkTest {
                   return null;
                 }));
     EmbeddedChannel link = adopt(network, new Peer("leader", "127.0.0.1:2"));
-    link.pipeline().addBefore(link.pipeline().context(PeerLink.class).name(), "frames", Frames.decoder(1000));
+    link.pipeline()
+        .addBefore(link.pipeline().context(PeerLink.class).name(), "frames", Frames.decoder(1000));
     link.freezeTime();
     PeerMessage.Builder message = PeerMessage.newBuilder();
-    message.getRaftBuilder().getAppendBuilder().addEntriesBuilder().setPayload(ByteString.copyFrom(new byte[300]));
+    message
+        .getRaftBuilder()
+        .getAppendBuilder()
+        .addEntriesBuilder()
+        .setPayload(ByteString.copyFrom(new byte[300]));
 
     for (int repeat = 0; repeat < 2; repeat++) {
       ByteBuf frame = Unpooled.buffer();

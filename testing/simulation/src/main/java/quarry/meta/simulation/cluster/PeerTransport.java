@@ -66,7 +66,9 @@ final class PeerTransport implements Transport {
                 bytes,
                 () -> deliver(sender, target, meant, message));
     if (lane == Lane.STREAM) {
-      network.streams().pass(self.host(), target.host(), bytes, part -> tellOfPart(sender, target, part), carry);
+      network
+          .streams()
+          .pass(self.host(), target.host(), bytes, part -> tellOfPart(sender, target, part), carry);
     } else {
       carry.run();
     }

@@ -37,6 +37,7 @@ public final class SimCheckpoints implements Checkpoints {
   private long createNanos;
   private long convertNanos;
   private @Nullable StateMetadata unfinished;
+  private @Nullable Runnable onLastChunk;
   private boolean abandoned;
   private CheckpointManifest staging = CheckpointManifest.getDefaultInstance();
 
@@ -58,6 +59,16 @@ public final class SimCheckpoints implements Checkpoints {
   /** Makes each new checkpoint take this long, as reading a large store does. */
   public void slowDown(long nanos) {
     createNanos = nanos;
+  }
+
+  /** Stalls the making of checkpoints and the reading of chunks. */
+  public void stallSource(long nanos) {
+    source.stall(nanos);
+  }
+
+  /** Has the last chunk of every checkpoint fail, as at a bad sector. */
+  public void failAtLastChunk(Runnable failure) {
+    onLastChunk = failure;
   }
 
   public void slowConversions(long nanos) {
@@ -123,7 +134,18 @@ public final class SimCheckpoints implements Checkpoints {
     if (staged) {
       drive.hit(Probe.CHUNK_PASSED_ON);
     }
+    Runnable failure = onLastChunk;
+    if (failure != null && !staged && isLast(range)) {
+      drive.world().after(100 * World.MILLIS, failure);
+      return;
+    }
     source.submit(() -> done.accept(chunk));
+  }
+
+  private boolean isLast(ChunkRequest range) {
+    List<ByteString> files = Objects.requireNonNull(checkpoints.get(range.getCheckpointId()));
+    return range.getOffset() + range.getLength() == files.get(range.getFile()).size()
+        && files.stream().skip(range.getFile() + 1).allMatch(ByteString::isEmpty);
   }
 
   @Override
