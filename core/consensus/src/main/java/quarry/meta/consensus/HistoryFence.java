@@ -1,29 +1,35 @@
 package quarry.meta.consensus;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.History;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * Keeps apart the replicas of two histories that share a cluster id. Each message names the history
- * that its sender has applied, and a replica of another drops it. So nothing is fed, confirmed or
- * installed across the two, and each keeps its data. Nothing is latched: a replica that meets its
- * own history again goes on.
+ * that its sender knows to be committed, and a replica of another drops it. So nothing is fed,
+ * confirmed or installed across the two, and each keeps its data. Nothing is latched: a replica
+ * that meets its own history again goes on.
  */
 final class HistoryFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFence.class);
 
   private final Transport transport;
   private final Supplier<StateMetadata> held;
+  private final Supplier<@Nullable History> committed;
   private boolean fencedOut;
 
-  HistoryFence(Transport transport, Supplier<StateMetadata> held) {
+  /** After a crash the store may lack the history, which {@code committed} then gives. */
+  HistoryFence(
+      Transport transport, Supplier<StateMetadata> held, Supplier<@Nullable History> committed) {
     this.transport = transport;
     this.held = held;
+    this.committed = committed;
   }
 
   /** Whether the latest word from a voter was that it has another history. */
@@ -36,10 +42,9 @@ final class HistoryFence implements Transport {
     if (!message.hasHistory()) {
       // A voter whose history has no id can only answer with the empty message.
       fencedOut |= fromVoter && message.equals(PeerMessage.getDefaultInstance());
-      return !mayReplaceWithOther(message, held.get());
+      return !mayReplaceWithOther(message);
     }
-    StateMetadata own = held.get();
-    boolean other = isOther(message.getHistory(), own);
+    boolean other = isOther(message.getHistory());
     if (fromVoter) {
       if (other && !fencedOut) {
         LOG.error("{} has another history than this node, which ignores it", from.id());
@@ -55,13 +60,8 @@ final class HistoryFence implements Transport {
 
   @Override
   public void send(Peer to, Lane lane, PeerMessage message) {
-    var membership = held.get().getMembership();
-    transport.send(
-        to,
-        lane,
-        membership.hasHistory()
-            ? message.toBuilder().setHistory(membership.getHistory()).build()
-            : message);
+    History own = own();
+    transport.send(to, lane, own == null ? message : message.toBuilder().setHistory(own).build());
   }
 
   @Override
@@ -73,24 +73,31 @@ final class HistoryFence implements Transport {
    * A node that is still copying its first checkpoint names no history, yet passes on its log's
    * position and that checkpoint. Either would make a replica give up its data.
    */
-  private static boolean mayReplaceWithOther(PeerMessage unnamed, StateMetadata own) {
-    boolean ownHasId = own.getMembership().hasHistory();
+  private boolean mayReplaceWithOther(PeerMessage unnamed) {
     if (unnamed.getCatchUp().hasManifest()) {
       var theirs = unnamed.getCatchUp().getManifest().getStateMetadata().getMembership();
-      return theirs.hasHistory() ? isOther(theirs.getHistory(), own) : ownHasId;
+      return theirs.hasHistory() ? isOther(theirs.getHistory()) : own() != null;
     }
     FeedRefusal refusal = unnamed.getRelay().getRefusal();
     return refusal.getReason() == FeedRefusal.Reason.BEHIND
-        && own.getPosition().getIndex() > 0
-        && (ownHasId || refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0);
+        && (own() != null
+            || (held.get().getPosition().getIndex() > 0
+                && (refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0)));
   }
 
-  private static boolean isOther(History theirs, StateMetadata own) {
-    if (own.getMembership().hasHistory()) {
-      return own.getMembership().getHistory().getId() != theirs.getId();
+  private @Nullable History own() {
+    Membership applied = held.get().getMembership();
+    return applied.hasHistory() ? applied.getHistory() : committed.get();
+  }
+
+  private boolean isOther(History theirs) {
+    History own = own();
+    if (own != null) {
+      return own.getId() != theirs.getId();
     }
+    StateMetadata state = held.get();
     // In their history, a membership that was applied this late would have carried its id.
-    return own.getMembership().getIndex() > 0
-        && own.getPosition().getIndex() >= theirs.getSinceIndex();
+    return state.getMembership().getIndex() > 0
+        && state.getPosition().getIndex() >= theirs.getSinceIndex();
   }
 }

@@ -1,9 +1,14 @@
 package quarry.meta.consensus;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.CheckRoute;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.History;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.StateMetadata;
@@ -84,6 +89,16 @@ public final class ListenerReplica extends AbstractReplica {
     @Override
     public long appliedIndex() {
       return applier.applied().getPosition().getIndex();
+    }
+
+    @Override
+    public @Nullable History committedHistory() {
+      List<Entry> memberships = host.log().membershipEntries();
+      if (memberships.isEmpty() || memberships.getLast().getIndex() <= appliedIndex()) {
+        return null;
+      }
+      Membership newest = HashChain.membershipOf(memberships.getLast());
+      return newest.hasHistory() ? newest.getHistory() : null;
     }
 
     @Override

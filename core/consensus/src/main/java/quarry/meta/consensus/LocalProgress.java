@@ -1,5 +1,7 @@
 package quarry.meta.consensus;
 
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.NodeInfo;
 
 /** Where the local replica stands, as its parts need to know. Used on the core thread. */
@@ -13,6 +15,9 @@ public interface LocalProgress {
 
   /** Whether the log starts after the state ends, so that only a checkpoint can join the two. */
   boolean needsCheckpoint();
+
+  /** The history that it knows to be committed. It is asked only while it has applied none. */
+  @Nullable History committedHistory();
 
   /** For a voter, its usual round trip to a majority. */
   default long distanceNanos() {

@@ -35,7 +35,7 @@ final class ReplicaParts {
       LocalProgress progress,
       ProbeTarget target) {
     this.settings = settings;
-    this.fence = new HistoryFence(ports.transport(), applier::held);
+    this.fence = new HistoryFence(ports.transport(), applier::held, progress::committedHistory);
     this.host = ports.withTransport(fence);
     this.applier = applier;
     this.voters = voters;

@@ -19,6 +19,7 @@ import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.Raft;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
@@ -335,6 +336,15 @@ public final class VoterReplica extends AbstractReplica {
     @Override
     public long appliedIndex() {
       return applier.applied().getPosition().getIndex();
+    }
+
+    @Override
+    public @Nullable History committedHistory() {
+      Raft present = raft != null ? raft : suspended;
+      if (present != null) {
+        return present.keptHistory();
+      }
+      return store.initial().hasHistory() ? store.initial().getHistory() : null;
     }
 
     @Override

@@ -23,7 +23,7 @@ class HistoryFenceTest {
   void aCheckpointThatIsPassedOnSpeaksForItself(
       long ownId, long ownIndex, long offeredId, boolean admitted) {
     HistoryFence fence =
-        new HistoryFence((to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex));
+        new HistoryFence((to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex), () -> null);
     PeerMessage.Builder offer = PeerMessage.newBuilder();
     offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(offeredId, 100));
 

@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,12 @@ final class Campaign {
 
   /** Why the members that answer cannot elect this one, and what to do about it; or empty. */
   String obstacle() {
+    List<String> leftOut = leftOutOfCreation();
+    if (!leftOut.isEmpty()) {
+      return ("Most voters were created or restored again, but not %s, which may have writes that"
+              + " they lack. Stop them all, and create or restore every one on an empty folder.")
+          .formatted(String.join(", ", leftOut));
+    }
     if (RollCall.haveTooManyLostData(membership(), this::answering)
         || RollCall.haveMostEarlierVotersLostData(
             voter.log().beforeOpenChange(), this::answering)) {
@@ -112,6 +119,22 @@ final class Campaign {
     return "";
   }
 
+  /** The voters that have a history, if most of the voters are whole and yet have none. */
+  private List<String> leftOutOfCreation() {
+    List<Member> voters = Memberships.voters(membership());
+    List<String> withHistory = new ArrayList<>();
+    int created = 0;
+    for (Member member : voters) {
+      Incarnation incarnation = heard(member.getId());
+      if (incarnation != null && incarnation.getLoggedHistory() != 0) {
+        withHistory.add(member.getId());
+      } else if (incarnation != null && incarnation.getBlank() && !incarnation.getLost()) {
+        created++;
+      }
+    }
+    return 2 * created > voters.size() ? withHistory : List.of();
+  }
+
   private boolean needsRollCall() {
     List<Member> voters = Memberships.voters(membership());
     long answered = voters.stream().filter(member -> answering(member.getId()) != null).count();
@@ -127,7 +150,18 @@ final class Campaign {
     return answer == null || answer.granted() ? answering(id) : null;
   }
 
+  /**
+   * Every voter of a committed history has stored a membership. One that has none has lost that
+   * history's data, though its folder, which was created or restored again, is whole.
+   */
   private @Nullable Incarnation answering(String id) {
+    Incarnation heard = heard(id);
+    return heard != null && heard.getBlank() && voter.record().history() != null
+        ? heard.toBuilder().setLost(true).build()
+        : heard;
+  }
+
+  private @Nullable Incarnation heard(String id) {
     if (id.equals(voter.id())) {
       return voter.record().incarnation();
     }

@@ -107,7 +107,7 @@ final class Leader implements Role {
   public Role poll() {
     long quorumIndex = followers.quorumIndex();
     // Counting copies commits only entries of the leader's own term (Raft paper, 5.4.2).
-    if (quorumIndex >= barrierIndex) {
+    if (quorumIndex >= barrierIndex && voter.record().isSaved()) {
       voter.log().commit(quorumIndex);
     }
     if (successor == null) {

@@ -12,6 +12,7 @@ import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
@@ -82,10 +83,12 @@ public final class Raft {
   /** Runs timers, commits, sends and syncs. Returns the {@link Clock#nanos} of the next timer. */
   public long poll() {
     voter.clock().advance();
+    record.keepHistory();
     for (Role next = role.poll(); !next.equals(role); next = role.poll()) {
       role = next;
     }
     log.sync();
+    record.keepHistory();
     ByteString startId = record.startId();
     record.review(
         Memberships.find(log.membership(), voter.id()),
@@ -141,6 +144,11 @@ public final class Raft {
 
   public Incarnation incarnation() {
     return record.incarnation();
+  }
+
+  /** The history that this voter has seen committed, in this run or an earlier one, if any. */
+  public @Nullable History keptHistory() {
+    return record.history();
   }
 
   /** The newest membership in the log, committed or not. */
@@ -227,6 +235,10 @@ public final class Raft {
 
   /** Votes go to any voter that asks: this one's own membership may be out of date. */
   private void onVoteRequest(Peer from, RaftMessage message) {
+    if (record.isOutsideHistory(message.getSender())) {
+      answer(from, message, false);
+      return;
+    }
     VoteRequest request = message.getVoteRequest();
     boolean eligible = message.getTerm() >= term() && log.isNoNewerThan(request.getLast());
     if (request.getPreVote()) {
@@ -260,8 +272,8 @@ public final class Raft {
   }
 
   private void onLeaderMessage(Peer from, RaftMessage message) {
-    if (message.getTerm() < term()) {
-      // An empty answer, whose term makes the sender step down.
+    if (message.getTerm() < term() || record.isOutsideHistory(message.getSender())) {
+      // An empty answer, whose term makes a late sender step down.
       voter.reply(
           from,
           message.getSender().getStartId(),

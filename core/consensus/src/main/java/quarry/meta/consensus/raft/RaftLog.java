@@ -80,6 +80,16 @@ final class RaftLog {
     return memberships.lastEntry().getValue();
   }
 
+  /** The newest membership that is known to be committed. */
+  Membership committedMembership() {
+    return memberships.floorEntry(commitIndex).getValue();
+  }
+
+  /** Whether it knows of no membership but its configuration's. */
+  boolean isBlank() {
+    return membership().equals(startupMembership);
+  }
+
   boolean isMembershipCommitted() {
     return memberships.lastKey() <= commitIndex;
   }

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -27,6 +28,7 @@ final class VoterRecord {
   private static final int MAX_FORMER_START_IDS = 16;
 
   private final VoterStore store;
+  private final RaftLog log;
   private final WatermarkKeeper watermarks;
   private final RandomGenerator random;
   private final List<String> configuredVoters;
@@ -41,6 +43,7 @@ final class VoterRecord {
   /** Takes the log as it was found on the disk. */
   VoterRecord(VoterStore store, RaftOptions options, RaftLog log, RandomGenerator random) {
     Membership found = log.membership();
+    this.log = log;
     this.watermarks = new WatermarkKeeper(store, log);
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.address = options.self().address();
@@ -89,7 +92,38 @@ final class VoterRecord {
   }
 
   Incarnation incarnation() {
+    long loggedHistory = log.membership().getHistory().getId();
+    boolean blank = loggedHistory == 0 && log.isBlank();
+    if (!incarnation.hasLoggedHistory()
+        || incarnation.getLoggedHistory() != loggedHistory
+        || incarnation.getBlank() != blank) {
+      incarnation = incarnation.toBuilder().setLoggedHistory(loggedHistory).setBlank(blank).build();
+    }
     return incarnation;
+  }
+
+  /** The history that this voter belongs to, or null if it has not seen one committed. */
+  @Nullable History history() {
+    return state.hasHistory() ? state.getHistory() : null;
+  }
+
+  /**
+   * Keeps the history as soon as it is known to be committed. Until that is saved, a follower
+   * acknowledges nothing and a leader commits nothing. So a majority remember the history of every
+   * write, though no store has flushed it.
+   */
+  void keepHistory() {
+    Membership committed = log.committedMembership();
+    if (committed.hasHistory() && committed.getHistory().getId() != state.getHistory().getId()) {
+      promise(state.toBuilder().setHistory(committed.getHistory()));
+    }
+  }
+
+  /** Whether a voter's log lacks the committed entry that names the history, and so cannot lead. */
+  boolean isOutsideHistory(Incarnation other) {
+    return state.hasHistory()
+        && other.hasLoggedHistory()
+        && other.getLoggedHistory() != state.getHistory().getId();
   }
 
   boolean isSaved() {

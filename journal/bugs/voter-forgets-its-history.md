@@ -1,0 +1,44 @@
+# A voter forgets its history until its store flushes
+
+- **Kind:** lost data
+- **State:** fixed
+- **Found by:** independent model-run testing of the brief's safety promises
+- **Cases:** safety/voter-of-earlier-history-overwrites-new-one, safety/voter-of-earlier-history-wipes-running-voters-logs, safety/voter-left-out-of-second-restore-undoes-it
+
+## How it showed
+
+A backup was restored twice with one configuration. One voter then came back on its disk from the first attempt, with a higher term. It was elected, and the
+two sound voters replaced or dropped their logs, with 20 acknowledged objects. A voter that was left out of the second restore undid it in the same way.
+
+## Cause
+
+`HistoryFence` took the history from the applied state. Stores keep no write-ahead log, so after a crash a young voter had none: it named none, and
+admitted all. A voter that has just been restored has none either, and counted as whole in the old voter's roll call.
+
+## Fix
+
+1. A voter saves the history beside its term and vote as soon as it knows that the entry naming it is committed. Until that is saved, a follower acknowledges
+   nothing and a leader commits nothing. A write's `Append` carries that commit, so a majority have kept the history of every write. A listener takes it from its log.
+2. Every Raft message says which history its sender's log holds, committed or not. A voter that has kept another gives it no vote, takes no entries from it, and
+   ignores the term of its requests. Such a log lacks a committed entry, so this refuses only what Raft would within one history.
+3. A founding commit needs every voter, so a voter with no membership at all has lost that history's data. A candidate that has kept a history counts it as lost.
+   One such voter is healed; a majority stops the cluster, and `status` names the voter that was left out.
+
+## Wrong guesses
+
+- Taking the history from the log's newest membership. An uncommitted id would bind its holder, though the next leader may draw another.
+- Flushing the store when the history is applied. A damaged store would still forget it, and acknowledgements would wait for a flush.
+- Having a newly created voter ignore every history. An image of a disk from just before the first election would then never be healed, against P6.
+
+## Tests
+
+`VoterOfAnotherHistoryTest`.
+
+## Cost
+
+One small sync in a voter's life. About ten bytes in each Raft message. The two new fields are ignored by 0.2.0, so there is no new format.
+
+## What remains
+
+A disk on which 0.2.0 was killed before its first flush has kept no history. Voters that have kept one refuse it, though its higher term costs one election, and its
+log is then replaced. Voters that have just been restored cannot tell it from a first election that was cut short, and would follow it.
