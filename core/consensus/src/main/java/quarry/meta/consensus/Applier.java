@@ -18,6 +18,8 @@ final class Applier {
   /** One batch being applied and two ready, so that the state machine never waits for the next. */
   private static final int MAX_OUTSTANDING = 3;
 
+  private static final long MAX_OUTSTANDING_BYTES = 2 << 20;
+
   private static final long COMPACTION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** Each flush makes a small file, so even a tiny retention must not cause a stream of them. */
@@ -31,6 +33,7 @@ final class Applier {
   private StateMetadata submitted;
   private volatile StateMetadata applied;
   private int outstanding;
+  private long outstandingBytes;
   private boolean fetching;
   private long bytesSinceFlush;
   private long nextCompactionNanos;
@@ -93,7 +96,7 @@ final class Applier {
     if (needsCheckpoint()) {
       return;
     }
-    while (!fetching && outstanding < MAX_OUTSTANDING && nextIndex() <= commitIndex) {
+    while (!fetching && hasRoom() && nextIndex() <= commitIndex) {
       List<Entry> entries = log.recent(nextIndex(), commitIndex, settings.batchBytes());
       if (entries == null) {
         fetching = true;
@@ -119,6 +122,11 @@ final class Applier {
     }
   }
 
+  /** An entry can be larger than all the batches together, and is then held alone. */
+  private boolean hasRoom() {
+    return outstanding < MAX_OUTSTANDING && outstandingBytes < MAX_OUTSTANDING_BYTES;
+  }
+
   private long nextIndex() {
     return submitted.getPosition().getIndex() + 1;
   }
@@ -131,9 +139,9 @@ final class Applier {
   }
 
   private void submit(List<Entry> entries) {
-    for (Entry entry : entries) {
-      bytesSinceFlush += entry.getSerializedSize();
-    }
+    long bytes = entries.stream().mapToLong(Entry::getSerializedSize).sum();
+    bytesSinceFlush += bytes;
+    outstandingBytes += bytes;
     StateMetadata after = StateMachine.stateAfter(submitted, entries);
     submitted = after;
     outstanding++;
@@ -142,6 +150,7 @@ final class Applier {
         after,
         () -> {
           outstanding--;
+          outstandingBytes -= bytes;
           applied = after;
         });
   }

@@ -32,6 +32,8 @@ public final class Changes {
   private static final int HASH_TAG =
       ChangeEntry.HASH_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
 
+  private static final int LARGE_ENTRY_BYTES = 1 << 20;
+
   private final ByteWriter out;
 
   /** The {@link BucketPatterns} that limit the reader, if any. */
@@ -51,6 +53,9 @@ public final class Changes {
     Payload payload = Payload.decode(encoded);
     boolean changes = fullEntries || payload.effects().stream().anyMatch(this::isVisible);
     if (changes || buckets.isEmpty()) {
+      if (Payload.plainBytes(encoded) > LARGE_ENTRY_BYTES) {
+        out.expect(Math.toIntExact(payload.weight()) + movedKeyBytes(payload));
+      }
       int start =
           out.beginMessage(
               changes ? ChangePage.ENTRIES_FIELD_NUMBER : ChangePage.TIME_ENTRIES_FIELD_NUMBER);
@@ -70,6 +75,12 @@ public final class Changes {
   /** Returns a {@link ChangePage} of the entries alone. Nothing may be added afterwards. */
   public ByteString finish() {
     return out.finish();
+  }
+
+  private static int movedKeyBytes(Payload payload) {
+    return payload.extension().moves().stream()
+        .mapToInt(source -> payload.effects().get(source + 1).key().bytes().length)
+        .sum();
   }
 
   private void writeEntry(long index, Payload payload) {

@@ -29,4 +29,10 @@ public final class Replies {
   public static Reply overloaded(String message) {
     return unavailable(message).toBuilder().setCause(Cause.OVERLOADED).build();
   }
+
+  /** For a read whose reply even an idle node of this size has no room for. */
+  public static Reply tooLarge() {
+    return unavailable(
+        "the reply is too large for this node's heap; ask for less, or ask a node with more");
+  }
 }

@@ -17,6 +17,7 @@ import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.namespace.Changes;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -63,6 +64,7 @@ public final class ChangeFeed {
   private final ReadGate gate;
   private final List<Poll> waiting = new ArrayList<>();
   private final int maxPages;
+  private final long maxEntryBytes;
 
   /** Pages from their start until their connection's loop has them, and so has paid for them. */
   private final AtomicInteger pages = new AtomicInteger();
@@ -76,6 +78,7 @@ public final class ChangeFeed {
    * @param core runs an input on the core thread, which then calls {@link #poll}
    * @param decoders turn entries into pages, and may reject a task
    * @param maxPages how many pages may be under way at once
+   * @param maxEntryBytes an entry that unpacks to more is left to a node with a larger heap
    */
   public ChangeFeed(
       String clusterId,
@@ -84,7 +87,9 @@ public final class ChangeFeed {
       Clock clock,
       Log log,
       ReadGate gate,
-      int maxPages) {
+      int maxPages,
+      long maxEntryBytes) {
+    this.maxEntryBytes = maxEntryBytes;
     this.maxPages = maxPages;
     this.clusterId = clusterId;
     this.core = core;
@@ -269,25 +274,31 @@ public final class ChangeFeed {
     }
   }
 
-  /** Stops early if compressed entries grow into more than a page should hold. */
+  /** Stops early if entries grow into more than a page should hold. A heavy one goes alone. */
   private Reply page(List<Entry> entries, Poll poll, long applied) {
+    if (plainBytes(entries.getFirst()) > maxEntryBytes) {
+      return Replies.tooLarge();
+    }
     int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
     Changes changes =
         new Changes(
             Math.min(2 * loggedBytes, MAX_PAGE_BYTES),
             poll.buckets(),
             poll.request().getFullEntries());
-    Entry last = entries.getFirst();
-    for (Entry entry : entries) {
-      if (entry.getKind() == Entry.Kind.DATA) {
-        changes.add(entry.getIndex(), entry.getHash(), entry.getPayload());
+    long pageBytes = Math.min(MAX_PAGE_BYTES, maxEntryBytes / 2);
+    Entry last;
+    int next = 0;
+    do {
+      last = entries.get(next++);
+      if (last.getKind() == Entry.Kind.DATA) {
+        changes.add(last.getIndex(), last.getHash(), last.getPayload());
       }
-      last = entry;
-      if (changes.bytes() >= MAX_PAGE_BYTES) {
-        break;
-      }
-    }
+    } while (next < entries.size() && changes.bytes() + plainBytes(entries.get(next)) < pageBytes);
     return reply(applied, changes.finish(), cursor(last.getIndex(), last.getHash()));
+  }
+
+  private static long plainBytes(Entry entry) {
+    return entry.getKind() == Entry.Kind.DATA ? Payload.plainBytes(entry.getPayload()) : 0;
   }
 
   private static Reply reply(long applied, ByteString entries, LogCursor end) {

@@ -22,6 +22,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
@@ -179,6 +180,18 @@ class ChangeFeedTest extends ReadFixture {
         .extracting(Change::getBy)
         .hasSize(3)
         .containsOnly("x" + "é".repeat(63));
+  }
+
+  @Test
+  void anEntryThatIsTooLargeForThisNodeEndsThePageBeforeItAndIsLeftToAnother()
+      throws InvalidProtocolBufferException {
+    addEntry(1, 10, "");
+    addEntry(300, 4096, "");
+
+    poll(after(5).setMaxBytes(4 << 20));
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(6);
+    poll(after(6));
+    assertThat(take(UNAVAILABLE)).isEqualTo(Replies.tooLarge());
   }
 
   /** Applies an entry of puts. */

@@ -154,6 +154,13 @@ class ClientConnectionTest {
         .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.OK);
   }
 
+  @Test
+  void aReplyThatCouldNeverFitIsNotCalledAnOverload() throws IOException {
+    send(STAT);
+    answer(Reply.newBuilder().setBody(ByteString.copyFrom(new byte[14 * MIB])).build());
+    assertThat(replies()).containsExactly(Replies.tooLarge().toBuilder().setId(1).build());
+  }
+
   private void handle(Request request, Consumer<Reply> done) {
     queue.accept(
         new Read(request, done, 0, ((FairShare.Caller) done).share(), (BudgetedCall) done));

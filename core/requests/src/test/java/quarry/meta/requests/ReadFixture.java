@@ -21,7 +21,8 @@ abstract class ReadFixture {
   final HandLoop loop = new HandLoop();
   final ListLog log = new ListLog();
   final ChangeFeed changes =
-      new ChangeFeed("cluster", Runnable::run, Runnable::run, replica, log, replica.gate, 8);
+      new ChangeFeed(
+          "cluster", Runnable::run, Runnable::run, replica, log, replica.gate, 8, 1 << 20);
   final List<Reply> replies = new ArrayList<>();
   int checksRequested;
 

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.host;
 
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.ledgerview.mirror.LeanPages;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -21,7 +22,8 @@ public record ClientSource(QuarryClient client, String clusterId) implements Sou
 
   @Override
   public CompletableFuture<Reply> send(Request request) {
-    return client.send(request);
+    CompletableFuture<Reply> reply = client.send(request);
+    return request.hasReadChanges() ? reply.thenApply(LeanPages::of) : reply;
   }
 
   @Override

@@ -39,6 +39,10 @@ final class PackedKeys {
     return size;
   }
 
+  int bytes() {
+    return starts[size];
+  }
+
   /** The number of the key that these cells begin with. A new key gets the next. */
   int numberOf(Object[] cells) {
     if (size + 1 == starts.length) {

@@ -21,12 +21,15 @@ import quarry.meta.protocol.wire.ScanPage;
  * thread.
  */
 public final class RowChanges {
+  private static final int USUAL_KEY_BYTES = 128;
+
   private final View view;
   private final Table table;
 
   private final Map<List<Object>, List<Object>> objects = new HashMap<>();
 
   private ViewTotals totals;
+  private long objectBytes;
 
   public RowChanges(View view) {
     this.view = view;
@@ -60,9 +63,12 @@ public final class RowChanges {
     }
   }
 
-  /** The number of rows touched. */
+  /**
+   * The number of rows touched, or of usual rows that would take as much memory if that is more.
+   */
   public int size() {
-    return totals.size() + objects.size();
+    long bytes = totals.keyBytes() + objectBytes;
+    return (int) Math.max(totals.size() + objects.size(), bytes / USUAL_KEY_BYTES);
   }
 
   /** Returns the changes in key order, which keeps a B-tree's pages warm, and forgets them. */
@@ -72,10 +78,11 @@ public final class RowChanges {
       totals = new ViewTotals(table);
       return batch.rows();
     }
-    List<ViewRow> rows = new ArrayList<>(size());
+    List<ViewRow> rows = new ArrayList<>(objects.size());
     objects.forEach((key, values) -> rows.add(new ViewRow(key, values)));
 
     objects.clear();
+    objectBytes = 0;
 
     rows.sort((a, b) -> ViewRow.compareKeys(a.key(), b.key()));
     return rows;
@@ -121,7 +128,10 @@ public final class RowChanges {
     for (int i = 0; i < cells.length; i++) {
       table.values().get(i).check(cells[i]);
     }
-    objects.put(List.of(object.bucket(), object.key()), sign > 0 ? List.of(cells) : List.of());
+    List<Object> key = List.of(object.bucket(), object.key());
+    if (objects.put(key, sign > 0 ? List.of(cells) : List.of()) == null) {
+      objectBytes += object.keyBytes().size();
+    }
   }
 
   private void checkCount(Object[] cells, int expected) {

@@ -39,6 +39,10 @@ final class ViewTotals {
     return keys.size();
   }
 
+  int keyBytes() {
+    return keys.bytes();
+  }
+
   /** Counts an object in, or with a sign of -1 out. The cells are the key and then the amounts. */
   void add(Object[] cells, int sign) {
     int row = rowOf(cells);

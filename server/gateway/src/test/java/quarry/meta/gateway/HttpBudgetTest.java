@@ -3,11 +3,14 @@ package quarry.meta.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -15,6 +18,10 @@ import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 
 /** What callers of a small node's HTTP port can make it hold. Time and bytes move when told to. */
@@ -110,6 +117,40 @@ class HttpBudgetTest {
         .startsWith("HTTP/1.1 503")
         .contains("too many connections");
     assertThat(extra.isOpen()).isFalse();
+  }
+
+  @Test
+  void anEntryWithAMillionMetadataNamesIsTranslatedAChangeAtATime() {
+    ObjectRecord.Builder record = ObjectRecord.newBuilder();
+    for (int i = 0; i < 1024; i++) {
+      record.addUserMetadataBuilder().setName("" + (char) ('a' + i / 40) + (char) ('0' + i % 40));
+    }
+    Change delete = Change.newBuilder().setBucket("logs").setBefore(record).build();
+
+    String response = changes(Collections.nCopies(1000, delete));
+
+    assertThat(response.substring(0, 12)).isEqualTo("HTTP/1.1 200");
+    assertThat(response.split("\"kind\":\"delete\"", -1).length).isEqualTo(1001);
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aResponseThatCouldNeverFitSaysSo() {
+    ByteString escaped = ByteString.copyFromUtf8("\1".repeat(1024));
+    Change change = Change.newBuilder().setBucket("logs").setKey(escaped).build();
+
+    assertThat(changes(Collections.nCopies(5000, change)))
+        .startsWith("HTTP/1.1 503")
+        .contains("too large for this node's heap");
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  private String changes(List<Change> changes) {
+    EmbeddedChannel caller = connect();
+    send(caller, post("changes", "{\"afterIndex\":1}"));
+    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(2).addAllChanges(changes);
+    unanswered.remove().accept(Replies.ok(2, ChangePage.newBuilder().addEntries(entry).build()));
+    return send(caller, "");
   }
 
   private EmbeddedChannel connect() {

@@ -79,7 +79,8 @@ final class FrontEnds {
             new SystemClock(),
             host.storage.log(),
             replica.gate(),
-            new Sizing(config).changePages());
+            new Sizing(config).changePages(),
+            budget.limits().replyBytes());
     loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
     BusiestNames buckets = new BusiestNames(System::nanoTime);

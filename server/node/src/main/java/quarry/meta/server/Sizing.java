@@ -11,6 +11,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.NamespaceOptions;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.server.state.AuditPace;
 import quarry.meta.storage.StorageOptions;
@@ -35,6 +36,12 @@ final class Sizing {
 
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
+
+  static {
+    Limits.require(
+        5L * Limits.ENTRY_WEIGHT <= HEAP_BYTES_PER_CHANGE_PAGE / 4,
+        "the copies of an entry must fit in the room for a page of changes");
+  }
 
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;

@@ -16,14 +16,20 @@ import quarry.meta.protocol.wire.ChangePage;
  * a change stream with full entries. They are decoded ahead on other threads. For one thread.
  */
 public final class ChangeReader implements Closeable {
-  /** Enough to keep the caller busy. A decoded page takes up to about 25 MB. */
+  /** Enough to keep the caller busy. */
   private static final int PAGES_AHEAD = 4;
+
+  /**
+   * A decoded page takes up to twenty times its length, and a page of one entry can be many times
+   * this long. Such a page is decoded only when it is asked for.
+   */
+  private static final int MAX_BYTES_AHEAD = 4 << 20;
 
   private final ArchiveFolder folder;
   private final Deque<ChangeFile> files;
   private final long afterIndex;
   private final long throughIndex;
-  private final Deque<CompletableFuture<ChangePage>> decoding = new ArrayDeque<>();
+  private final Deque<IOSupplier<ChangePage>> decoding = new ArrayDeque<>();
   private @Nullable BlockReader blocks;
   private long readIndex;
 
@@ -41,11 +47,11 @@ public final class ChangeReader implements Closeable {
     while (decoding.size() < PAGES_AHEAD && readIndex < throughIndex) {
       decoding.add(readNext());
     }
-    return decoding.isEmpty() ? null : Background.await(decoding.remove());
+    return decoding.isEmpty() ? null : decoding.remove().get();
   }
 
   /** A failure waits its turn, so that the pages before it are still returned. */
-  private CompletableFuture<ChangePage> readNext() {
+  private IOSupplier<ChangePage> readNext() {
     try {
       while (true) {
         if (blocks == null) {
@@ -57,13 +63,20 @@ public final class ChangeReader implements Closeable {
         } else if (block.lastIndex() > afterIndex) {
           readIndex = block.lastIndex();
           IOSupplier<ChangePage> page = blocks.read(block);
-          return Background.start(
-              () -> block.afterIndex() < afterIndex ? withoutEarlier(page.get()) : page.get());
+          IOSupplier<ChangePage> wanted =
+              () -> block.afterIndex() < afterIndex ? withoutEarlier(page.get()) : page.get();
+          if (block.pageBytes() > MAX_BYTES_AHEAD) {
+            return wanted;
+          }
+          CompletableFuture<ChangePage> started = Background.start(wanted);
+          return () -> Background.await(started);
         }
       }
     } catch (IOException e) {
       readIndex = throughIndex;
-      return CompletableFuture.failedFuture(e);
+      return () -> {
+        throw e;
+      };
     }
   }
 

@@ -112,6 +112,11 @@ public final class ByteWriter {
     size = putVarint(bytes, start - 2, length) + length;
   }
 
+  /** Grows once for this many more bytes, where doubling would leave large arrays behind. */
+  public void expect(int more) {
+    room(more);
+  }
+
   /** Returns the buffer, after making sure that it can take {@code more} bytes. */
   byte[] room(int more) {
     if (bytes.length - size < more) {

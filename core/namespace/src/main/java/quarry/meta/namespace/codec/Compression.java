@@ -16,8 +16,10 @@ final class Compression {
   /** Less than this is a write or two, which have nothing in common to remove. */
   private static final int MIN_BYTES = 512;
 
-  /** Replicas limit memory by an entry's size in the log, so one that shrinks more stays plain. */
+  /** Readers take a larger claim for damage, so one that shrinks more stays plain. */
   private static final int MAX_RATIO = 16;
+
+  private static final int HEADER_BYTES = 16;
 
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
@@ -38,7 +40,7 @@ final class Compression {
     if (length >= plain.size() || plain.size() > (long) length * MAX_RATIO) {
       return plain.finish();
     }
-    return new ByteWriter(length + 16)
+    return new ByteWriter(length + HEADER_BYTES)
         .u8(FORMAT)
         .varint(plain.size())
         .raw(block, 0, length)
@@ -67,6 +69,13 @@ final class Compression {
       throw new MalformedException("a compressed entry is damaged: " + e.getMessage());
     }
     throw new MalformedException("a compressed entry is shorter than it claims");
+  }
+
+  /** Returns the length of what {@link #unpack} would give. */
+  static long plainBytes(ByteString encoded) {
+    ByteReader in =
+        new ByteReader(encoded.substring(0, Math.min(encoded.size(), HEADER_BYTES)).toByteArray());
+    return in.u8() == FORMAT ? in.varint() : encoded.size();
   }
 
   private static byte[] scratch(int bytes) {

@@ -69,6 +69,18 @@ public record Payload(
         format == FORMAT ? PayloadExtension.EMPTY : PayloadExtension.read(in));
   }
 
+  /** Decodes nothing else. */
+  public static Totals totalsOf(ByteString encoded) {
+    ByteReader in = Compression.unpack(encoded);
+    in.expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
+    return Totals.read(in);
+  }
+
+  /** Returns the length of its records and its shortened keys, without decoding anything. */
+  public static long plainBytes(ByteString encoded) {
+    return Compression.plainBytes(encoded);
+  }
+
   /** Returns about how long it is before it is compressed. */
   public int likelyBytes() {
     int bytes = 64 + 24 * events.size();

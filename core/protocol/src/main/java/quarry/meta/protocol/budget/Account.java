@@ -57,7 +57,12 @@ public final class Account {
 
   /** Whether even an idle node would refuse this much. */
   public boolean couldNeverTake(long bytes) {
-    return bytes > pool.ceiling(Priority.LARGE);
+    return bytes > mostBytes();
+  }
+
+  /** The most that an idle node would give. */
+  public long mostBytes() {
+    return pool.ceiling(Priority.LARGE);
   }
 
   /** Whether to stop reading. Half of its share, so that what is already on its way still fits. */

@@ -121,6 +121,12 @@ public final class ConnectionBudget {
     return Replies.error(ErrorCode.INVALID_ARGUMENT, message);
   }
 
+  /** As {@link #refusal()}, for a reply of these bytes. It says if they never fit. */
+  public Reply refusalOfReply(long bytes) {
+    Reply busy = refusal();
+    return replies.couldNeverTake(bytes) ? Replies.tooLarge() : busy;
+  }
+
   /** Closes the connection for being slow, or for want of room. Any thread may call it. */
   public void evict() {
     node.evictions.increment();

@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
-import quarry.meta.protocol.wire.StatResults;
 import quarry.meta.protocol.wire.Write;
 
 /** How much memory requests and replies are taken to need. Each figure errs on the high side. */
@@ -39,14 +37,15 @@ public final class Costs {
 
   private static final Map<Request.OperationCase, ParseCost> PAGES =
       Map.of(
-          Request.OperationCase.STAT_MANY, ParseCost.of(StatResults.getDescriptor()),
           Request.OperationCase.LIST_OBJECTS, ParseCost.of(ObjectPage.getDescriptor()),
-          Request.OperationCase.SCAN, ParseCost.of(ScanPage.getDescriptor()),
-          Request.OperationCase.READ_CHANGES, ParseCost.of(ChangePage.getDescriptor()));
+          Request.OperationCase.SCAN, ParseCost.of(ScanPage.getDescriptor()));
 
   private Costs() {}
 
-  /** The parsed form of a read's reply, for a front end that must translate it. */
+  /**
+   * The parsed form of a page, for a front end that must translate it. Other replies are small, or
+   * are parsed one record at a time.
+   */
   public static long ofParsing(Request request, ByteString body) throws IOException {
     ParseCost page = body.size() > SHORT_PAGE_BYTES ? PAGES.get(request.getOperationCase()) : null;
     return page == null ? 0 : body.size() + page.cost(body.newCodedInput());

@@ -3,6 +3,7 @@ package quarry.meta.requests.connection;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
@@ -156,7 +157,8 @@ public final class ClientConnection implements RequestReader.Sink {
       if (isChange) {
         replies.writeEssential(id, reply);
       } else if (!replies.write(id, reply)) {
-        replies.writeEssential(id, budget.refusal());
+        int bytes = Frames.MAX_OVERHEAD_BYTES + reply.getSerializedSize();
+        replies.writeEssential(id, budget.refusalOfReply(bytes));
       }
     }
   }

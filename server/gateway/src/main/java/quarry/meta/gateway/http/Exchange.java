@@ -110,8 +110,13 @@ public final class Exchange {
       budget.evict();
     } else {
       index = 0;
-      fail(ReplyErrors.toRefusal(budget.refusal()));
+      fail(ReplyErrors.toRefusal(budget.refusalOfReply(bytes)));
     }
+  }
+
+  /** The length past which a response could not be sent even by an idle node. */
+  public int maxResponseBytes() {
+    return (int) Math.min(budget.replies.mostBytes(), Integer.MAX_VALUE);
   }
 
   /** Returns whether the body is wanted. If not, the request has been answered. */

@@ -12,7 +12,7 @@ public final class ReplyErrors {
   private ReplyErrors() {}
 
   /** For a reply that the port made up before any request was passed on. */
-  static Refusal toRefusal(Reply reply) {
+  public static Refusal toRefusal(Reply reply) {
     return toRefusal(Request.getDefaultInstance(), reply);
   }
 

@@ -22,8 +22,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Responses;
 import quarry.meta.gateway.http.Utf8;
+import quarry.meta.protocol.Replies;
 
 /** Reads and writes whole JSON bodies. Thread-safe. */
 public final class Json {
@@ -82,8 +84,22 @@ public final class Json {
    * that the socket will read, so that a page of megabytes takes no heap.
    */
   public static FullHttpResponse response(HttpResponseStatus status, Content content) {
+    return response(status, Integer.MAX_VALUE, content);
+  }
+
+  /** The same, but throws a refusal once it is longer than {@code maxBytes}. */
+  static FullHttpResponse response(HttpResponseStatus status, int maxBytes, Content content) {
     ByteBuf bytes = ByteBufAllocator.DEFAULT.ioBuffer();
-    OutputStream stream = new ByteBufOutputStream(bytes);
+    OutputStream stream =
+        new ByteBufOutputStream(bytes) {
+          @Override
+          public void write(byte[] text, int offset, int length) throws IOException {
+            if (length > maxBytes - bytes.readableBytes()) {
+              throw ReplyErrors.toRefusal(Replies.tooLarge());
+            }
+            super.write(text, offset, length);
+          }
+        };
     try {
       try (JsonGenerator out = MAPPER.getFactory().createGenerator(stream)) {
         out.writeStartObject();

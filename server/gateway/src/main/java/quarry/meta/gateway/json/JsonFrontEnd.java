@@ -76,6 +76,8 @@ public final class JsonFrontEnd implements FrontEnd {
             exchange.respond(
                 Json.response(
                     HttpResponseStatus.OK,
+                    // A write has happened, so its outcome cannot give way to a refusal.
+                    request.hasWrite() ? Integer.MAX_VALUE : exchange.maxResponseBytes(),
                     out -> {
                       out.writeNumberField("index", exchange.index());
                       new JsonReplyWriter(out).write(request, body);

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.protocol.CursorTokens;
+import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -55,19 +56,21 @@ final class JsonReplyWriter {
           recordsOrNulls(
               "objects",
               request.getStatMany().getKeysList(),
-              StatResults.parseFrom(body).getResultsList());
+              SplitMessage.of(body, StatResults.RESULTS_FIELD_NUMBER).parts());
       case LIST_OBJECTS -> page(new ListedPage(body));
       case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
       case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
-      case READ_CHANGES -> changes(ChangePage.parseFrom(body));
-      case WRITE -> written(request.getWrite(), WriteResult.parseFrom(body));
+      case READ_CHANGES -> changes(SplitMessage.of(body, ChangePage.ENTRIES_FIELD_NUMBER));
+      case WRITE ->
+          written(request.getWrite(), SplitMessage.of(body, WriteResult.PREVIOUS_FIELD_NUMBER));
       default -> {} // The index says it all.
     }
   }
 
-  private void written(Write write, WriteResult result) throws IOException {
+  private void written(Write write, SplitMessage reply) throws IOException {
+    WriteResult result = WriteResult.parseFrom(reply.rest());
     if (result.getVersion() != 0) {
       out.writeNumberField("version", result.getVersion());
       out.writeNumberField("modifiedMs", result.getModifiedMs());
@@ -77,18 +80,21 @@ final class JsonReplyWriter {
     } else if (write.getReturnPrevious()) {
       List<ByteString> keys = Writes.operations(write).stream().map(Writes::target).toList();
       if (write.hasBatch()) {
-        recordsOrNulls("previous", keys, result.getPreviousList());
-      } else if (result.getPrevious(0).hasRecord()) {
-        record("previous", keys.getFirst(), result.getPrevious(0).getRecord());
+        recordsOrNulls("previous", keys, reply.parts());
+      } else {
+        StatResult previous = StatResult.parseFrom(reply.parts().getFirst());
+        if (previous.hasRecord()) {
+          record("previous", keys.getFirst(), previous.getRecord());
+        }
       }
     }
   }
 
-  private void recordsOrNulls(String name, List<ByteString> keys, List<StatResult> results)
+  private void recordsOrNulls(String name, List<ByteString> keys, List<ByteString> results)
       throws IOException {
     out.writeArrayFieldStart(name);
     for (int i = 0; i < keys.size(); i++) {
-      StatResult result = results.get(i);
+      StatResult result = StatResult.parseFrom(results.get(i));
       if (result.hasRecord()) {
         record(keys.get(i), result.getRecord());
       } else {
@@ -168,17 +174,20 @@ final class JsonReplyWriter {
     out.writeEndObject();
   }
 
-  private void changes(ChangePage page) throws IOException {
-    array("entries", page.getEntriesList(), this::entry);
+  private void changes(SplitMessage reply) throws IOException {
+    array("entries", reply.parts(), this::entry);
+    ChangePage page = ChangePage.parseFrom(reply.rest());
     out.writeNumberField("lastIndex", page.getLastIndex());
     cursor(page.getCursor());
   }
 
-  private void entry(ChangeEntry entry) throws IOException {
+  private void entry(ByteString encoded) throws IOException {
+    SplitMessage changes = SplitMessage.of(encoded, ChangeEntry.CHANGES_FIELD_NUMBER);
+    ChangeEntry entry = ChangeEntry.parseFrom(changes.rest());
     out.writeStartObject();
     out.writeNumberField("index", entry.getIndex());
     out.writeNumberField("timeMs", entry.getTimeMs());
-    array("changes", entry.getChangesList(), this::change);
+    array("changes", changes.parts(), change -> change(Change.parseFrom(change)));
     out.writeEndObject();
   }
 

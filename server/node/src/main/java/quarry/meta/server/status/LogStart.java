@@ -49,7 +49,7 @@ final class LogStart {
     reading = false;
     for (Entry entry : entries) {
       if (entry.getKind() == Entry.Kind.DATA) {
-        timeMs = Payload.decode(entry.getPayload()).totals().timeMs();
+        timeMs = Payload.totalsOf(entry.getPayload()).timeMs();
         nextIndex = 0;
         return;
       }

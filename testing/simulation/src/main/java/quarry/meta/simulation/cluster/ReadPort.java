@@ -5,6 +5,7 @@ import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -59,7 +60,14 @@ public final class ReadPort {
     Loop loop = new ProcessLoop(node.process());
     changes =
         new ChangeFeed(
-            Cluster.ID, loop, Runnable::run, node.machine().clock(), node.log(), gate, 2);
+            Cluster.ID,
+            loop,
+            Runnable::run,
+            node.machine().clock(),
+            node.log(),
+            gate,
+            2,
+            Limits.FRAME_BYTES);
     path =
         new ReadPath(
             loop,

@@ -16,6 +16,7 @@ import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -126,7 +127,7 @@ final class ModelNode implements ReplicaEvents {
             replica.gate(),
             () -> process.run(replica::requestCheck),
             read -> read.done().accept(FOUND),
-            new ChangeFeed("model", loop, loop, clock, log, replica.gate(), 1),
+            new ChangeFeed("model", loop, loop, clock, log, replica.gate(), 1, Limits.FRAME_BYTES),
             new RequestCounters());
     process.start(this::poll);
     watchLoad();
