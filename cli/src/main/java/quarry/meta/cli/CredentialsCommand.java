@@ -12,13 +12,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.consensus.Peer;
 import quarry.meta.launcher.DurationConverter;
 import quarry.meta.security.Authority;
+import quarry.meta.security.Holder;
 import quarry.meta.security.Role;
 import quarry.meta.server.NodeConfig;
 
@@ -27,7 +28,7 @@ import quarry.meta.server.NodeConfig;
     subcommands = {
       CredentialsCommand.Add.class,
       CredentialsCommand.Renew.class,
-      CredentialsCommand.Revoke.class,
+      RevokeCommand.class,
       CredentialsCommand.Rotate.class,
       AdoptCommand.class,
       ReplaceAuthorityCommand.class,
@@ -47,8 +48,27 @@ final class CredentialsCommand {
 
     @Override
     public Integer call() throws IOException {
-      run(new Authority(folder));
+      Authority authority = new Authority(folder);
+      try (var _ = authority.lock()) {
+        run(authority);
+      }
       return 0;
+    }
+
+    /** The environment may name another cluster than the folder's, such as one before a restore. */
+    QuarryClient connect(ClientOptions cluster, Authority authority) throws IOException {
+      Path credentials = cluster.credentials();
+      if (credentials == null) {
+        throw new IllegalArgumentException(
+            "this asks the cluster, so it needs --credentials, such as " + folder.resolve("admin"));
+      }
+      String other = Holder.of(new CredentialFolder(credentials).certificate()).clusterId();
+      if (!other.equals(authority.clusterId())) {
+        throw new IllegalArgumentException(
+            "%s is the folder of cluster %s, but the credential in %s is of cluster %s. Nothing was changed"
+                .formatted(folder, authority.clusterId(), credentials, other));
+      }
+      return cluster.builder(TIMEOUT).build();
     }
 
     void printPath(String advice, Path path) {
@@ -98,7 +118,8 @@ final class CredentialsCommand {
       if (address == null) {
         issued = authority.add(name, role, hosts, buckets, certificate.lifetime());
       } else {
-        NodeConfig config = voter.config(authority.clusterId(), new Peer(name, address), voters());
+        NodeConfig config =
+            voter.config(authority.clusterId(), new Peer(name, address), voters(authority));
         issued = VoterOptions.issue(authority, config, hosts, certificate.lifetime());
       }
       if (!buckets.isEmpty() && !authority.issuesLongKeys()) {
@@ -107,8 +128,8 @@ final class CredentialsCommand {
       printPath("Wrote %s. Copy it to whoever will use it.", issued);
     }
 
-    private List<Peer> voters() throws IOException {
-      try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
+    private List<Peer> voters(Authority authority) throws IOException {
+      try (QuarryClient client = connect(cluster, authority)) {
         return client.admin().directory().getVotersList().stream()
             .map(node -> new Peer(node.getId(), node.getAddress()))
             .toList();
@@ -137,29 +158,6 @@ final class CredentialsCommand {
     }
   }
 
-  @Command(name = "revoke", description = "Revoke a credential, and tell the running cluster.")
-  static final class Revoke extends Action {
-    @Parameters(index = "1", paramLabel = "NAME")
-    private String name;
-
-    @Mixin private ClientOptions cluster;
-
-    @Override
-    void run(Authority authority) throws IOException {
-      try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
-        if (!new Revoker(authority, client).revoke(name)) {
-          output
-              .err()
-              .println("Until 'upgrade' logs it, only the nodes' credential folders keep it.");
-        }
-      } catch (QuarryException e) {
-        output.err().println("The cluster has not confirmed the revocation. Run this again.");
-        throw e;
-      }
-      output.print(() -> "Revoked " + name, () -> Output.object().put("revoked", name));
-    }
-  }
-
   @Command(
       name = "rotate",
       description = "Replace the root secret of all tokens and S3 keys, and issue them anew.")
@@ -175,9 +173,14 @@ final class CredentialsCommand {
 
     @Override
     void run(Authority authority) throws IOException {
-      try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
-        authority.rotate(
-            !overlap.isZero(), fingerprint -> client.admin().rotateSecret(fingerprint, overlap));
+      try (QuarryClient client = connect(cluster, authority)) {
+        if (!new Revoker(authority, client).rotate(overlap)) {
+          output
+              .err()
+              .println(
+                  "This finished an interrupted rotation, whose secret has lain in the folder"
+                      + " since. If the folder may have leaked, rotate again.");
+        }
       } catch (UnavailableException | OutcomeUnknownException e) {
         output.err().println("The cluster has not confirmed the new secret. Run this again.");
         throw e;
@@ -190,6 +193,13 @@ final class CredentialsCommand {
 
   @Command(name = "list", description = "Show every credential, and when it expires.")
   static final class ListAll extends Action {
+    /** Takes no lock, so that it works on a read-only copy. */
+    @Override
+    public Integer call() throws IOException {
+      run(new Authority(folder));
+      return 0;
+    }
+
     @Override
     void run(Authority authority) throws IOException {
       for (Authority.Issued credential : authority.issued()) {

@@ -1,28 +1,48 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 import quarry.meta.security.Authority;
 import quarry.meta.security.Holder;
+import quarry.meta.security.Role;
 
-/** Revokes a credential at the authority and in the running cluster. */
+/**
+ * Revokes a credential, or replaces the root secret, at the authority and in the running cluster.
+ */
 record Revoker(Authority authority, QuarryClient client) {
-  /** Returns whether the revocation is in the log, as it is from format level 2. */
-  boolean revoke(String name) throws IOException {
-    Set<String> voters = revokedVoters(name);
+  /**
+   * Returns whether the revocation is in the log, as it is from format level 2.
+   *
+   * @param leaked whether the adopted keys end too, and a rotation is to follow
+   */
+  boolean revoke(String name, boolean isNode, boolean leaked) throws IOException {
+    if (leaked && leaderStatus().getFormatLevel() < FormatLevel.SECOND) {
+      throw new IllegalArgumentException(
+          "--rotate needs format level 2. Run 'quarry-meta upgrade' first, or revoke with"
+              + " --not-leaked and replace the secret by hand. Nothing was revoked");
+    }
+    List<Holder> voters = revokedVoters(name);
     if (!voters.isEmpty()) {
       requireQuorumWithout(name, voters, leaderStatus().getVotersList());
     }
-    String list = authority.revoke(name).text();
+    Revocations list = authority.revoke(name);
+    if (leaked) {
+      list = authority.revokeAdoptedKeys();
+    }
     NodeStatus leader = leaderStatus();
-    client.admin().revoke(list);
+    client.admin().revoke(list.text());
+    if (isNode) {
+      authority.tellClients(list);
+    }
     boolean logged = leader.getFormatLevel() >= FormatLevel.SECOND;
     if (logged) {
       authority.issueLongKeys();
@@ -30,37 +50,46 @@ record Revoker(Authority authority, QuarryClient client) {
     return logged;
   }
 
+  /** Returns false if it finished an earlier rotation, with that one's secret. */
+  boolean rotate(Duration overlap) throws IOException {
+    return authority.rotate(
+        !overlap.isZero(), this::mayBeLogged, next -> client.admin().rotateSecret(next, overlap));
+  }
+
+  /** A leader of an older release does not say. */
+  private boolean mayBeLogged(String fingerprint) {
+    NodeStatus leader = leaderStatus();
+    // Once this read is answered, the leader has applied every change that was acknowledged.
+    client.at(leader.getAddress()).readIndex();
+    leader = client.admin().status(leader.getAddress());
+    return !leader.hasLoggedSecret() || leader.getLoggedSecret().equals(fingerprint);
+  }
+
   /** The list is sent whole, so it also brings any earlier revocation that never arrived. */
-  private Set<String> revokedVoters(String name) throws IOException {
-    List<Authority.Issued> issued = authority.issued();
-    Set<String> names = new TreeSet<>();
-    issued.forEach(credential -> names.add(credential.holder().name()));
-    issued.stream()
-        .filter(credential -> !credential.revoked() && !credential.holder().name().equals(name))
-        .forEach(valid -> names.remove(valid.holder().name()));
-    names.removeIf(each -> !Holder.isVoterId(each));
-    return names;
+  private List<Holder> revokedVoters(String name) throws IOException {
+    return authority.issued().stream()
+        .filter(each -> each.revoked() || each.holder().name().equals(name))
+        .map(Authority.Issued::holder)
+        .filter(holder -> holder.role() == Role.VOTER)
+        .toList();
   }
 
   /** It is judged here, and not by the leader, so that it holds under a leader of any release. */
-  private void requireQuorumWithout(String name, Set<String> revoked, List<VoterStatus> members) {
+  private void requireQuorumWithout(String name, List<Holder> revoked, List<VoterStatus> members)
+      throws IOException {
     List<VoterStatus> voters = members.stream().filter(voter -> !voter.getJoining()).toList();
-    List<String> lost =
-        voters.stream()
-            .filter(voter -> voter.getReachable() || voter.getId().equals(name))
-            .map(VoterStatus::getId)
-            .filter(revoked::contains)
-            .sorted()
-            .toList();
-    if (lost.isEmpty()) {
-      return;
+    Set<String> lost = new TreeSet<>();
+    int left = 0;
+    for (VoterStatus voter : voters) {
+      NodeStatus status = voter.getReachable() ? statusOf(voter) : NodeStatus.getDefaultInstance();
+      if (voter.getId().equals(name)
+          || (voter.getReachable() && isAmong(revoked, voter.getId(), status))) {
+        lost.add(voter.getId());
+      } else if (voter.getVerified() && status.getVerified()) {
+        left++;
+      }
     }
-    long left =
-        voters.stream()
-            .filter(voter -> voter.getReachable() && voter.getVerified())
-            .filter(voter -> !revoked.contains(voter.getId()) && answers(voter))
-            .count();
-    if (2 * left <= voters.size()) {
+    if (!lost.isEmpty() && 2 * left <= voters.size()) {
       throw new IllegalArgumentException(
           ("without %s, only %d of the %d voters would count, and the cluster would stop. Nothing"
                   + " was revoked. First bring the others back, or remove or replace this voter")
@@ -68,12 +97,21 @@ record Revoker(Authority authority, QuarryClient client) {
     }
   }
 
-  /** The leader takes a moment to notice that a voter has died. */
-  private boolean answers(VoterStatus voter) {
+  /** A name that was added again may still run on its old key. An older release does not say. */
+  private boolean isAmong(List<Holder> revoked, String id, NodeStatus status) throws IOException {
+    return status.hasKeyId()
+        ? revoked.stream().anyMatch(holder -> holder.keyId().equals(status.getKeyId()))
+        : authority.issued().stream()
+            .filter(each -> each.holder().name().equals(id))
+            .allMatch(Authority.Issued::revoked);
+  }
+
+  /** Empty if it is down, which the leader takes a moment to notice. */
+  private NodeStatus statusOf(VoterStatus voter) {
     try {
-      return client.admin().status(voter.getAddress()).getVerified();
+      return client.admin().status(voter.getAddress());
     } catch (UnavailableException down) {
-      return false;
+      return NodeStatus.getDefaultInstance();
     }
   }
 

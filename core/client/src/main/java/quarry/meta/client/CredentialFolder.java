@@ -78,9 +78,14 @@ public record CredentialFolder(Path path) {
 
   /**
    * TLS for calling nodes. Host names are not checked: the authority is this cluster's alone, and
-   * only its nodes' certificates are valid for a server.
+   * only its nodes' certificates are valid for a server. A client that is given this also refuses
+   * revoked nodes.
    */
   public Supplier<SslContext> clientTls() throws IOException {
+    return new FolderTrust(this, outgoingTls());
+  }
+
+  private Supplier<SslContext> outgoingTls() throws IOException {
     return tls(
         (key, certificate) ->
             SslContextBuilder.forClient()

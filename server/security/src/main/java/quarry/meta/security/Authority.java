@@ -4,6 +4,7 @@ import static quarry.meta.client.CredentialFolder.AUTHORITY_FILE;
 import static quarry.meta.client.CredentialFolder.CERTIFICATE_FILE;
 import static quarry.meta.client.CredentialFolder.KEY_FILE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -22,8 +23,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 /**
  * The operator's folder. {@code authority/} holds the signing key and a copy of each certificate
@@ -41,6 +44,12 @@ public final class Authority {
 
   /** The secret of a rotation that the cluster has not confirmed. */
   private static final String NEXT_SECRET_FILE = "next-" + AccessKeys.FILE;
+
+  /**
+   * The list as the cluster confirmed it when a node was last revoked. With one that it had not
+   * confirmed, clients would refuse a node that may be the leader.
+   */
+  static final String CLIENTS_LIST_FILE = "clients-" + Revocations.FILE;
 
   /** A credential, as the authority remembers it. */
   public record Issued(Holder holder, Instant expires, boolean revoked) {}
@@ -91,6 +100,11 @@ public final class Authority {
     return clusterId;
   }
 
+  /** Waits until no other command is changing the folder, and keeps them out until it is closed. */
+  public Closeable lock() throws IOException {
+    return new FolderLock(own.path());
+  }
+
   /** Whether the cluster is known to be past format level 1. */
   public boolean issuesLongKeys() {
     return Files.exists(own.path().resolve(LONG_KEYS_FILE));
@@ -132,6 +146,7 @@ public final class Authority {
       copyIfPresent(AdoptedKeys.FILE, folder);
     } else {
       writeKeys(holder);
+      copyClientsList(folder);
     }
     return folder;
   }
@@ -164,14 +179,24 @@ public final class Authority {
 
   /**
    * Replaces the root secret, and writes each valid credential's folder anew: a node's secret, and
-   * a client's keys. After a failure, a repeat goes on with the same new secret.
+   * a client's keys. The secret is new, since any that a failed try left may have leaked since. The
+   * exception is one that the cluster has logged, while the present one is to overlap it: a further
+   * secret would end that overlap.
    *
    * @param overlap whether nodes keep the present secret beside the new one
+   * @param isLogged whether the cluster's current secret may have this fingerprint
    * @param announce tells the cluster the new fingerprint; nothing is handed out if it throws
+   * @return false if it finished an earlier rotation, with that one's secret
    */
-  public void rotate(boolean overlap, Consumer<String> announce) throws IOException {
+  public boolean rotate(boolean overlap, Predicate<String> isLogged, Consumer<String> announce)
+      throws IOException {
     Path nextFile = own.path().resolve(NEXT_SECRET_FILE);
-    if (Files.notExists(nextFile)) {
+    boolean isNew =
+        !overlap
+            || Files.notExists(nextFile)
+            || !isLogged.test(
+                new RootSecret(own.readSecret(NEXT_SECRET_FILE).strip()).fingerprint());
+    if (isNew) {
       PrivateFiles.write(own.path(), NEXT_SECRET_FILE, Certificates.randomHex(32) + "\n");
     }
     String next = own.readSecret(NEXT_SECRET_FILE).strip();
@@ -195,6 +220,7 @@ public final class Authority {
       }
     }
     Files.delete(nextFile);
+    return isNew;
   }
 
   /** Replaces the adopted keys, here and in each valid node's folder. A bad line changes none. */
@@ -234,21 +260,59 @@ public final class Authority {
         : Certificates.hosts(record(newest.get().holder().keyId()).certificate());
   }
 
-  /** Returns the new list, which the nodes still have to be sent. Safe to repeat. */
-  public Revocations revoke(String name) throws IOException {
+  /** Every credential that has had a name. */
+  public List<Issued> named(String name) throws IOException {
     List<Issued> named = issued().stream().filter(c -> c.holder().name().equals(name)).toList();
     if (named.isEmpty()) {
       throw new IllegalArgumentException("there is no credential named " + name);
     }
+    return named;
+  }
+
+  /** Returns the new list, which the nodes still have to be sent. Safe to repeat. */
+  public Revocations revoke(String name) throws IOException {
+    return revokeIds(named(name).stream().map(credential -> credential.holder().keyId()).toList());
+  }
+
+  /** As {@link #revoke}, for all the keys adopted so far. Later ones are not affected. */
+  public Revocations revokeAdoptedKeys() throws IOException {
+    return revokeIds(List.of(AdoptedKeys.read(own, clusterId).id()));
+  }
+
+  public int adoptedKeyCount() throws IOException {
+    return AdoptedKeys.read(own, clusterId).count();
+  }
+
+  private Revocations revokeIds(List<String> more) throws IOException {
     Set<String> keyIds = new HashSet<>(revocations().keyIds());
-    named.forEach(credential -> keyIds.add(credential.holder().keyId()));
+    keyIds.addAll(more);
     Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
+    PrivateFiles.write(own.path(), Revocations.FILE, list.text());
     for (Path folder : list(root)) {
-      if (Files.exists(folder.resolve(Revocations.FILE))) {
+      if (Files.exists(folder.resolve(Revocations.FILE))
+          && Files.notExists(folder.resolve(KEYS_FILE))
+          && !folder.equals(own.path())) {
         PrivateFiles.write(folder, Revocations.FILE, list.text());
       }
     }
     return list;
+  }
+
+  /** Puts a list that the cluster has confirmed in each client's folder, now and in future. */
+  public void tellClients(Revocations confirmed) throws IOException {
+    PrivateFiles.write(own.path(), CLIENTS_LIST_FILE, confirmed.text());
+    for (Path folder : list(root)) {
+      if (Files.exists(folder.resolve(KEYS_FILE))) {
+        copyClientsList(folder);
+      }
+    }
+  }
+
+  private void copyClientsList(Path folder) throws IOException {
+    Path list = own.path().resolve(CLIENTS_LIST_FILE);
+    if (Files.exists(list)) {
+      PrivateFiles.write(folder, Revocations.FILE, Files.readString(list));
+    }
   }
 
   /** Every credential ever issued, by name. */
@@ -266,7 +330,7 @@ public final class Authority {
   }
 
   Revocations revocations() throws IOException {
-    return Revocations.read(own.path());
+    return Revocations.read(own.path(), own.authorities());
   }
 
   private List<Holder> valid(String name) throws IOException {

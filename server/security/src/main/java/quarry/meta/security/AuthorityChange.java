@@ -3,11 +3,14 @@ package quarry.meta.security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.protocol.Revocations;
 
 /**
  * Replaces the certificate authority in three steps. After each, the operator hands out the
@@ -68,10 +71,23 @@ public final class AuthorityChange {
     }
     Revocations list = Revocations.sign(authority.revocations().keyIds(), Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
+    Path forClients = own.path().resolve(Authority.CLIENTS_LIST_FILE);
+    if (Files.exists(forClients)) {
+      Set<String> confirmed = idsIn(forClients);
+      authority.tellClients(Revocations.sign(confirmed, Signer.of(own).key()));
+    }
     for (Holder holder : valid()) {
       authority.renew(holder.name(), List.of(), lifetime);
     }
     publish(own.authorities());
+  }
+
+  private Set<String> idsIn(Path list) throws IOException {
+    try {
+      return Revocations.parse(Files.readString(list), own.authorities()).keyIds();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(list + ": " + e.getMessage() + "; delete it", e);
+    }
   }
 
   /** The last step: the old authority is no longer trusted, and its key is deleted. */

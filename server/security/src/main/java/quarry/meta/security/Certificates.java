@@ -42,6 +42,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 /** Makes P-256 keys and X.509 certificates, as PEM text. Nodes never load this class. */
 final class Certificates {

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 /** A running node's credentials: its TLS contexts, and what it knows of others'. Thread-safe. */
 public final class NodeSecurity {
@@ -37,7 +38,7 @@ public final class NodeSecurity {
     this.authorities = folder.authorities();
     this.accessKeys = new AccessKeys(folder.readSecret(AccessKeys.FILE));
     this.adoptedKeys = AdoptedKeys.read(folder, self.clusterId());
-    this.revocations = Revocations.read(path);
+    this.revocations = Revocations.read(path, authorities);
     this.outgoingTls = folder.clientTls();
     this.nativeTls = serverTls(ClientAuth.REQUIRE, "TLSv1.3");
     this.httpTls = serverTls(ClientAuth.NONE, "TLSv1.3", "TLSv1.2");
@@ -79,7 +80,7 @@ public final class NodeSecurity {
     boolean changed = !found.equals(authorities) && CredentialFolder.isSignedBy(found, certificate);
     if (changed) {
       // Peers would refuse the list under a retired authority's signature, and so would a restart.
-      Revocations stored = Revocations.read(folder.path());
+      Revocations stored = Revocations.read(folder.path(), found);
       authorities = found;
       revocations = stored.includes(revocations) ? stored : revocations;
     }
@@ -197,7 +198,7 @@ public final class NodeSecurity {
   /** The stored list may be the next authority's, and a peer's that of one soon to be retired. */
   private boolean isStored(Revocations list) {
     try {
-      return Revocations.read(folder.path()).includes(list);
+      return Revocations.read(folder.path(), folder.authorities()).includes(list);
     } catch (IOException unusable) {
       return false;
     }

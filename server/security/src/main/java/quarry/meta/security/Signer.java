@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 /**
  * A key that signs certificates and revocations.

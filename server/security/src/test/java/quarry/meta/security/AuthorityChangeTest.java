@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 class AuthorityChangeTest {
   private static final Duration DAY = Duration.ofDays(1);

@@ -21,12 +21,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
@@ -246,6 +250,7 @@ class CredentialsTest {
             () ->
                 authority.rotate(
                     true,
+                    _ -> false,
                     fingerprint -> {
                       announced.add(fingerprint);
                       throw new IllegalStateException("no leader");
@@ -254,15 +259,49 @@ class CredentialsTest {
     assertThat(token(reader)).isEqualTo(before);
     assertThat(node.reloadAccessKeys()).isFalse();
 
-    authority.rotate(true, announced::add);
+    assertThat(authority.rotate(true, announced::contains, announced::add)).isFalse();
     assertThat(node.reloadAccessKeys()).isTrue();
     assertThat(announced).hasSize(2).containsOnly(grantOf(token(reader)).secret());
     assertThat(grantOf(before).secret()).isEqualTo(grantOf(shortToken).secret()).isNotIn(announced);
 
-    authority.rotate(false, announced::add);
+    authority.rotate(false, _ -> false, announced::add);
     node.reloadAccessKeys();
     assertThat(Stream.of(before, shortToken))
         .allMatch(t -> node.accessKeys().checkToken(t) == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void aRotationTakesNoSecretThatAnEarlierTryLeft(boolean overlap, boolean wasLogged)
+      throws IOException {
+    List<String> announced = new ArrayList<>();
+    Consumer<String> failing =
+        fingerprint -> {
+          announced.add(fingerprint);
+          throw new IllegalStateException("not confirmed");
+        };
+    assertThatThrownBy(() -> authority.rotate(overlap, _ -> false, failing))
+        .hasMessage("not confirmed");
+
+    assertThat(authority.rotate(overlap, _ -> wasLogged, announced::add)).isTrue();
+
+    assertThat(announced).hasSize(2).doesNotHaveDuplicates();
+    assertThat(AccessKeys.fingerprintIn(AccessKeys.accessKeyIn(token(reader))))
+        .isEqualTo(announced.getLast());
+  }
+
+  @Test
+  void clientsGetAListOfRevocationsOnlyOnceItIsConfirmed() throws IOException {
+    Revocations first = authority.revoke("voter-1");
+    assertThat(reader.path().resolve(Revocations.FILE)).doesNotExist();
+
+    authority.tellClients(first);
+    authority.add("voter-2", Role.VOTER, List.of(), DAY);
+    authority.revoke("voter-2");
+
+    for (Path folder : List.of(reader.path(), authority.add("late", Role.READ, List.of(), DAY))) {
+      assertThat(folder.resolve(Revocations.FILE)).hasContent(first.text());
+    }
   }
 
   @Test

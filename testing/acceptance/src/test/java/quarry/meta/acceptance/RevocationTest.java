@@ -57,10 +57,11 @@ class RevocationTest {
 
     admin("voter", "lead", "voter-1");
     cluster.kill("voter-3");
-    Cli.Run refused = cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2");
+    Cli.Run refused =
+        cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2", "--not-leaked");
     assertThat(refused.err()).contains("Nothing was revoked");
     assertThat(cluster.credentials("list")).containsPattern("voter-2 +voter +expires");
-    admin("credentials", "revoke", cluster.folder(""), "voter-3");
+    admin("credentials", "revoke", cluster.folder(""), "voter-3", "--not-leaked");
     assertThat(put("listener", cluster.token("admin"))).isEqualTo(200);
   }
 
@@ -69,7 +70,7 @@ class RevocationTest {
     start(Build.NEW);
     String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
     admin("voter", "lead", "voter-3");
-    admin("credentials", "revoke", cluster.folder(""), "voter-3");
+    admin("credentials", "revoke", cluster.folder(""), "voter-3", "--not-leaked");
     SecureCluster.NODES.forEach(cluster::kill);
     for (String node : SecureCluster.NODES) {
       Files.writeString(cluster.folderOf(node).resolve(REVOKED), emptyList);
@@ -94,7 +95,10 @@ class RevocationTest {
     admin("voter", "lead", "voter-1");
     new Authority(cluster.folder("")).revoke("voter-2");
 
-    assertThat(cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-3").err())
+    assertThat(
+            cluster
+                .as("admin", "credentials", "revoke", cluster.folder(""), "voter-3", "--not-leaked")
+                .err())
         .contains("without voter-2 and voter-3", "Nothing was revoked");
     cluster.kill("voter-3");
     assertThat(cluster.as("admin", "credentials", "revoke", cluster.folder(""), "writer").err())

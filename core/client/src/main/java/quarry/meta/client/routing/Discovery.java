@@ -155,6 +155,11 @@ final class Discovery {
   private void onAnswer(String address, Reply reply) {
     if (reply.getError() != ErrorCode.OK) {
       problem = reply.getMessage();
+      if (address.equals(leader) && problem.contains(Network.REVOKED_NODE)) {
+        // Its term may have been made up, and no real leader would ever outrank it.
+        leader = null;
+        term = 0;
+      }
       return;
     }
     try {

@@ -9,6 +9,9 @@ import quarry.meta.protocol.wire.Request;
  * never from inside a call to this interface.
  */
 public interface Network {
+  /** Why a connection to a revoked node ends. */
+  String REVOKED_NODE = "that node's credential has been revoked";
+
   /** Starts to connect and greet. */
   Connection open(String address, Events events);
 

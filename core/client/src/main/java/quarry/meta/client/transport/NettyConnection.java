@@ -1,6 +1,5 @@
 package quarry.meta.client.transport;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,6 +8,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.naming.InvalidNameException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.Dialing;
@@ -40,11 +42,17 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private static final Reply NO_HISTORY =
       Replies.unavailable("it runs release 0.1.0, so cannot hold the history that this caller saw");
 
+  private static final Reply NO_VOTER =
+      Replies.unavailable("it has no voter's certificate, so cannot confirm a change");
+
+  private final @Nullable NodeTrust trust;
+  private final FirstGreetings<NettyConnection> firstGreetings;
   private final Network.Events events;
   private final Consumer<NettyConnection> flushSoon;
   private final Bootstrap bootstrap;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
+  private @Nullable NodeCertificate node;
 
   /** Set while what is pending waits for more. */
   private @Nullable Future<?> timer;
@@ -56,11 +64,18 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   NettyConnection(
       Bootstrap bootstrap,
       CompletableFuture<Targets.Target> target,
+      @Nullable NodeTrust trust,
+      FirstGreetings<NettyConnection> firstGreetings,
       Network.Events events,
       Consumer<NettyConnection> flushSoon) {
     this.bootstrap = bootstrap;
+    this.trust = trust;
+    this.firstGreetings = firstGreetings;
     this.events = events;
     this.flushSoon = flushSoon;
+    if (trust != null) {
+      firstGreetings.onDialled(this);
+    }
     // As a task of its own, since a connection can fail at once and events must come later.
     target.whenCompleteAsync(this::connect, bootstrap.config().group());
   }
@@ -101,14 +116,16 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private void greet(Channel socket) {
     socket.pipeline().addLast(this);
-    ByteBuf hello = socket.alloc().buffer();
-    Frames.write(
-        hello,
+    Hello.Builder hello =
         Hello.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
-            .setNewestLevel(FormatLevel.NEWEST)
-            .build());
-    socket.writeAndFlush(hello, socket.voidPromise());
+            .setNewestLevel(FormatLevel.NEWEST);
+    if (trust != null) {
+      hello.setKnownRevocations(trust.revoked().size());
+    }
+    ByteBuf frame = socket.alloc().buffer();
+    Frames.write(frame, hello.build());
+    socket.writeAndFlush(frame, socket.voidPromise());
   }
 
   /**
@@ -116,17 +133,47 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
    */
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
-      throws InvalidProtocolBufferException {
+      throws IOException, InvalidNameException {
     while (!closed && Frames.hasFrame(in, Limits.FRAME_BYTES)) {
       if (welcomed) {
-        events.onReply(Frames.read(in, Reply.parser()));
+        onReply(Frames.read(in, Reply.parser()));
       } else {
+        SslHandler tls = context.pipeline().get(SslHandler.class);
+        node = tls == null ? null : NodeCertificate.of(tls);
         onWelcome(Frames.read(in, Welcome.parser()));
       }
     }
   }
 
+  private void onReply(Reply reply) {
+    learn(reply.getRevocations());
+    if (!failIfRevoked()) {
+      events.onReply(reply);
+    }
+  }
+
+  private void learn(String signedList) {
+    if (trust != null && !signedList.isEmpty()) {
+      trust.offer(signedList);
+    }
+  }
+
+  private boolean failIfRevoked() {
+    if (trust == null || node == null || !trust.revoked().contains(node.keyId())) {
+      return false;
+    }
+    fail(Network.REVOKED_NODE);
+    return true;
+  }
+
+  private void open(Welcome welcome) {
+    if (!closed && !failIfRevoked()) {
+      events.onOpen(welcome.getClusterId(), welcome.getNodeId());
+    }
+  }
+
   private void onWelcome(Welcome welcome) {
+    learn(welcome.getRevocations());
     if (!welcome.getRefusal().isEmpty()) {
       fail(welcome.getRefusal());
     } else if (welcome.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
@@ -134,7 +181,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else {
       welcomed = true;
       oldNode = FormatLevel.of(welcome.getNewestLevel()) == FormatLevel.FIRST;
-      events.onOpen(welcome.getClusterId(), welcome.getNodeId());
+      firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
 
@@ -156,7 +203,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   @Override
   public void sendWithin(long nanos, long id, Request request) {
-    Reply refusal = oldNode ? refusalByOldNode(request) : null;
+    Reply refusal = refusalOf(request);
     if (refusal != null) {
       Reply reply = refusal.toBuilder().setId(id).build();
       bootstrap.config().group().execute(() -> events.onReply(reply));
@@ -184,6 +231,13 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     }
   }
 
+  private @Nullable Reply refusalOf(Request request) {
+    if (node != null && !node.isVoter() && (request.hasWrite() || request.hasAdmin())) {
+      return NO_VOTER;
+    }
+    return oldNode ? refusalByOldNode(request) : null;
+  }
+
   /** What an old node would answer if it understood the request. */
   private static @Nullable Reply refusalByOldNode(Request request) {
     boolean tied = request.getHistoryId() != 0 && !request.hasGetStatus() && !request.hasDiscover();
@@ -202,6 +256,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   @Override
   public void close() {
     closed = true;
+    firstGreetings.onClosed(this);
     flush();
     if (channel != null) {
       channel.close();

@@ -15,12 +15,14 @@ import quarry.meta.client.routing.Network;
 final class NettyNetwork implements Network {
   private final EventLoop loop;
   private final Targets targets;
+  private final FirstGreetings<NettyConnection> firstGreetings;
   private final List<NettyConnection> unflushed = new ArrayList<>();
   private final Runnable flushTask = this::flush;
 
   NettyNetwork(EventLoop loop, Targets targets) {
     this.loop = loop;
     this.targets = targets;
+    this.firstGreetings = new FirstGreetings<>(loop);
   }
 
   @Override
@@ -30,7 +32,8 @@ final class NettyNetwork implements Network {
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true);
-    return new NettyConnection(bootstrap, targets.find(address), events, this::flushSoon);
+    return new NettyConnection(
+        bootstrap, targets.find(address), targets.trust(), firstGreetings, events, this::flushSoon);
   }
 
   @Override

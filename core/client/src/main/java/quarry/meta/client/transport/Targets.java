@@ -40,6 +40,11 @@ final class Targets {
     this.tls = tls;
   }
 
+  /** Null without TLS, or with a caller's own context. */
+  @Nullable NodeTrust trust() {
+    return tls instanceof NodeTrust trust ? trust : null;
+  }
+
   CompletableFuture<Target> find(String address) {
     CompletableFuture<Target> found =
         underWay.computeIfAbsent(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Revocations;
 
 /** Decides who may connect to this node, and what they may do. Thread-safe, and never blocks. */
 public interface Access extends AutoCloseable {
@@ -62,6 +63,9 @@ public interface Access extends AutoCloseable {
 
   /** The signed list of revoked credentials, for each new peer; empty if none is revoked. */
   String revocations();
+
+  /** The signed list, if it is longer than one that a client has. */
+  @Nullable Revocations revocationsBeyond(int known);
 
   /** Takes a peer's list. */
   void offerRevocations(String list);

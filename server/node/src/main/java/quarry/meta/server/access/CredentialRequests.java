@@ -12,6 +12,7 @@ import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -19,7 +20,6 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.RotateSecret;
 import quarry.meta.security.NodeSecurity;
-import quarry.meta.security.Revocations;
 
 /**
  * Answers an admin's revocations and rotations, adds to the status what it says of credentials, and
@@ -144,6 +144,8 @@ final class CredentialRequests implements RequestHandler {
       NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
       status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
       status.setCertificateExpiresMs(security.expires().toEpochMilli());
+      status.setKeyId(security.self().keyId());
+      status.setLoggedSecret(new LoggedCredentials(cluster.settings()).currentSecret());
       status.setStoredRevocations(security.isSelfRevoked() ? 0 : list.storedCount());
       if (request.getCallerBucketsCount() == 0) {
         status.addAllBusiestCredentials(gatekeeper.busiestCredentials());

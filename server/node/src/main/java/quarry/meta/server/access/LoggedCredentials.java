@@ -37,6 +37,15 @@ record LoggedCredentials(Settings settings) {
     return ends;
   }
 
+  /** Empty if the log names none. */
+  String currentSecret() {
+    return secretEnds().entrySet().stream()
+        .filter(secret -> secret.getValue() == NEVER)
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse("");
+  }
+
   Settings revoke(Set<String> keyIds) {
     return settings.apply(
         keyIds.stream()

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Revocations;
 
 /** For a node that listens on loopback only: it trusts every process on its machine. */
 public record LoopbackAccess(Credentials httpCredentials) implements Access {
@@ -55,6 +56,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   @Override
   public String revocations() {
     return "";
+  }
+
+  @Override
+  public @Nullable Revocations revocationsBeyond(int known) {
+    return null;
   }
 
   @Override

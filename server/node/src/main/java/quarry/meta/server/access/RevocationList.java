@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.files.WholeFile;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.security.NodeSecurity;
-import quarry.meta.security.Revocations;
 
 /**
  * This node's copy of the authority's signed list, which peers pass to each other. It lets a node

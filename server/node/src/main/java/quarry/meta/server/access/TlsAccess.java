@@ -31,11 +31,11 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
-import quarry.meta.security.Revocations;
 
 /**
  * TLS on every port, and a certificate from every caller of the native one. A connection is closed
@@ -208,13 +208,19 @@ public final class TlsAccess implements Access {
 
   @Override
   public QuarryClient.Builder identify(QuarryClient.Builder client) {
-    return client.tls(security::outgoingTls);
+    return client.tls(new OwnTrust(security, list));
   }
 
   @Override
   public String revocations() {
     Revocations held = security.revocations();
     return held.keyIds().isEmpty() ? "" : held.text();
+  }
+
+  @Override
+  public @Nullable Revocations revocationsBeyond(int known) {
+    Revocations held = security.revocations();
+    return held.keyIds().size() > known ? held : null;
   }
 
   @Override

@@ -182,9 +182,9 @@ public final class NativePort {
       }
       answered = true;
       Channel channel = context.channel();
-      sendFrame(channel, welcome);
       channel.pipeline().remove(this);
       if (hello.hasPeer()) {
+        sendFrame(channel, welcome);
         channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         peers.adopt(
             channel,
@@ -193,7 +193,10 @@ public final class NativePort {
             FormatLevel.of(hello.getNewestLevel()),
             LANES.get(peer.getLane()));
       } else {
-        channel.pipeline().addLast(new ClientChannel(channel, budget, handlerFor(channel, hello)));
+        int known = hello.hasKnownRevocations() ? hello.getKnownRevocations() : Integer.MAX_VALUE;
+        RevocationNews news = new RevocationNews(access, known, handlerFor(channel, hello));
+        sendFrame(channel, welcome.toBuilder().setRevocations(news.take()).build());
+        channel.pipeline().addLast(new ClientChannel(channel, budget, news));
       }
       // This passes on whatever followed the Hello.
       channel.pipeline().remove(decoder);

@@ -33,6 +33,7 @@ import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.GetStatus;
@@ -47,7 +48,6 @@ import quarry.meta.security.Authority;
 import quarry.meta.security.AuthorityChange;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
-import quarry.meta.security.Revocations;
 import quarry.meta.security.Role;
 
 /** One node's access control, with a replica and a clock that the tests move. */
@@ -257,6 +257,18 @@ class TlsAccessTest {
   }
 
   @Test
+  void adoptedKeysEndTogetherAndLaterOnesWork() throws IOException {
+    authority.adopt("writer AKIA1 hush-hush");
+    await().until(() -> access.httpCredentials().s3Key("AKIA1") != null);
+
+    access.offerRevocations(authority.revokeAdoptedKeys().text());
+    assertThat(access.httpCredentials().s3Key("AKIA1")).isNull();
+
+    authority.adopt("writer AKIA2 hush-hush");
+    await().until(() -> access.httpCredentials().s3Key("AKIA2") != null);
+  }
+
+  @Test
   void theLogAloneRevokesOnEveryPortAndInForwardedWrites() throws IOException {
     Channel open = connect("writer");
     Request forwarded = rights(token("writer")).admit(WRITE);
@@ -309,7 +321,8 @@ class TlsAccessTest {
     String oldToken = token("writer");
     String oldSecret = held();
     Request forwarded = rights(oldToken).admit(WRITE);
-    authority.rotate(true, next -> assertThat(rotate(next, 60_000)).isEqualTo(ErrorCode.OK));
+    authority.rotate(
+        true, _ -> false, next -> assertThat(rotate(next, 60_000)).isEqualTo(ErrorCode.OK));
     await().until(() -> !held().equals(oldSecret));
     assertThat(List.of(status(oldToken, WRITE), http("writer", WRITE))).containsOnly(200);
 

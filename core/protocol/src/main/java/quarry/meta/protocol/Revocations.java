@@ -1,4 +1,4 @@
-package quarry.meta.security;
+package quarry.meta.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import quarry.meta.client.CredentialFolder;
 
 /**
  * The key ids that are no longer valid, signed by the authority, so that any node may pass the list
@@ -29,11 +28,11 @@ public record Revocations(Set<String> keyIds, String text) {
   public static final String FILE = "revoked.txt";
   private static final String HEADER = "quarry-meta revocations 1\n";
 
-  boolean includes(Revocations other) {
+  public boolean includes(Revocations other) {
     return keyIds.containsAll(other.keyIds);
   }
 
-  static Revocations sign(Collection<String> keyIds, PrivateKey authority) {
+  public static Revocations sign(Collection<String> keyIds, PrivateKey authority) {
     String body =
         new TreeSet<>(keyIds)
             .stream().map(id -> id + "\n").collect(Collectors.joining("", HEADER, ""));
@@ -48,8 +47,8 @@ public record Revocations(Set<String> keyIds, String text) {
     }
   }
 
-  static Revocations read(Path folder) throws IOException {
-    List<X509Certificate> authorities = new CredentialFolder(folder).authorities();
+  public static Revocations read(Path folder, List<X509Certificate> authorities)
+      throws IOException {
     try {
       // A copy by way of Windows changes the line ends, which the signature covers.
       return parse(Files.readString(folder.resolve(FILE)).replace("\r\n", "\n"), authorities);
@@ -58,7 +57,7 @@ public record Revocations(Set<String> keyIds, String text) {
     }
   }
 
-  static Revocations parse(String text, List<X509Certificate> authorities)
+  public static Revocations parse(String text, List<X509Certificate> authorities)
       throws GeneralSecurityException {
     String body = text.substring(0, text.stripTrailing().lastIndexOf('\n') + 1);
     byte[] signature = decode(text.substring(body.length()).strip());
@@ -71,7 +70,7 @@ public record Revocations(Set<String> keyIds, String text) {
   }
 
   /** A company's authority may have an RSA key. */
-  static String signatureFor(Key key) {
+  public static String signatureFor(Key key) {
     return key instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA";
   }
 

@@ -1,0 +1,14 @@
+package quarry.meta.client.transport;
+
+import io.netty.handler.ssl.SslContext;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** TLS for calling nodes, with what is known of the revoked ones. Thread-safe. */
+public interface NodeTrust extends Supplier<SslContext> {
+  /** The key ids that are revoked. Never blocks. */
+  Set<String> revoked();
+
+  /** Takes a list from any node, if the authority signed it. Never blocks. */
+  void offer(String signedList);
+}

@@ -1,0 +1,162 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.Revocations;
+import quarry.meta.security.Authority;
+
+/** What a node's credential is worth once it is revoked, and what the commands may touch. */
+@Tag("slow")
+class RevokedNodeTest {
+  private static final PutOp PUT = PutOp.of("k", 1, "e");
+  private static final Duration SHORT = Duration.ofSeconds(3);
+
+  @TempDir Path temp;
+  private SecureCluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new SecureCluster(temp);
+    for (String node : SecureCluster.NODES) {
+      cluster.awaitReady(node);
+    }
+    assertThat(cluster.as("admin", "mb", "photos").code()).isZero();
+    cluster.credentials("add", "writer", "--role", "write");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void noClientBelievesARevokedVoterOrAListenerThatSaysItLeads() throws IOException {
+    try (PosingNode listener = pose("listener");
+        PosingNode voter = pose("voter-3");
+        QuarryClient running = cluster.client("writer")) {
+      assertRefusesToWrite(listener, "no voter's certificate");
+      running.put("photos", PUT);
+
+      cluster.kill("voter-3");
+      assertThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+      assertRefusesToWrite(voter, "revoked");
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .untilAsserted(
+              () -> {
+                running.admin().directory();
+                assertThatThrownBy(() -> running.admin().status(voter.address()))
+                    .hasMessageContaining("revoked");
+              });
+
+      Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
+      try (QuarryClient withOldFolder = client(voter.address(), cluster.address("voter-1"))) {
+        // Until a valid seed has greeted it, nothing can tell a client of the revocation.
+        withOldFolder.admin().status(cluster.address("voter-1"));
+        withOldFolder.put("photos", PutOp.of("later", 1, "e"));
+      }
+      assertThat(cluster.as("admin", "stat", "photos/later").code()).isZero();
+      assertThat(voter.confirmedWrites() + listener.confirmedWrites()).isZero();
+    }
+  }
+
+  @Test
+  void revokingANodeNeedsARotationOrTheOperatorsWord() throws Exception {
+    cluster.credentials("add", "edge", "--role", "listener");
+    String derivable = cluster.token("writer");
+
+    assertThat(credentials("revoke", "edge").err()).contains("--rotate", "Nothing was revoked");
+    assertThat(cluster.credentials("list")).containsPattern("edge +listener +expires");
+    assertThat(createBucket(derivable)).isEqualTo(200);
+
+    assertThat(credentials("revoke", "edge", "--rotate").out()).contains("rotated");
+    assertThat(createBucket(derivable)).isIn(401, 403);
+    assertThat(cluster.folder("edge").resolve("access-keys.secret"))
+        .content()
+        .doesNotContain(Files.readString(cluster.folder("voter-1").resolve("access-keys.secret")));
+  }
+
+  @Test
+  void commandsTouchOnlyTheirOwnClusterAndLoseNothingOfEachOther() throws Exception {
+    Path other = temp.resolve("other");
+    Authority.create(other, "other");
+    assertThat(cluster.as("admin", "credentials", "rotate", other).err())
+        .contains("is of cluster", "Nothing was changed");
+    assertThat(createBucket(cluster.token("writer"))).isEqualTo(200);
+
+    List<String> names = IntStream.range(0, 6).mapToObj(i -> "tenant-" + i).toList();
+    names.forEach(name -> cluster.credentials("add", name, "--role", "read"));
+    List<Thread> commands =
+        names.stream()
+            .map(name -> Thread.ofPlatform().start(() -> credentials("revoke", name)))
+            .toList();
+    for (Thread command : commands) {
+      command.join();
+    }
+    assertThat(new Authority(cluster.folder("")).issued())
+        .filteredOn(Authority.Issued::revoked)
+        .hasSameSizeAs(names);
+  }
+
+  @Test
+  void aVoterThatStillRunsOnARevokedKeyIsNotCountedOn() throws IOException {
+    assertThat(cluster.as("admin", "voter", "lead", "voter-1").code()).isZero();
+    new Authority(cluster.folder("")).revoke("voter-3");
+    String address = cluster.address("voter-3");
+    assertThat(credentials("add", "voter-3", "--role", "voter", "--address", address).code())
+        .isZero();
+    cluster.kill("voter-2");
+
+    assertThat(credentials("revoke", "writer").err())
+        .contains("without voter-3", "Nothing was revoked");
+  }
+
+  private void assertRefusesToWrite(PosingNode node, String reason) throws IOException {
+    try (QuarryClient client = client(node.address())) {
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> client.withTimeout(SHORT).put("photos", PUT))
+                      .isInstanceOf(UnavailableException.class)
+                      .hasMessageContaining(reason));
+    }
+  }
+
+  private PosingNode pose(String name) throws IOException {
+    return new PosingNode(cluster.jdkTls(name), new Authority(cluster.folder("")).clusterId());
+  }
+
+  private QuarryClient client(String... seeds) throws IOException {
+    return QuarryClient.builder(List.of(seeds))
+        .credentials(cluster.folder("writer"))
+        .timeout(MixedCluster.PATIENCE)
+        .build();
+  }
+
+  private Cli.Run credentials(String action, Object... arguments) {
+    Stream<Object> command = Stream.of("credentials", action, cluster.folder(""));
+    return cluster.as("admin", Stream.concat(command, Stream.of(arguments)).toArray());
+  }
+
+  private int createBucket(String token) throws IOException, InterruptedException {
+    return cluster.post("voter-1", "create-bucket", "{\"bucket\": \"more\"}", token).statusCode();
+  }
+}
