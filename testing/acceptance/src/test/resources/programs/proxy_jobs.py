@@ -1,5 +1,6 @@
 """The Python side of ProxyTest. The first argument names a function, and the rest are its own."""
 
+import http.client
 import os
 import signal
 import socket
@@ -155,6 +156,12 @@ def list_while_killing(pid):
     print("before:", *sorted(before))
     print("after:", *sorted(after))
     print("every listing had", *counts, "keys")
+
+
+def head_many_entries():
+    # Python itself takes only 100 headers by default.
+    http.client._MAXHEADERS = 1000
+    print(len(client().head_object(Bucket=BUCKET, Key="entries")["Metadata"]), "entries")
 
 
 def list_across_an_outage(voter):

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -94,6 +95,15 @@ class ProxyTest {
             delete_object: store 204
             delete_objects: store 200
             """);
+  }
+
+  @Test
+  @Order(1)
+  void aHeadGivesEveryEntryOfUserMetadata() throws IOException {
+    Stream<String> put = Stream.of("put", ProxySite.BUCKET + "/entries", "--size=1", "--etag=e");
+    Stream<String> entries = IntStream.range(0, 400).mapToObj("--meta=m%d=v"::formatted);
+    site.admin(Stream.concat(put, entries).toArray());
+    assertThat(site.python("head_many_entries")).isEqualTo("400 entries\n");
   }
 
   @Test
