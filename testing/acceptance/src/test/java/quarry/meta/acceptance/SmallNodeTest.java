@@ -1,6 +1,8 @@
 package quarry.meta.acceptance;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -125,18 +127,32 @@ class SmallNodeTest {
   @ParameterizedTest(name = "reads {index}")
   @MethodSource("largeReads")
   void othersAreServedWhileManyCallersLeaveLargeRepliesUnread(List<Request.Builder> reads)
-      throws IOException {
+      throws IOException, InterruptedException {
     for (ClusterFile.Node node : nodes) {
       double refusals = shortages(node);
-      for (Request.Builder read : reads) {
-        open(
-            URI.create("native://" + node.address()),
-            GREEDY_CONNECTIONS / reads.size(),
-            flood(read.build()));
+      long floodedAt = flood(node, reads);
+      long giveUpAt = floodedAt + MINUTES.toNanos(1);
+      while (shortages(node) == refusals) {
+        assertThat(System.nanoTime()).as("%s ran short in time", node.id()).isLessThan(giveUpAt);
+        // A node that passes its lag limit for a moment refuses the whole flood, and needs no room.
+        if (System.nanoTime() - floodedAt > SECONDS.toNanos(10)) {
+          floodedAt = flood(node, reads);
+        }
+        Thread.sleep(100);
       }
-      await().atMost(Duration.ofMinutes(1)).until(() -> shortages(node) > refusals);
       assertServes(node);
     }
+  }
+
+  /** Returns when it was sent. */
+  private long flood(ClusterFile.Node node, List<Request.Builder> reads) throws IOException {
+    for (Request.Builder read : reads) {
+      open(
+          URI.create("native://" + node.address()),
+          GREEDY_CONNECTIONS / reads.size(),
+          flood(read.build()));
+    }
+    return System.nanoTime();
   }
 
   @Test
