@@ -17,11 +17,12 @@ with 0, `spare_voters` was 1, and no alert was pending.
 ## Fix
 
 It now also requires that the voter has not gone 1 s without getting or storing an entry that it lacks. Removals, promotions, successors, revocations, `status`
-and `spare_voters` all go by it. `status` and the refusals say which of the two has stopped.
+and `spare_voters` all go by it. `status` and the refusals say which of the two has stopped. The leader times its own disk in the same way,
+for when no other voter can take over.
 
 ## Tests
 
-`StalledVotersTest`: `aVoterWhoseDiskHangsCountsForNoRemovalAndNoHandover` and `aLeaderStaysWhileMostDisksHangAndSaysWhichDo`.
+`StalledVotersTest`: `aVoterWhoseDiskHangsCountsForNoRemovalAndNoHandover`, `aSoleVoterSaysThatItsOwnDiskHangs` and `aLeaderStaysWhileMostDisksHangAndSaysWhichDo`.
 
 ## Cost
 

@@ -170,9 +170,7 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
   }
 
   private boolean isHeardByLeader(Survey.Node voter) {
-    return leader()
-        .map(id -> id.equals(voter.id()) || leadersView(voter).getReachable())
-        .orElse(true);
+    return leader().isEmpty() || leadersView(voter).getReachable();
   }
 
   private VoterStatus leadersView(Survey.Node voter) {

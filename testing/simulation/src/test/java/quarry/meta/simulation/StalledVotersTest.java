@@ -230,6 +230,18 @@ class StalledVotersTest {
     assertThat(story.term()).isEqualTo(term);
   }
 
+  @Test
+  void aSoleVoterSaysThatItsOwnDiskHangs() {
+    Story story = new Story(1, 1, 0);
+    Machine leader = story.leader();
+    node(leader).stallDisk(5 * SECONDS);
+    assertThat(story.acceptsWrite(leader)).isFalse();
+    assertThat(status(leader).stall()).contains("store an entry");
+
+    story.write();
+    assertThat(status(leader).stall()).isEmpty();
+  }
+
   @OnManySeeds
   void aDeposedLeaderDoesNotSayThatAVoterWhichItNeverKnewIsGone(long seed) {
     Story story = new Story(seed, 3, 0);

@@ -120,12 +120,14 @@ final class Followers {
     if (!isStalled(link)) {
       return "";
     }
-    return "over %d ms to %s"
-        .formatted(
-            NANOSECONDS.toMillis(link.stalledNanos()),
-            link.unstoredNanos() >= link.undeliveredNanos()
-                ? "store an entry (disk)"
-                : "get an entry from the leader (network, or the leader's disk)");
+    return link.unstoredNanos() >= link.undeliveredNanos()
+        ? describeUnstored(link.unstoredNanos())
+        : "over %d ms to get an entry from the leader (network, or the leader's disk)"
+            .formatted(NANOSECONDS.toMillis(link.undeliveredNanos()));
+  }
+
+  static String describeUnstored(long nanos) {
+    return "over %d ms to store an entry (disk)".formatted(NANOSECONDS.toMillis(nanos));
   }
 
   /** The highest index that a quorum has on disk, if above the commit index. */

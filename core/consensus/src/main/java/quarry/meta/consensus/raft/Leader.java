@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.latency.StallTimer;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.RaftMessage;
 import quarry.meta.consensus.wire.TakeOver;
@@ -19,6 +20,8 @@ final class Leader implements Role {
   private final Reconfiguration reconfiguration;
   private final long barrierIndex;
   private final long electedAt;
+  private final StallTimer storing = new StallTimer();
+  private long storedIndex;
   private long heartbeatAt;
 
   /**
@@ -56,6 +59,12 @@ final class Leader implements Role {
 
   boolean acceptsProposals() {
     return successor == null && isVoter();
+  }
+
+  /** Says that this voter's own disk hangs, which lasts if no other can take over; or empty. */
+  String describeOwnStall() {
+    long nanos = storing.stalledNanos(voter.now());
+    return nanos < voter.options().patienceNanos() ? "" : Followers.describeUnstored(nanos);
   }
 
   void onAck(Peer from, RaftMessage message) {
@@ -105,6 +114,7 @@ final class Leader implements Role {
 
   @Override
   public Role poll() {
+    timeOwnDisk();
     long quorumIndex = followers.quorumIndex();
     // Counting copies commits only entries of the leader's own term (Raft paper, 5.4.2).
     if (quorumIndex >= barrierIndex && voter.record().isSaved()) {
@@ -141,6 +151,14 @@ final class Leader implements Role {
   @Override
   public long deadline() {
     return heartbeatAt;
+  }
+
+  private void timeOwnDisk() {
+    if (voter.log().durableIndex() > storedIndex) {
+      storedIndex = voter.log().durableIndex();
+      storing.onProgress(voter.now());
+    }
+    storing.setOwed(!voter.log().isSynced(), voter.now());
   }
 
   private boolean isVoter() {

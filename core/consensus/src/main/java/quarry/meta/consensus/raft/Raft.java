@@ -229,6 +229,7 @@ public final class Raft {
         log.membership(),
         log.isMembershipCommitted(),
         role instanceof Leader leader ? leader.followers().status() : List.of(),
+        role instanceof Leader leader ? leader.describeOwnStall() : "",
         role instanceof PreCandidate asking ? asking.campaign().waitingFor() : List.of(),
         role instanceof PreCandidate asking ? asking.campaign().obstacle() : "");
   }

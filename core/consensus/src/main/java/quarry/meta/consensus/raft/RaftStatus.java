@@ -12,6 +12,7 @@ import quarry.meta.consensus.wire.Membership;
  * @param membership the newest in this voter's log
  * @param membershipCommitted whether that membership is known to be committed
  * @param followers how far each other member has come; empty except at the leader
+ * @param stall at a leader that has stopped storing entries, says so; otherwise empty
  * @param waitingFor the members without which no leader can be elected, since too few are verified
  * @param obstacle why no leader can be elected and what to do about it, or empty
  */
@@ -25,6 +26,7 @@ public record RaftStatus(
     Membership membership,
     boolean membershipCommitted,
     List<FollowerStatus> followers,
+    String stall,
     List<String> waitingFor,
     String obstacle) {
 

@@ -136,6 +136,9 @@ public final class StatusReporter {
     addLatency(voter, latencies);
     if (member.getId().equals(self.getId())) {
       voter.setVerified(raft.verified()).setReachable(true).setMatchIndex(raft.lastIndex());
+      if (!raft.stall().isEmpty()) {
+        voter.setReachable(false).setSlow(raft.stall());
+      }
     }
     for (RaftStatus.FollowerStatus follower : raft.followers()) {
       if (follower.id().equals(member.getId())) {
