@@ -43,6 +43,7 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
   int run() throws IOException {
     if (!fresh) {
       try (DatabaseSnapshot snapshot = readDatabase()) {
+        checkOrigin(snapshot);
         List<Line> lines = lines(snapshot.rows(VIEW.table()));
         if (lines.isEmpty() && bucket != null) {
           try (ClientSource source = connectIfNamed()) {
@@ -64,6 +65,21 @@ final class LedgerviewUsageCommand extends LedgerviewSubcommand {
       printUsage(cut.index(), lines);
     }
     return ExitCode.OK;
+  }
+
+  /** The totals need no cluster, so one that does not answer only gets a note. */
+  private void checkOrigin(DatabaseSnapshot snapshot) {
+    try (ClientSource source = connectIfNamed()) {
+      if (source != null) {
+        Cut.checkOrigin(snapshot, VIEW.table().name(), new SourceReader(source));
+      }
+    } catch (IOException | QuarryException e) {
+      output
+          .err()
+          .println(
+              "quarry-meta: cannot ask the cluster whether these totals are of its log: "
+                  + e.getMessage());
+    }
   }
 
   /** The view has no row for an empty bucket, so only the cluster can tell one from a typo. */

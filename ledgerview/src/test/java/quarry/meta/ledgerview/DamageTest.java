@@ -21,7 +21,7 @@ import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.Database;
 
-/** Totals that no mirror wrote, and databases that release 0.1.0 did. */
+/** Rows that no mirror wrote, and databases that release 0.1.0 did. */
 class DamageTest extends OnEachEngine {
   private static final String USAGE = "UPDATE ledgerview_rows_bucket_usage SET ";
 
@@ -88,14 +88,14 @@ class DamageTest extends OnEachEngine {
   }
 
   @Test
-  void formatOneIsReadAsItIsAndMigratedWithoutARebuild() throws Exception {
+  void formatOneIsReadAsItIsAndStaysReadableWhileItIsRebuilt() throws Exception {
     makeFormatOne();
     cluster.write(put("c", 5));
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
 
     MirrorProcess mirror = rig.start();
     rig.settle(mirror);
-    assertThat(mirror.builds).isZero();
+    assertThat(mirror.builds).isEqualTo(Rig.VIEWS.size());
     assertThat(mirror.failures).isEmpty();
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
     assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("1");
@@ -109,27 +109,136 @@ class DamageTest extends OnEachEngine {
   }
 
   @Test
-  void whatAMirrorOfFormatOneCommitsMeanwhileIsNotTakenForDamageOrAnotherHistory()
-      throws Exception {
-    rig.pollUnchecked(5, rig.start());
+  void whatAMirrorOfFormatOneCommitsMeanwhileIsLeftToItAndRebuiltOnceItStops() throws Exception {
     cluster.write(put("c", 5));
-    Engine.execute(
-        rig.url,
-        USAGE + "objects = 3, bytes = 35",
-        "UPDATE ledgerview_generations SET applied_index = 2, committed_at_ms = committed_at_ms + 1"
-            + " WHERE view_name = 'bucket_usage'");
+    String commit =
+        "UPDATE ledgerview_generations SET applied_index = 2, committed_at_ms = %s WHERE view_name"
+            + " = 'bucket_usage'";
+    Engine.execute(rig.url, USAGE + "objects = 3, bytes = 35", commit.formatted("1"));
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+    cluster.write(put("d", 5));
+    MirrorProcess mirror = rig.start(List.of(Rig.VIEWS.getFirst()));
+    Engine.execute(rig.url, commit.formatted("(" + rig.dialect().nowQuery() + ")"));
+    assertThat(rig.step(mirror)).containsEntry("bucket_usage", 2L);
+    assertThat(mirror.builds).isZero();
+
+    Engine.execute(rig.url, commit.formatted("1"));
+    assertRepairs();
+  }
+
+  @Test
+  void wrongTotalsOfFormatOneAreNeitherExportedNorMovedOnNorBilled() throws Exception {
+    makeFormatOne();
+    Engine.execute(rig.url, USAGE + "bytes = 1000");
+    cluster.write(put("c", 5));
+    assertThatThrownBy(this::export).hasMessageContaining("earlier release");
+
+    MirrorProcess mirror = rig.start().withMeter(new PeriodLength(10_000), null);
+    for (int step = 0; step < 60; step++) {
+      rig.pollUnchecked(1, mirror);
+      assertThat(
+              rig.query(
+                  "SELECT applied_index, bytes FROM bucket_usage, view_progress WHERE view_name ="
+                      + " 'bucket_usage'"))
+          .singleElement()
+          .isIn("1|1000", "2|35");
+    }
+    for (int second : new int[] {4, 20}) {
+      cluster.clockMs = FakeCluster.START_MS + second * 1000L;
+      cluster.write();
+    }
+    rig.settlePeriods(mirror);
+    assertThat(rig.query("SELECT byte_ms FROM usage_periods WHERE complete = 1"))
+        .containsExactly("350000");
+  }
+
+  @Test
+  void anInventoryOfFormatTwoIsRebuiltToGetItsChecksum() throws Exception {
+    cluster.write(put("c", 5));
+    try (MirrorProcess mirror = rig.start()) {
+      rig.settle(mirror);
+    }
+    Engine.execute(
+        Engine.inventoryOf(rig.url),
+        "UPDATE ledgerview_generations SET checksum = NULL, committed_at_ms = 1, sealed_at_ms = 1"
+            + " WHERE view_name = 'objects'");
+    export();
+    Engine.execute(Engine.inventoryOf(rig.url), "DELETE FROM ledgerview_rows_objects");
+    assertRepairs();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        USAGE + "bytes = bytes + 1",
+        "UPDATE ledgerview_rows_objects SET etag = 'other' WHERE size = 10",
+        "UPDATE ledgerview_rows_objects SET size = 30 - size",
+        "DELETE FROM ledgerview_rows_objects WHERE size = 10"
+      })
+  void aMirrorThatStartsWithdrawsWrongRowsBeforeItWouldMoveThemOn(String edit) throws Exception {
+    String view = edit.startsWith(USAGE) ? "bucket_usage" : "objects";
+    Engine.execute(edit.startsWith(USAGE) ? rig.url : Engine.inventoryOf(rig.url), edit);
+    cluster.write(put("c", 5));
+    assertThatThrownBy(this::export).hasMessageContaining("checksum");
 
     MirrorProcess mirror = rig.start();
+    List<String> indexes = List.of("1");
+    for (int step = 0; step < 10 && indexes.contains("1"); step++) {
+      rig.pollUnchecked(1, mirror);
+      indexes =
+          rig.query("SELECT applied_index FROM view_progress WHERE view_name = '" + view + "'");
+    }
+    assertThat(indexes).isEmpty();
+    assertThat(rig.query("SELECT * FROM " + view)).isEmpty();
+    assertThat(rig.status(view).state()).isEqualTo("damaged");
+    assertRepairs();
+  }
+
+  @Test
+  void aViewThatGoesBackUnderItsMirrorIsCheckedAgain() throws Exception {
+    String inventory = Engine.inventoryOf(rig.url);
+    Engine.execute(
+        inventory,
+        "CREATE TABLE old AS SELECT * FROM ledgerview_generations WHERE view_name = 'objects'");
+    MirrorProcess mirror = rig.start();
+    cluster.write(delete("a/1"));
     rig.settle(mirror);
-    assertThat(mirror.builds).isZero();
+    Engine.execute(
+        inventory,
+        "DELETE FROM ledgerview_generations WHERE view_name = 'objects'",
+        "DELETE FROM ledgerview_rows_objects",
+        "INSERT INTO ledgerview_generations SELECT * FROM old");
+
+    rig.pollUnchecked(60, mirror);
+    rig.settle(mirror);
+    assertThat(rig.query("SELECT key FROM objects")).containsExactly("b/2");
+  }
+
+  @Test
+  void aTableThatIsDroppedIsNotTakenForEmpty() throws Exception {
+    MirrorProcess mirror = rig.start();
+    rig.traffic(3, mirror);
+    rig.settle(mirror);
+    Engine.execute(rig.url, "DROP VIEW bucket_usage", "DROP TABLE ledgerview_rows_bucket_usage");
+
+    rig.pollUnchecked(60, mirror);
+    rig.settle(mirror);
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
+  }
+
+  @Test
+  void theAuditWithdrawsAnInventoryThatIsEditedUnderItsMirror() throws Exception {
+    Engine.execute(Engine.inventoryOf(rig.url), "UPDATE ledgerview_rows_objects SET version = 9");
+    audit();
+    assertThat(rig.status("objects").state()).isEqualTo("damaged");
+    assertRepairs();
   }
 
   @Test
   void inADatabaseOfFormatOneThePeriodInProgressIsIncomplete() throws Exception {
     makeFormatOne();
     MirrorProcess mirror = rig.start().withMeter(new PeriodLength(10_000), null);
+    rig.settle(mirror);
     rig.settlePeriods(mirror);
     for (int second : new int[] {4, 20}) {
       cluster.clockMs = FakeCluster.START_MS + second * 1000L;
@@ -152,6 +261,7 @@ class DamageTest extends OnEachEngine {
                         + " generation, definition FROM ledgerview_generations"
                         + " WHERE state = 'published'"));
     statements.add("UPDATE ledgerview_meta SET format = 1");
+    statements.add("UPDATE ledgerview_generations SET committed_at_ms = 1");
     for (String view : List.of("usage_periods", "repeated_usage_periods", "billing_periods")) {
       statements.add("DROP VIEW " + view);
     }
@@ -178,7 +288,7 @@ class DamageTest extends OnEachEngine {
   private void audit() {
     try (Database database = new Database(rig.dialect())) {
       ChecksumAudit audit = new ChecksumAudit(database, Rig.VIEWS);
-      Rig.VIEWS.forEach(view -> audit.check(view.table()));
+      Rig.VIEWS.forEach(view -> audit.check(view));
     }
   }
 

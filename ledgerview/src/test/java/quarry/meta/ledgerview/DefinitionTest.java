@@ -85,6 +85,28 @@ class DefinitionTest extends OnEachEngine {
     assertThat(mirror.builds).isZero();
   }
 
+  @Test
+  void anotherTypeOrKeyUnderTheSameNameIsRefusedAndStatusSaysSo() throws Exception {
+    rig.startBuilt().close();
+    Engine.execute(rig.url, "UPDATE ledgerview_generations SET committed_at_ms = 1");
+    Column bucket = Column.text("bucket");
+    List<List<Column>> keys = new ArrayList<>();
+    keys.add(List.of(bucket, Column.number("storage_class")));
+    keys.add(List.of(bucket));
+    if (engine == Engine.POSTGRES) {
+      keys.add(List.of(bucket, Column.anyText("storage_class")));
+    }
+    for (List<Column> key : keys) {
+      MirrorProcess mirror =
+          rig.start(List.of(new Faulty(Table.totals("bucket_usage", key, "bytes"), _ -> {})));
+      rig.traffic(3, mirror);
+      assertThat(mirror.failures.getFirst())
+          .hasMessageContaining("other columns need a new name")
+          .hasMessage(rig.status("bucket_usage").problem());
+      assertThat(mirror.builds).isZero();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "exception, IllegalStateException: no",

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
@@ -89,6 +91,24 @@ class SqliteFileTest {
       Files.copy(Path.of(file + "-wal"), Path.of(old + "-wal"));
     }
     assertThatThrownBy(() -> assertWholeAt(old, cluster.head())).hasMessageContaining("checksum");
+  }
+
+  @Test
+  void aDamagedInventoryFileHidesNoDamageOfTheTotalsAndStopsNoBill() throws Exception {
+    stopAndCopy(folder.resolve("unused.db"));
+    Files.writeString(folder.resolve("views.db-objects"), "x".repeat(4096));
+    Engine.execute("jdbc:sqlite:" + file, "UPDATE ledgerview_rows_bucket_usage SET bytes = 7");
+    try (Database database = new Database(Dialect.of(file.toString()))) {
+      new ChecksumAudit(database, VIEWS).check(VIEWS.getFirst());
+      try (DatabaseSnapshot snapshot = database.read()) {
+        assertThat(snapshot.isVouchedFor("bucket_usage")).isFalse();
+        assertThat(snapshot.isVouchedFor("prefix_usage")).isTrue();
+        assertThat(snapshot.periods().between(0, Long.MAX_VALUE)).isEmpty();
+        assertThatThrownBy(snapshot::states).hasMessageContaining("views.db-objects");
+        assertThatThrownBy(() -> snapshot.published("objects"))
+            .hasMessageContaining("views.db-objects");
+      }
+    }
   }
 
   private long stopAndCopy(Path copy) throws IOException {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -17,6 +18,7 @@ import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Several views at one and the same index. Views move independently, so each is read where it
@@ -50,6 +52,32 @@ public final class Cut {
     }
   }
 
+  /**
+   * Blocks, and throws a {@link WrongDatabaseException} if a view is of another cluster or history,
+   * or beyond the log.
+   */
+  public static void checkOrigin(DatabaseSnapshot snapshot, String view, SourceReader source) {
+    snapshot.checkCluster(source.clusterId());
+    Generation stored = snapshot.published(view);
+    checkNotAhead(view, stored, source.freshIndex());
+    try {
+      source.in(stored.history()).resume(stored.index(), stored.history().hash()).get();
+    } catch (QuarryException e) {
+      WrongDatabaseException.checkHistory(view, e);
+      if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+        throw e;
+      }
+    }
+  }
+
+  private static void checkNotAhead(String view, Generation stored, long index) {
+    if (stored.index() > index) {
+      throw new WrongDatabaseException(
+          "%s is at index %s, and the cluster only at %s, so it was not made from this log"
+              .formatted(view, stored.index(), index));
+    }
+  }
+
   public long index() {
     return index;
   }
@@ -60,10 +88,23 @@ public final class Cut {
 
   /**
    * The rows of one of the cut's views. The snapshot must still be open. The cursor throws, by its
-   * end at the latest, if the stored rows are damaged.
+   * end at the latest, if the stored rows are damaged or may be another log's.
    */
   public RowCursor rows(Table table) {
-    return withMissing(table, snapshot.rows(table));
+    RowCursor rows = withMissing(table, snapshot.rows(table));
+    boolean isOfKnownLog =
+        snapshot.isVouchedFor(table.name())
+            || !snapshot.published(table.name()).history().equals(History.UNKNOWN);
+    return () -> {
+      ViewRow row = rows.next();
+      if (row == null && !isOfKnownLog) {
+        throw new IllegalStateException(
+            table.name()
+                + " was written by an earlier release, which did not record of which log;"
+                + " `ledgerview run` of this release rebuilds it");
+      }
+      return row;
+    };
   }
 
   /** The same, but tells {@code onDamage} instead of throwing. */
@@ -103,11 +144,7 @@ public final class Cut {
       throw new IllegalStateException(
           "%s is stored as '%s', not '%s'".formatted(name, stored.definition(), view.definition()));
     }
-    if (stored.index() > index) {
-      throw new WrongDatabaseException(
-          "%s is at index %s, and the cluster only at %s, so it was not made from this log"
-              .formatted(name, stored.index(), index));
-    }
+    checkNotAhead(name, stored, index);
     RowChanges changes = new RowChanges(view);
     long reached = stored.index();
     long hash = stored.history().hash();

@@ -106,9 +106,10 @@ public final class ViewMirror {
     }
     storeClockOffsetMs = state.readAtMs() - wallClock.millis();
     events.loaded(state);
-    align(published, state.published());
-    align(building, state.building());
-    publishedIndex = state.published() == null ? 0 : state.published().index();
+    Generation shown = state.ifSound(state.published());
+    align(published, shown);
+    align(building, state.ifSound(state.building()));
+    publishedIndex = shown == null ? 0 : shown.index();
     nextDeleteMs = state.hasRetired() ? nowMs : Long.MAX_VALUE;
   }
 
@@ -118,10 +119,13 @@ public final class ViewMirror {
       startBuild(view.definition(), "the view is new");
     } else if (isOurs(newest)) {
       redefinition.settle();
-      if (!state.damaged() || state.building() != null) {
+      // While a mirror of release 0.1.0 is at work, it would write to the new rows too.
+      if (state.ifSound(newest) != null || (!state.damaged() && !state.isIdle())) {
         return false;
       }
-      startBuild(newest.definition(), "its rows are damaged");
+      startBuild(
+          newest.definition(),
+          state.damaged() ? "its rows are damaged" : "an earlier release left it with no checksum");
     } else if (redefinition.isAllowed(state, nowMs)) {
       startBuild(view.definition(), "its definition changed");
     } else {

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.mirror;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param building null unless a build is under way
  * @param hasRetired whether rows of a replaced generation are still to be deleted
  * @param damaged whether the published rows have been found wrong
+ * @param unchecked the numbers of the generations that an earlier release left without a checksum
  * @param problem what has kept a mirror from advancing the view since its last commit
  * @param readAtMs by the store's clock, which the times in each generation keep too
  */
@@ -17,17 +19,31 @@ public record ViewState(
     @Nullable Generation building,
     boolean hasRetired,
     boolean damaged,
+    Set<Long> unchecked,
     @Nullable String problem,
     long readAtMs) {
 
   /** A mirror commits every second even while idle, so this much silence means that none is. */
   public static final long IDLE_AFTER_MS = 3000;
 
-  public static final ViewState EMPTY = new ViewState(null, null, false, false, null, 0);
+  public static final ViewState EMPTY = new ViewState(null, null, false, false, Set.of(), null, 0);
 
   /** The generation that the view has, or is about to have. */
   public @Nullable Generation newest() {
     return building != null ? building : published;
+  }
+
+  /** The generation, or null if its rows may be wrong and so must not be moved on. */
+  @Nullable Generation ifSound(@Nullable Generation generation) {
+    boolean unsound =
+        generation != null
+            && (unchecked.contains(generation.number()) || (damaged && generation.published()));
+    return unsound ? null : generation;
+  }
+
+  /** Whether no mirror is at work on the view. */
+  public boolean isIdle() {
+    return Math.abs(readAtMs - committedAtMs()) > IDLE_AFTER_MS;
   }
 
   /** When a mirror last committed to either generation. */
@@ -40,10 +56,10 @@ public record ViewState(
   /** The state after a commit that leaves a generation at {@code next}. */
   public ViewState after(Generation next) {
     if (!next.published()) {
-      return new ViewState(published, next, hasRetired, damaged, problem, readAtMs);
+      return new ViewState(published, next, hasRetired, damaged, unchecked, problem, readAtMs);
     }
     return building != null && building.number() == next.number()
-        ? new ViewState(next, null, true, false, null, readAtMs)
-        : new ViewState(next, building, hasRetired, damaged, problem, readAtMs);
+        ? new ViewState(next, null, true, false, Set.of(), null, readAtMs)
+        : new ViewState(next, building, hasRetired, damaged, unchecked, problem, readAtMs);
   }
 }

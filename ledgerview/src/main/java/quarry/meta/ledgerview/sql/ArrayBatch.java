@@ -2,7 +2,6 @@ package quarry.meta.ledgerview.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.sql.Array;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import quarry.meta.ledgerview.view.Column;
  */
 final class ArrayBatch implements RowBatch {
   /** With the longest keys, a statement of a few megabytes. */
-  private static final int ROWS_PER_STATEMENT = 2000;
+  static final int ROWS_PER_STATEMENT = 2000;
 
   private final PreparedStatement statement;
   private final long generation;
@@ -50,23 +49,29 @@ final class ArrayBatch implements RowBatch {
     statement.executeBatch();
   }
 
-  private void addStatement() throws SQLException {
+  static void bind(
+      PreparedStatement statement, long generation, List<Column> columns, List<List<Object>> rows)
+      throws SQLException {
     statement.setLong(1, generation);
-    for (int column = 0; column < columns.size(); column++) {
-      statement.setArray(2 + column, array(column));
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      Object[] elements = elements(column, index, rows);
+      statement.setArray(
+          2 + index, statement.getConnection().createArrayOf(typeOf(column), elements));
     }
+  }
+
+  private void addStatement() throws SQLException {
+    bind(statement, generation, columns, rows);
     statement.addBatch();
     rows.clear();
   }
 
-  private Array array(int index) throws SQLException {
-    Column column = columns.get(index);
+  private static Object[] elements(Column column, int index, List<List<Object>> rows) {
     Stream<Object> cells = rows.stream().map(row -> row.get(index));
-    Object[] elements =
-        column.type() == Column.Type.ANY_TEXT
-            ? cells.map(text -> ((String) text).getBytes(UTF_8)).toArray(byte[][]::new)
-            : cells.toArray();
-    return statement.getConnection().createArrayOf(typeOf(column), elements);
+    return column.type() == Column.Type.ANY_TEXT
+        ? cells.map(text -> ((String) text).getBytes(UTF_8)).toArray(byte[][]::new)
+        : cells.toArray();
   }
 
   private static String typeOf(Column column) {

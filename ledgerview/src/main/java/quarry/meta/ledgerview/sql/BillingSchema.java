@@ -90,7 +90,7 @@ final class BillingSchema {
       """
       SELECT view_name, applied_index, source_index, current_at_ms, committed_at_ms,
         generation, definition
-      FROM ledgerview_generations WHERE state = 'published'
+      FROM ledgerview_generations WHERE state = 'published' AND damaged = 0
       UNION ALL
       SELECT 'usage_periods', applied_index, source_index, current_at_ms, committed_at_ms,
         one, 'period_ms=' || period_ms

@@ -1,7 +1,9 @@
 package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ScanProgress;
@@ -12,6 +14,10 @@ import quarry.meta.ledgerview.mirror.ViewState;
  * row here, which locks it.
  */
 final class Catalog {
+  /** No mirror moves other rows on, so nothing wrong is ever given a later index. */
+  private static final String VOUCHED_FOR =
+      "checksum IS NOT NULL AND sealed_at_ms = committed_at_ms AND damaged = 0";
+
   private final Sql sql;
   private final String view;
 
@@ -33,9 +39,13 @@ final class Catalog {
     Generation building = null;
     boolean damaged = false;
     String problem = null;
+    Set<Long> unchecked = new HashSet<>();
     for (StoredGeneration stored : generations) {
       if (!stored.retired()) {
         problem = stored.problem() != null ? stored.problem() : problem;
+        if (stored.checksum() == null) {
+          unchecked.add(stored.generation().number());
+        }
         if (stored.generation().published()) {
           published = stored.generation();
           damaged = stored.damaged();
@@ -45,7 +55,7 @@ final class Catalog {
       }
     }
     boolean hasRetired = generations.stream().anyMatch(StoredGeneration::retired);
-    return new ViewState(published, building, hasRetired, damaged, problem, nowMs);
+    return new ViewState(published, building, hasRetired, damaged, unchecked, problem, nowMs);
   }
 
   /**
@@ -77,8 +87,8 @@ final class Catalog {
     sql.update(
         """
         INSERT INTO ledgerview_generations
-          (view_name, generation, state, definition, scan_position, history_id)
-        SELECT ?, coalesce(max(generation), 0) + 1, 'building', ?, ?,
+          (view_name, generation, state, definition, scan_position, checksum, history_id)
+        SELECT ?, coalesce(max(generation), 0) + 1, 'building', ?, ?, 0,
           (SELECT coalesce(max(history_id), 0) FROM ledgerview_generations WHERE history_id <> 0)
         FROM ledgerview_generations WHERE view_name = ?
         """,
@@ -90,13 +100,9 @@ final class Catalog {
 
   /** Retires the view's rows, which are of another log, and starts a build from this one. */
   void adopt(long historyId) throws SQLException {
-    List<StoredGeneration> generations = generations(true);
-    if (!generations.isEmpty()) {
-      sql.update("UPDATE ledgerview_generations SET state = 'retired' WHERE view_name = ?", view);
-      startBuild(generations.getLast().generation().definition());
-      sql.update(
-          "UPDATE ledgerview_generations SET history_id = ? WHERE view_name = ?", historyId, view);
-    }
+    startOver();
+    sql.update(
+        "UPDATE ledgerview_generations SET history_id = ? WHERE view_name = ?", historyId, view);
   }
 
   boolean hasHad(String definition) throws SQLException {
@@ -116,12 +122,12 @@ final class Catalog {
             UPDATE ledgerview_generations
             SET state = ?, applied_index = ?, scan_position = ?, scanned_objects = ?,
               expected_objects = ?, source_index = ?, current_at_ms = ?, committed_at_ms = ?,
-              sealed_at_ms = ?, history_id = ?, log_hash = ?, problem = NULL,
-              checksum = CASE WHEN sealed_at_ms = committed_at_ms THEN checksum END
+              sealed_at_ms = ?, history_id = ?, log_hash = ?, problem = NULL
             WHERE view_name = ? AND generation = ? AND state = ? AND definition = ?
               AND applied_index = ? AND scan_position IS NOT DISTINCT FROM ?
-              AND history_id IN (0, ?)
-            """,
+              AND history_id IN (0, ?) AND %s
+            """
+                .formatted(VOUCHED_FOR),
             state(next),
             next.index(),
             position(next),
@@ -143,7 +149,6 @@ final class Catalog {
     return updated == 1;
   }
 
-  /** A generation without a checksum stays so. */
   void addToChecksum(long generation, long change) throws SQLException {
     sql.update(
         "UPDATE ledgerview_generations SET checksum = (checksum + ?) % ?"
@@ -151,38 +156,17 @@ final class Catalog {
         change, Checksum.MODULUS, view, generation);
   }
 
-  /** Returns false if the published generation is past the index of its replacement. */
+  /** Returns false if the published generation is past the index of its replacement, and sound. */
   private boolean retirePublished(long newIndex) throws SQLException {
     return sql
         .query(
             "UPDATE ledgerview_generations SET state = 'retired'"
-                + " WHERE view_name = ? AND state = 'published' RETURNING applied_index",
+                + " WHERE view_name = ? AND state = 'published'"
+                + " RETURNING CASE WHEN %s THEN applied_index ELSE 0 END".formatted(VOUCHED_FOR),
             row -> row.getLong(1),
             view)
         .stream()
         .allMatch(oldIndex -> oldIndex <= newIndex);
-  }
-
-  /** Locks and returns the live generations that lack a checksum. */
-  List<StoredGeneration> lockUnsealed() throws SQLException {
-    return sql.query(
-        """
-        UPDATE ledgerview_generations SET applied_index = applied_index
-        WHERE view_name = ? AND state <> 'retired'
-          AND (checksum IS NULL OR sealed_at_ms <> committed_at_ms) RETURNING *
-        """,
-        row -> StoredGeneration.read(row, true),
-        view);
-  }
-
-  void seal(Generation generation, long checksum) throws SQLException {
-    sql.update(
-        "UPDATE ledgerview_generations SET checksum = ?, log_hash = ?,"
-            + " sealed_at_ms = committed_at_ms WHERE view_name = ? AND generation = ?",
-        checksum,
-        generation.history().hash(),
-        view,
-        generation.number());
   }
 
   void setProblem(long generation, String problem) throws SQLException {
@@ -193,11 +177,29 @@ final class Catalog {
         generation);
   }
 
+  /** Withdraws a damaged generation, or starts its build again. */
+  void giveUp(Generation damaged) throws SQLException {
+    if (damaged.published()) {
+      markDamaged(damaged.number());
+    } else {
+      startBuild(damaged.definition());
+    }
+  }
+
   void markDamaged(long generation) throws SQLException {
     sql.update(
         "UPDATE ledgerview_generations SET damaged = 1 WHERE view_name = ? AND generation = ?",
         view,
         generation);
+  }
+
+  /** Withdraws whatever rows the view has, and starts a build in their place. */
+  void startOver() throws SQLException {
+    List<StoredGeneration> generations = generations(true);
+    if (!generations.isEmpty()) {
+      sql.update("UPDATE ledgerview_generations SET state = 'retired' WHERE view_name = ?", view);
+      startBuild(generations.getLast().generation().definition());
+    }
   }
 
   /** Locks and returns the retired generations. */

@@ -30,7 +30,7 @@ public final class Database implements AutoCloseable {
   public ViewStore store(Table table) {
     WriterConnection shared = table.kind() == Table.Kind.PER_OBJECT ? inventory : main;
     WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : shared;
-    return new SqlViewStore(own, shared, main, table.name(), new RowTable(table, dialect));
+    return new SqlViewStore(own, shared, main, table);
   }
 
   public Pacing pacing(Table table) {
@@ -63,7 +63,6 @@ public final class Database implements AutoCloseable {
           if (!schema.exists()) {
             return;
           }
-          schema.clusterId();
           schema.migrate();
           schema.setCluster(clusterId);
           String views = "SELECT DISTINCT view_name FROM ledgerview_generations";
@@ -85,13 +84,16 @@ public final class Database implements AutoCloseable {
    * definition of it. Any thread may call it.
    */
   public void startBuild(String view, String definition) {
-    boolean inMain = main.transact(sql -> sql.tables().contains(RowTable.nameFor(view)));
-    update(inMain ? main : inventory, sql -> new Catalog(sql, view).startBuild(definition));
+    update(homeOf(view), sql -> new Catalog(sql, view).startBuild(definition));
   }
 
-  /** Records that a generation of totals is wrong. Any thread may call it. */
+  /** Withdraws a generation that is wrong. Any thread may call it. */
   public void markDamaged(String view, long generation) {
-    update(main, sql -> new Catalog(sql, view).markDamaged(generation));
+    update(homeOf(view), sql -> new Catalog(sql, view).markDamaged(generation));
+  }
+
+  private WriterConnection homeOf(String view) {
+    return main.transact(sql -> sql.tables().contains(RowTable.nameFor(view))) ? main : inventory;
   }
 
   /** Opens a snapshot over connections of its own. Any thread may call it. */

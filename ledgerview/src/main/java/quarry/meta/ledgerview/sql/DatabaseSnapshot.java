@@ -1,8 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +23,6 @@ import quarry.meta.ledgerview.view.Table;
  * has a moment of its own. For one thread.
  */
 public final class DatabaseSnapshot implements AutoCloseable {
-  private static final int FETCH_ROWS = 10_000;
-
   private final Dialect database;
   private final List<DatabaseLink> links = new ArrayList<>();
   private final Map<String, StoredGeneration> publishedRows = new HashMap<>();
@@ -36,6 +32,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private @Nullable PeriodTables periods;
   private @Nullable ViewState meterProgress;
   private @Nullable MeterState meter;
+
+  /** Why an inventory that is kept apart cannot be read. Only who needs it is told. */
+  private @Nullable RuntimeException inventoryFailure;
 
   private DatabaseSnapshot(Dialect database) {
     this.database = database;
@@ -47,12 +46,20 @@ public final class DatabaseSnapshot implements AutoCloseable {
       snapshot.add(dialect);
       Dialect inventory = dialect.inventory();
       if (inventory != null && inventory.mayExist()) {
-        snapshot.add(inventory);
+        snapshot.addInventory(inventory);
       }
       return snapshot;
     } catch (RuntimeException e) {
       snapshot.close();
       throw e;
+    }
+  }
+
+  private void addInventory(Dialect inventory) {
+    try {
+      add(inventory);
+    } catch (DatabaseException | WrongDatabaseException e) {
+      inventoryFailure = e;
     }
   }
 
@@ -118,6 +125,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   /** Every view's state, in order of name. */
   public Map<String, ViewState> states() {
+    if (inventoryFailure != null) {
+      throw inventoryFailure;
+    }
     return states;
   }
 
@@ -141,8 +151,13 @@ public final class DatabaseSnapshot implements AutoCloseable {
   }
 
   public boolean isPublished(String view) {
-    ViewState state = states.get(view);
+    ViewState state = states.containsKey(view) ? states.get(view) : states().get(view);
     return state != null && state.published() != null;
+  }
+
+  /** Whether the published rows have a checksum, and have not been found to fail it. */
+  public boolean isVouchedFor(String view) {
+    return isPublished(view) && stored(view).checksum() != null && !stored(view).damaged();
   }
 
   /**
@@ -156,7 +171,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   private StoredGeneration stored(String view) {
     StoredGeneration stored = publishedRows.get(view);
-    if (stored == null) {
+    if (!isPublished(view) || stored == null) {
       throw new IllegalStateException(view + " has not been built; see `ledgerview status`");
     }
     return stored;
@@ -164,7 +179,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   /**
    * Streams a view's published rows. The cursor lasts until the snapshot is closed. It throws at
-   * its end if they are totals that no mirror can have written.
+   * its end if no mirror can have written them.
    */
   public RowCursor rows(Table table) {
     return rows(table, DatabaseSnapshot::refuse);
@@ -174,11 +189,12 @@ public final class DatabaseSnapshot implements AutoCloseable {
   public RowCursor rows(Table table, Consumer<String> onDamage) {
     StoredGeneration stored = stored(table.name());
     Sql sql = Objects.requireNonNull(homes.get(table.name()));
+    String query =
+        stored.damaged()
+            ? RowTable.selectGeneration(table, stored.generation().number())
+            : RowTable.selectPublished(table);
     try {
-      Statement statement = sql.connection().createStatement();
-      statement.setFetchSize(FETCH_ROWS);
-      RowCursor rows = cursor(sql, table, statement.executeQuery(RowTable.selectPublished(table)));
-      return table.kind() == Table.Kind.TOTALS ? new CheckedRows(rows, stored, onDamage) : rows;
+      return CheckedRows.read(sql, query, table, stored, onDamage);
     } catch (SQLException e) {
       throw new DatabaseException(sql.dialect(), e);
     }
@@ -186,17 +202,6 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   private static void refuse(String damage) {
     throw new IllegalStateException(damage + "; `ledgerview rebuild` repairs it");
-  }
-
-  private static RowCursor cursor(Sql sql, Table table, ResultSet results) {
-    Cells cells = new Cells(sql.dialect());
-    return () -> {
-      try {
-        return results.next() ? cells.read(results, table) : null;
-      } catch (SQLException e) {
-        throw new DatabaseException(sql.dialect(), e);
-      }
-    };
   }
 
   @Override

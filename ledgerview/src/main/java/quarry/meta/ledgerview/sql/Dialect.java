@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -56,6 +57,22 @@ public interface Dialect {
   /** A query for the names of the tables beside Ledgerview's, its own included. */
   String tablesQuery();
 
+  /**
+   * A query for each column's name, its type as the first word of {@link #typeName}, and whether it
+   * is in the primary key. The parameter is the table's name.
+   */
+  String columnsQuery();
+
+  /** The tables that have no primary key yet, as while a dump is loaded. */
+  default List<String> tablesWithoutKeys(Connection connection) throws SQLException {
+    return List.of();
+  }
+
+  /** What is wrong with the structure of the database's own files, if that can be told. */
+  default @Nullable String corruption(Connection connection) throws SQLException {
+    return null;
+  }
+
   /** A query for the database's time, in milliseconds since 1970. */
   String nowQuery();
 
@@ -72,6 +89,14 @@ public interface Dialect {
 
   /** The statement's parameters are those of {@link #batchRows} or {@link #batchKeys}. */
   RowBatch batch(PreparedStatement statement, long generation, List<Column> columns);
+
+  /** How many rows {@link #bind} takes at most. */
+  int rowsPerStatement();
+
+  /** Gives a statement the parameters of one part of a {@link #batch}. */
+  void bind(
+      PreparedStatement statement, long generation, List<Column> columns, List<List<Object>> rows)
+      throws SQLException;
 
   /** SQLite for a path or a {@code jdbc:sqlite:} URL, and PostgreSQL for its JDBC URL. */
   static Dialect of(String location) {

@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
@@ -78,7 +79,7 @@ record MeterRow(
   }
 
   ViewState view(long nowMs) {
-    return new ViewState(published, null, false, false, problem, nowMs);
+    return new ViewState(published, null, false, false, Set.of(), problem, nowMs);
   }
 
   boolean isWhole(long pagesChecksum) {

@@ -64,9 +64,15 @@ public final class PeriodTables {
         .orElse(null);
   }
 
-  /** Deletes what is staged, and returns whether anything was. */
-  boolean discardStaged() throws SQLException {
-    long last = lastClosedNumber();
+  /** The highest number that has been closed, even if that period is not here. */
+  long closedCount() throws SQLException {
+    return Math.max(
+        lastClosedNumber(),
+        sql.query("SELECT closed_periods FROM ledgerview_meter", row -> row.getLong(1)).getFirst());
+  }
+
+  /** Deletes what is staged behind the last closed period, and returns whether anything was. */
+  boolean discardStaged(long last) throws SQLException {
     return sql.update("DELETE FROM ledgerview_periods WHERE period > ?", last)
             + sql.update("DELETE FROM ledgerview_period_rows WHERE period > ?", last)
         > 0;
@@ -120,7 +126,8 @@ public final class PeriodTables {
     sql.update(
         "UPDATE ledgerview_periods SET closed = 1, marks_checksum = %s WHERE period > ?"
             .formatted(BillingSchema.MARKS_CHECKSUM),
-        lastClosedNumber());
+        closedCount());
+    sql.update("UPDATE ledgerview_meter SET closed_periods = ?", closedCount());
   }
 
   /**

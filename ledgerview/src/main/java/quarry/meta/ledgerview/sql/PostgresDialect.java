@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -90,6 +91,27 @@ final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public String columnsQuery() {
+    return """
+    SELECT attname, format_type(atttypid, NULL), coalesce(attnum = ANY (indkey), false)
+    FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary
+    WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+    """;
+  }
+
+  @Override
+  public List<String> tablesWithoutKeys(Connection connection) throws SQLException {
+    return new Sql(connection, this)
+        .query(
+            """
+            SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE nspname = current_schema() AND relkind = 'r' AND relname LIKE 'ledgerview%'
+              AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
+            """,
+            row -> row.getString(1));
+  }
+
+  @Override
   public String nowQuery() {
     return "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
   }
@@ -125,6 +147,18 @@ final class PostgresDialect implements Dialect {
   @Override
   public RowBatch batch(PreparedStatement statement, long generation, List<Column> columns) {
     return new ArrayBatch(statement, generation, columns);
+  }
+
+  @Override
+  public int rowsPerStatement() {
+    return ArrayBatch.ROWS_PER_STATEMENT;
+  }
+
+  @Override
+  public void bind(
+      PreparedStatement statement, long generation, List<Column> columns, List<List<Object>> rows)
+      throws SQLException {
+    ArrayBatch.bind(statement, generation, columns, rows);
   }
 
   @Override

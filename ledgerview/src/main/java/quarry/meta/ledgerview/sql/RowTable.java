@@ -8,7 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import quarry.meta.ledgerview.mirror.Generation;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
@@ -23,6 +23,8 @@ final class RowTable {
 
   /** Keeps each deletion of retired rows to some tens of milliseconds. */
   private static final int PAGE_ROWS = 2000;
+
+  private static final String IN_KEY = " (key)";
 
   private final Table table;
   private final Dialect dialect;
@@ -53,30 +55,35 @@ final class RowTable {
     return NAME_PREFIX + view;
   }
 
-  /** Refuses a table that was made for other columns. */
-  void createOrCheck(Sql sql) throws SQLException {
-    if (!sql.tables().contains(name)) {
-      create(sql);
-      return;
-    }
-    List<String> stored = new ArrayList<>();
-    try (PreparedStatement none =
-            sql.connection().prepareStatement("SELECT * FROM \"" + table.name() + "\" LIMIT 0");
-        ResultSet results = none.executeQuery()) {
-      for (int i = 1; i <= results.getMetaData().getColumnCount(); i++) {
-        stored.add(results.getMetaData().getColumnLabel(i));
-      }
-    }
-    if (!stored.containsAll(table.columns().stream().map(Column::name).toList())) {
-      throw new IllegalStateException(
-          table.name()
-              + " is stored with the columns "
-              + stored
-              + "; other columns need a new name");
-    }
+  boolean exists(Sql sql) throws SQLException {
+    return sql.tables().contains(name);
   }
 
-  private void create(Sql sql) throws SQLException {
+  /** Why the table, which was made for other columns, cannot hold the view; null if it can. */
+  @Nullable String misfit(Sql sql) throws SQLException {
+    List<String> stored =
+        sql.query(
+            dialect.columnsQuery(),
+            row -> describe(row.getString(1), row.getString(2), row.getBoolean(3)),
+            name);
+    stored.removeIf(column -> column.startsWith("generation "));
+    List<String> wanted =
+        table.columns().stream()
+            .map(c -> describe(c.name(), dialect.typeName(c.type()), table.key().contains(c)))
+            .toList();
+    if (stored.containsAll(wanted)
+        && stored.stream().filter(c -> c.endsWith(IN_KEY)).count() == table.key().size()) {
+      return null;
+    }
+    return "%s is stored with the columns %s, not %s; other columns need a new name"
+        .formatted(table.name(), stored, wanted);
+  }
+
+  private static String describe(String column, String type, boolean inKey) {
+    return (column + " " + type.replaceFirst(" .*", "")).strip() + (inKey ? IN_KEY : "");
+  }
+
+  void create(Sql sql) throws SQLException {
     sql.update(
         "CREATE TABLE %s (generation %s NOT NULL, %s, PRIMARY KEY (generation, %s)) %s"
             .formatted(
@@ -96,13 +103,16 @@ final class RowTable {
   }
 
   /**
-   * Has the effect of {@link ViewRow#appliedTo} on each row, unless it was damaged. Adds changes of
-   * totals to the checksum.
+   * Has the effect of {@link ViewRow#appliedTo} on each row, unless it was damaged. Adds what that
+   * changes to the checksum.
    */
   void apply(Sql sql, long generation, List<ViewRow> changes, Checksum checksum)
       throws SQLException {
     if (changes.isEmpty()) {
       return;
+    }
+    if (!isTotals()) {
+      subtractReplaced(sql, generation, changes, checksum);
     }
     try (PreparedStatement upserts = sql.connection().prepareStatement(upsert);
         PreparedStatement deletes = sql.connection().prepareStatement(deleteIfGone)) {
@@ -111,6 +121,8 @@ final class RowTable {
       for (ViewRow change : changes) {
         if (isTotals()) {
           checksum.add(change);
+        } else if (!change.values().isEmpty()) {
+          checksum.addObject(change, 1);
         }
         if (!change.values().isEmpty()) {
           upserted.add(change.cells());
@@ -124,14 +136,23 @@ final class RowTable {
     }
   }
 
-  /** Reads the whole generation. */
-  long checksum(Sql sql, Generation generation) throws SQLException {
-    Checksum checksum = new Checksum(generation.index());
-    List<ViewRow> page = readPage(sql, generation.number(), List.of());
-    for (; !page.isEmpty(); page = readPage(sql, generation.number(), page.getLast().key())) {
-      page.forEach(checksum::add);
+  private void subtractReplaced(Sql sql, long generation, List<ViewRow> changes, Checksum checksum)
+      throws SQLException {
+    String select =
+        "SELECT %s FROM %s WHERE %s"
+            .formatted(names(table.columns()), name, dialect.batchKeys(name, table.key()));
+    try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
+      for (int from = 0; from < changes.size(); from += dialect.rowsPerStatement()) {
+        int to = Math.min(changes.size(), from + dialect.rowsPerStatement());
+        List<List<Object>> keys = changes.subList(from, to).stream().map(ViewRow::key).toList();
+        dialect.bind(statement, generation, table.key(), keys);
+        try (ResultSet results = statement.executeQuery()) {
+          while (results.next()) {
+            checksum.addObject(cells.read(results, table), -1);
+          }
+        }
+      }
     }
-    return checksum.value();
   }
 
   /**
@@ -182,6 +203,12 @@ final class RowTable {
         .formatted(names(table.columns()), table.name(), names(table.key()));
   }
 
+  /** The same for any generation, even one that readers do not see. */
+  static String selectGeneration(Table table, long generation) {
+    return "SELECT %s FROM %s WHERE generation = %s ORDER BY %s"
+        .formatted(names(table.columns()), nameFor(table.name()), generation, names(table.key()));
+  }
+
   private String newValue(Column column) {
     String stored = "stored." + quote(column);
     String change = "excluded." + quote(column);
@@ -193,7 +220,7 @@ final class RowTable {
         : stored + " + " + change;
   }
 
-  boolean isTotals() {
+  private boolean isTotals() {
     return table.kind() == Table.Kind.TOTALS;
   }
 

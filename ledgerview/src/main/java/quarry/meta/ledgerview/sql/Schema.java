@@ -1,8 +1,10 @@
 package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.view.Column;
@@ -19,6 +21,21 @@ final class Schema {
   private static final long FIRST_FORMAT = 1;
   private static final long SECOND_FORMAT = 2;
   private static final long FORMAT = 3;
+
+  /** Every table but those of the views' rows. */
+  private static final List<String> BOOKKEEPING =
+      Stream.of(
+              "meta",
+              "generations",
+              "definitions",
+              "meter",
+              "meter_pages",
+              "periods",
+              "period_rows",
+              "time_jumps",
+              "time_resets")
+          .map(name -> "ledgerview_" + name)
+          .toList();
 
   private static final List<String> FIRST_TABLES =
       List.of(
@@ -87,8 +104,10 @@ final class Schema {
     migrate();
   }
 
-  /** The format must have been checked. */
+  /** Checks the format, and that the tables are whole, before it changes anything. */
   void migrate() throws SQLException {
+    clusterId();
+    requireKeys();
     if (!hasAdditions()) {
       create(ADDITIONS);
       create(sql.dialect().functions());
@@ -118,6 +137,29 @@ final class Schema {
       sql.update("UPDATE ledgerview_periods SET marks_checksum = " + BillingSchema.MARKS_CHECKSUM);
       sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
     }
+  }
+
+  /** A restore loads table by table, and gives each its primary key only after its rows. */
+  private void requireKeys() throws SQLException {
+    List<String> keyless = sql.dialect().tablesWithoutKeys(sql.connection());
+    if (keyless.isEmpty()) {
+      return;
+    }
+    List<String> ours = new ArrayList<>(BOOKKEEPING);
+    ours.addAll(
+        sql.query(
+            "SELECT view_name FROM ledgerview_generations",
+            row -> RowTable.nameFor(row.getString(1))));
+    for (String table : keyless) {
+      if (ours.contains(table)) {
+        throw beingRestored(table + " has no primary key");
+      }
+    }
+  }
+
+  private IllegalStateException beingRestored(String sign) {
+    return new IllegalStateException(
+        "%s is being restored, or its restore did not end: %s".formatted(sql.dialect(), sign));
   }
 
   boolean hasTimeTables() throws SQLException {
@@ -158,7 +200,9 @@ final class Schema {
             row -> row.getString(1),
             FIRST_FORMAT,
             FORMAT);
-    if (ids.isEmpty()) {
+    if (ids.isEmpty() && sql.query("SELECT 1 FROM ledgerview_meta", _ -> true).isEmpty()) {
+      throw beingRestored("ledgerview_meta is empty");
+    } else if (ids.isEmpty()) {
       throw new WrongDatabaseException(
           sql.dialect() + " is in a format that this version does not know");
     }

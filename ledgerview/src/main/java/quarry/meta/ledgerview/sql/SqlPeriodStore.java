@@ -42,7 +42,7 @@ final class SqlPeriodStore implements PeriodStore {
   public Progress progress(String clusterId) {
     return shared.transact(
         sql -> {
-          new Schema(sql).claim(clusterId);
+          shared.claim(sql, clusterId);
           MeterRow row = MeterRow.read(sql);
           row = row != null ? row : create(sql);
           return new Progress(row.version(), row.view(sql.nowMs()));
@@ -81,7 +81,8 @@ final class SqlPeriodStore implements PeriodStore {
       MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
       sql.update("UPDATE ledgerview_meter SET committed_at_ms = NULL");
     }
-    if (periods.discardStaged() || damaged) {
+    long closedPeriods = periods.closedCount();
+    if (periods.discardStaged(closedPeriods) || damaged) {
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
       row = MeterRow.lock(sql);
     }
@@ -90,7 +91,7 @@ final class SqlPeriodStore implements PeriodStore {
         row.history(),
         row.state(),
         damaged ? Map.of() : accounts,
-        last == null ? 0 : last.number(),
+        closedPeriods,
         damaged);
   }
 
@@ -167,7 +168,7 @@ final class SqlPeriodStore implements PeriodStore {
   public @Nullable UsageAtIndex bucketUsage(long minIndex) {
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect)) {
       String view = BUCKET_USAGE.name();
-      if (!snapshot.isPublished(view) || snapshot.published(view).index() < minIndex) {
+      if (!snapshot.isVouchedFor(view) || snapshot.published(view).index() < minIndex) {
         return null;
       }
       Generation published = snapshot.published(view);

@@ -3,21 +3,28 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.Table;
 
 /** A view in an SQL database. Its rows and its index change in the same transaction. */
 final class SqlViewStore implements ViewStore {
-  private record Loaded(List<StoredGeneration> generations, long nowMs) {}
+  private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+
+  private record Loaded(ViewState state, @Nullable String misfit) {}
 
   private final WriterConnection own;
   private final WriterConnection shared;
   private final WriterConnection main;
   private final String view;
   private final RowTable rows;
+  private final FirstCheck firstCheck;
 
   /** Where the deletion of retired rows has got to. Only speed depends on it. */
   private List<Object> deletedUpTo = List.of();
@@ -28,49 +35,43 @@ final class SqlViewStore implements ViewStore {
    * Views load through {@code shared}, so that they do not race to create the catalog. Readers
    * begin at {@code main}'s catalog, so it is created first even if the view is not kept there.
    */
-  SqlViewStore(
-      WriterConnection own,
-      WriterConnection shared,
-      WriterConnection main,
-      String view,
-      RowTable rows) {
+  SqlViewStore(WriterConnection own, WriterConnection shared, WriterConnection main, Table table) {
     this.own = own;
     this.shared = shared;
     this.main = main;
     this.mainClaimed = main.equals(shared);
-    this.view = view;
-    this.rows = rows;
+    this.view = table.name();
+    this.rows = new RowTable(table, own.dialect());
+    this.firstCheck = new FirstCheck(table, own.dialect());
   }
 
   @Override
   public ViewState load(String clusterId) {
     if (!mainClaimed) {
-      main.update(sql -> new Schema(sql).claim(clusterId));
+      main.update(sql -> main.claim(sql, clusterId));
       mainClaimed = true;
     }
-    Loaded loaded =
-        inTurn(
-            shared,
-            sql -> {
-              new Schema(sql).claim(clusterId);
-              rows.createOrCheck(sql);
-              return new Loaded(new Catalog(sql, view).generations(true), sql.nowMs());
-            });
-    if (rows.isTotals()
-        && loaded.generations.stream().anyMatch(g -> !g.retired() && g.checksum() == null)) {
-      own.update(this::seal);
-      // That may have taken long enough to make the time wrong.
-      return Catalog.state(loaded.generations, own.transact(Sql::nowMs));
+    Loaded loaded = inTurn(shared, sql -> load(sql, clusterId));
+    if (loaded.misfit != null) {
+      throw new IllegalStateException(loaded.misfit);
     }
-    return Catalog.state(loaded.generations, loaded.nowMs);
+    return loaded.state;
   }
 
-  /** Takes the rows as they are: those of a new build, or of a mirror of format 1. */
-  private void seal(Sql sql) throws SQLException {
+  private Loaded load(Sql sql, String clusterId) throws SQLException {
+    shared.claim(sql, clusterId);
     Catalog catalog = new Catalog(sql, view);
-    for (StoredGeneration stored : catalog.lockUnsealed()) {
-      catalog.seal(stored.generation(), rows.checksum(sql, stored.generation()));
+    if (!rows.exists(sql)) {
+      rows.create(sql);
+      catalog.startOver();
     }
+    ViewState state = Catalog.state(catalog.generations(true), sql.nowMs());
+    String misfit = rows.misfit(sql);
+    Generation newest = state.newest();
+    if (misfit != null && newest != null && state.isIdle() && !misfit.equals(state.problem())) {
+      catalog.setProblem(newest.number(), misfit);
+    }
+    return new Loaded(state, misfit);
   }
 
   @Override
@@ -85,6 +86,20 @@ final class SqlViewStore implements ViewStore {
 
   @Override
   public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
+    String damage = firstCheck.damage(expected);
+    if (damage != null) {
+      LOG.error("{}", damage);
+      own.update(sql -> new Catalog(sql, view).giveUp(expected));
+      return false;
+    }
+    boolean committed = write(expected, next, changes);
+    if (committed) {
+      firstCheck.movedTo(next);
+    }
+    return committed;
+  }
+
+  private boolean write(Generation expected, Generation next, List<ViewRow> changes) {
     return inTurn(
         own,
         sql -> {
@@ -95,7 +110,7 @@ final class SqlViewStore implements ViewStore {
           }
           Checksum change = new Checksum(next.index() - expected.index());
           rows.apply(sql, next.number(), changes, change);
-          if (rows.isTotals() && change.value() != 0) {
+          if (change.value() != 0) {
             catalog.addToChecksum(next.number(), change.value());
           }
           // A history has an id from the cluster's format level 2 on.

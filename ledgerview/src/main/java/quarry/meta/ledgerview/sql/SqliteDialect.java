@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
@@ -160,6 +161,20 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public String columnsQuery() {
+    return "SELECT name, type, pk > 0 FROM pragma_table_info(?)";
+  }
+
+  @Override
+  public @Nullable String corruption(Connection connection) throws SQLException {
+    String verdict =
+        new Sql(connection, this)
+            .query("PRAGMA integrity_check(1)", row -> row.getString(1))
+            .getFirst();
+    return verdict.equals("ok") ? null : verdict;
+  }
+
+  @Override
   public String nowQuery() {
     return "SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER)";
   }
@@ -190,6 +205,19 @@ final class SqliteDialect implements Dialect {
         statement.executeBatch();
       }
     };
+  }
+
+  @Override
+  public int rowsPerStatement() {
+    return 1;
+  }
+
+  @Override
+  public void bind(
+      PreparedStatement statement, long generation, List<Column> columns, List<List<Object>> rows)
+      throws SQLException {
+    statement.setLong(1, generation);
+    new Cells(this).bind(statement, 2, columns, rows.getFirst());
   }
 
   @Override

@@ -11,7 +11,8 @@ import quarry.meta.ledgerview.mirror.ScanProgress;
 /**
  * A row of {@code ledgerview_generations}.
  *
- * @param checksum null if the rows are not totals, or a mirror of format 1 wrote them last
+ * @param checksum null if a mirror of format 1 wrote the rows last, or one of format 2 and they are
+ *     not totals
  */
 record StoredGeneration(
     String view,

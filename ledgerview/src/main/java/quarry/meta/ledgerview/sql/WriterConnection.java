@@ -34,8 +34,30 @@ final class WriterConnection implements AutoCloseable {
   /** Kept, so that the next thread does not create a file again that has just been deleted. */
   private @Nullable WrongDatabaseException refusal;
 
+  /** Whether a transaction has found Ledgerview's tables here. */
+  private boolean hadTables;
+
   WriterConnection(Dialect dialect) {
     this.dialect = dialect;
+  }
+
+  Dialect dialect() {
+    return dialect;
+  }
+
+  /**
+   * Inside one of its transactions: {@link Schema#claim}. Tables that were here are not made anew,
+   * since that would spoil a restore which is about to begin.
+   */
+  void claim(Sql sql, String clusterId) throws SQLException {
+    Schema schema = new Schema(sql);
+    if (schema.exists()) {
+      hadTables = true;
+    } else if (hadTables) {
+      throw new IllegalStateException(
+          dialect + " has lost its tables. Restore it, or restart the mirror to begin afresh");
+    }
+    schema.claim(clusterId);
   }
 
   void update(Update update) {

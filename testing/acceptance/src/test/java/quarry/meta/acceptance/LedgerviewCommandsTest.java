@@ -93,11 +93,19 @@ class LedgerviewCommandsTest {
     for (Cli.Run run :
         List.of(
             cli.run("ledgerview", "usage", "--fresh", "--database", copy),
+            cli.run("ledgerview", "usage", "--database", copy),
             cli.run("ledgerview", "export", "--output", folder.resolve("cut"), "--database", copy),
             cli.run("ledgerview", "verify", "--scratch", folder, "--database", copy))) {
       assertThat(run.code()).as(run.out()).isOne();
       assertThat(run.out() + run.err()).contains(message);
     }
+  }
+
+  @Test
+  void usageRefusesSoundTotalsOfAnotherLog() throws Exception {
+    Path copy = editedCopy("UPDATE ledgerview_generations SET log_hash = 12345");
+    assertRefused("another history", "usage", "--database", copy);
+    Cli.PLAIN.ok("ledgerview", "usage", "--database", copy);
   }
 
   @Test

@@ -2,6 +2,7 @@ package quarry.meta.simulation.load;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
@@ -44,7 +45,7 @@ final class SimViewStore implements ViewStore {
 
   @Override
   public ViewState load(String clusterId) {
-    return new ViewState(state.published(), state.building(), false, false, null, 0);
+    return new ViewState(state.published(), state.building(), false, false, Set.of(), null, 0);
   }
 
   @Override

@@ -1,0 +1,44 @@
+# Views with wrong rows went on, and said `following`
+
+- **Kind:** wrong answer
+- **State:** fixed
+- **Found by:** independent model-run testing of the inventory, of known limits and of leads
+- **Cases:** inventory/inventory-wrong-after-sqlite-restore, known/old-database-sealed-as-right, leads/damaged-inventory-stops-audit-of-totals, leads/bill-fails-on-damaged-inventory, leads/usage-shows-totals-beyond-the-log
+
+## How it showed
+
+- A copy of an SQLite database was put back beside the `-wal` of a killed mirror. `objects` then had 3,961 wrong rows.
+- A database of 0.1.0 met another history, and `usage --fresh` gave 1,007 bytes for 7.
+- With a damaged `-objects` file, a wrong total was never rebuilt, and `bill` failed.
+- `usage --seeds` printed totals at index 615 of a log that ended at 11.
+
+## Cause
+
+The mirror trusted whatever rows it found. Only totals had a checksum, rows without one were given one as they stood, and the check ran beside the commits
+and gave up in silence if either file could not be opened. A view that was found damaged kept its index.
+
+## Fix
+
+No mirror moves on rows that it has not checked: the compare-and-set of a commit requires a checksum, and `FirstCheck` reads the rows against it first.
+
+- Tables with a row per object have a checksum too. A commit reads the rows that it replaces, to take them out of it.
+- A damaged view leaves `view_progress`, and so is empty, until it is rebuilt. It is not rebuilt in an SQLite file that fails `integrity_check`.
+- Rows without a checksum are rebuilt, once no mirror of 0.1.0 is writing them. They stay readable at their old index, since withdrawing them would empty every view at an upgrade.
+  The meter does not start from them.
+- A snapshot reports an unreadable inventory only to callers that need it, and the audit logs what it cannot check.
+- `usage` compares the view's cluster, history and index with any cluster that is named.
+
+## Tests
+
+`DamageTest`, `SqliteFileTest.aDamagedInventoryFileHidesNoDamageOfTheTotalsAndStopsNoBill` and `LedgerviewCommandsTest`. Two tests in `DamageTest` had asserted that
+rows of 0.1.0 are not rebuilt, and now assert that they are.
+
+## Cost
+
+After each start a view stands still while it is read once, and each change to the inventory costs one more lookup. The upgrade rebuilds the inventory,
+and from 0.1.0 every view, which needs room for a second copy.
+
+## What remains
+
+Rows that are edited under a running mirror are found only by the hourly or daily check. SQL readers of a replaced file see wrong rows until a mirror starts.
+Totals that 0.2.0 took over from 0.1.0 have a valid checksum, so only `verify` can tell whether they were right.
