@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
@@ -51,10 +50,10 @@ final class Decider {
     return host.formatLevel() >= FormatLevel.SECOND && classes.needsSurvey();
   }
 
-  /** Records a reset of the time, as the last one and in the list of them all. */
-  void set(String name, ByteString value, Draft draft) {
-    String numbered = TimeReset.nameOf(settings.decided().under(TimeReset.PREFIX).size() + 1);
-    settings.set(settings.decided().with(name, value).with(numbered, value), draft);
+  /** Adds a reset to the settings, along with whatever else the draft does. */
+  void record(TimeReset reset, Draft draft) {
+    String name = TimeReset.nameOf(settings.decided().under(TimeReset.PREFIX).size() + 1);
+    settings.set(settings.decided().with(name, reset.value()), draft);
   }
 
   void startEntry(Draft draft) {

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -24,9 +24,6 @@ import quarry.meta.protocol.wire.Reply;
  * epoch.
  */
 public final class Epoch {
-  /** The setting that records the last reset of the log's time: the times before and after. */
-  private static final String TIME_RESET = "time-reset";
-
   /** Their cache entries are fetched together, and the processor's cache must hold them. */
   private static final int MAX_GATHERED_KEYS = 128;
 
@@ -183,7 +180,7 @@ public final class Epoch {
     if (!from.isAfter(to)) {
       return Reply.newBuilder().setMessage("The log's time is not ahead; nothing changed").build();
     }
-    decider.set(TIME_RESET, ByteString.copyFromUtf8(from + " " + to), begin(to.toEpochMilli()));
+    decider.record(new TimeReset(from.toEpochMilli(), to.toEpochMilli()), begin(to.toEpochMilli()));
     return Reply.newBuilder().setMessage("Set the log's time from " + from + " to " + to).build();
   }
 
