@@ -1,7 +1,6 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchivedNamespace;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.files.Presence;
 import quarry.meta.transfer.Exporter;
 
 @Command(
@@ -62,7 +62,7 @@ final class ExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (!file.toString().matches("(?is).*\\.(jsonl|ndjson)(\\.gz)?")) {
       throw new IllegalArgumentException("An export is JSON Lines; name it *.jsonl or *.jsonl.gz");
-    } else if (Files.exists(file) && !force) {
+    } else if (Presence.exists(file) && !force) {
       throw new IllegalArgumentException(file + " exists; --force replaces it");
     }
     Optional<Archive> archive = past.open("--dir", "--seeds");
@@ -95,13 +95,13 @@ final class ExportCommand implements Callable<Integer> {
 
   private Exporter.Result fromCluster(ProgressBar progress) throws IOException {
     try (QuarryClient client = cluster.builder(TIMEOUT).build()) {
-      return Exporter.export(ClientCommand.reached(client), file, progress);
+      return Exporter.export(ClientCommand.reached(client), file, force, progress);
     }
   }
 
   private Exporter.Result fromArchive(Archive archive, ProgressBar progress) throws IOException {
     try (ArchivedNamespace namespace = replay(archive)) {
-      return Exporter.export(namespace, file, progress);
+      return Exporter.export(namespace, file, force, progress);
     }
   }
 

@@ -2,7 +2,6 @@ package quarry.meta.cli;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.files.Presence;
 import quarry.meta.launcher.PeriodLengthConverter;
 import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.billing.PeriodLength;
@@ -66,7 +66,7 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       LOG.warn(
           "This billing period does not divide a day, so `ledgerview bill` will refuse months");
     }
-    if (archiveFolder != null && !Files.isDirectory(archiveFolder)) {
+    if (archiveFolder != null && !Presence.isDirectory(archiveFolder)) {
       LOG.warn("There is no archive in {} yet", archiveFolder);
     }
     Dialect dialect = database();

@@ -2,11 +2,10 @@ package quarry.meta.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.Security;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -79,7 +78,7 @@ public final class Main {
     PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
     int code = run(out, err, args);
     // A pipe's reader may leave when it has seen enough, but a file must hold everything.
-    if (code == ExitCode.OK && out.checkError() && Files.isRegularFile(Path.of("/dev/stdout"))) {
+    if (code == ExitCode.OK && out.checkError() && new File("/dev/stdout").isFile()) {
       err.println("quarry-meta: the output is incomplete; is the disk full?");
       code = ExitCode.FAILED;
     }

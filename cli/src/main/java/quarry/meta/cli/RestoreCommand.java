@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.archive.Archive;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
+import quarry.meta.files.Presence;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.UpCommand;
@@ -61,7 +62,7 @@ final class RestoreCommand implements Callable<Integer> {
     Optional<Archive> archive = past.open();
     if (archive.isPresent() == (file != null)) {
       throw new IllegalArgumentException("give either FILE or --archive");
-    } else if (file != null && Files.isDirectory(file)) {
+    } else if (file != null && Presence.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a folder; name an archive with --archive");
     }
     BackupInfo info = file != null ? restore(file) : restore(archive.orElseThrow());

@@ -61,7 +61,7 @@ public final class Collector {
     while (true) {
       try {
         requireMarkedRenames();
-        follow(Files.exists(cursorFile) ? Cursor.parse(Files.readString(cursorFile)) : sweep());
+        follow(Files.notExists(cursorFile) ? sweep() : Cursor.parse(Files.readString(cursorFile)));
       } catch (QuarryException e) {
         switch (e.code()) {
           case CURSOR_COMPACTED -> Files.delete(cursorFile);

@@ -3,11 +3,14 @@ package quarry.meta.namespace;
 import java.util.Arrays;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.StorePosition;
+import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.namespace.store.StoreView;
 
 /**
  * Checks one replica against the log: reads every bucket and object at one index, and compares
@@ -41,6 +44,26 @@ public final class Audit implements AutoCloseable {
       this.position = view == null ? state.views().position() : view.position();
       this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
     }
+  }
+
+  /** Whether a store that no namespace has open has the count and digest that the leader logged. */
+  public static boolean matches(OrderedStore store) {
+    long objects = 0;
+    long digest = 0;
+    try (StoreView view = store.view();
+        StoreCursor row = view.cursor(Keys.first(Keys.BUCKET), Keys.end(Keys.OBJECT))) {
+      while (row.next()) {
+        objects += row.keyBuffer()[0] == Keys.OBJECT ? 1 : 0;
+        digest += digestOf(row);
+      }
+      Totals logged = StorePosition.decode(view.get(StorePosition.key())).totals();
+      return objects == logged.objects() && digest == logged.digest();
+    }
+  }
+
+  private static long digestOf(StoreCursor row) {
+    long keyHash = RowKey.hash(row.keyBuffer(), row.keyLength());
+    return RowKey.digest(keyHash, row.valueBuffer(), row.valueLength());
   }
 
   public long index() {
@@ -87,8 +110,7 @@ public final class Audit implements AutoCloseable {
           from = cursor.copyKey();
           return Verdict.RUNNING;
         }
-        long keyHash = RowKey.hash(cursor.keyBuffer(), cursor.keyLength());
-        digest += RowKey.digest(keyHash, cursor.valueBuffer(), cursor.valueLength());
+        digest += digestOf(cursor);
         if (rows++ % ROWS_PER_LOOKUP == 0 && !isFoundByKey(view, cursor)) {
           return Verdict.DIFFERS;
         }

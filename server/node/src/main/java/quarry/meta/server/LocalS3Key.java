@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 
 /**
@@ -36,10 +37,10 @@ public final class LocalS3Key {
   /** Without a file the secret is one that nobody knows, so no S3 request is accepted. */
   static String secretOf(NodeConfig config) throws IOException {
     Path file = fileOf(config);
-    if (Files.exists(file)) {
+    if (Presence.exists(file)) {
       return read(file);
     }
-    if (Files.exists(file.resolveSibling("../shape.json"))) {
+    if (Presence.exists(file.resolveSibling("../shape.json"))) {
       // Release 0.1.0's 'up' is still in charge, and its cluster.json gives this secret to callers.
       LOG.warn("The S3 secret is the public cluster id until 'up' is started again");
       return config.clusterId();

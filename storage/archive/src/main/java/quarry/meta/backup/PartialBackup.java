@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.Presence;
 
 /**
  * The folder FILE.partial, in which a backup grows until it is whole. It holds the backup so far, a
@@ -50,7 +51,7 @@ public final class PartialBackup implements AutoCloseable {
 
   public PartialBackup(Path file, DurableFiles disk) throws IOException {
     this.disk = disk;
-    if (Files.exists(file)) {
+    if (Presence.exists(file)) {
       throw new IOException(file + " already exists");
     }
     this.file = file;
@@ -134,10 +135,10 @@ public final class PartialBackup implements AutoCloseable {
     disk.syncFolder(folder);
   }
 
-  /** Gives the backup its name. */
+  /** Gives the backup its name, unless another file has taken that meanwhile. */
   void finish() throws IOException {
     disk.sync(folder.resolve("backup"), channel);
-    disk.rename(folder.resolve("backup"), file);
+    disk.renameToNew(folder.resolve("backup"), file);
     forget();
   }
 
@@ -160,7 +161,7 @@ public final class PartialBackup implements AutoCloseable {
   private static void requireOwn(Path folder) throws IOException {
     Path probe = Files.createTempFile("quarry-meta", null);
     try {
-      if (!Files.isDirectory(folder, NOFOLLOW_LINKS)
+      if (!Presence.isDirectory(folder, NOFOLLOW_LINKS)
           || !Files.getOwner(folder).equals(Files.getOwner(probe))) {
         throw new IOException(folder + " is in the way: it is not a folder of this user's");
       }

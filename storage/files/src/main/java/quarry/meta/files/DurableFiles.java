@@ -5,7 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
@@ -43,7 +46,7 @@ public class DurableFiles {
   /** Creates a folder and any missing parents, durably. */
   public final void createFolder(Path folder) throws IOException {
     Path parent = parentOf(folder);
-    if (!Files.isDirectory(parent)) {
+    if (!Presence.isDirectory(parent)) {
       createFolder(parent);
     }
     Files.createDirectories(folder);
@@ -64,10 +67,25 @@ public class DurableFiles {
   /** As {@link #replace}, but throws if the file exists, and leaves it as it is. */
   public final <T> T createNew(Path file, Path temporary, Contents<T> contents) throws IOException {
     T result = write(temporary, contents);
-    Files.createLink(file, temporary);
-    Files.delete(temporary);
-    syncFolder(parentOf(file));
+    renameToNew(temporary, file);
     return result;
+  }
+
+  /** Renames a file within a file system, durably, but throws if the new name is taken. */
+  public final void renameToNew(Path from, Path to) throws IOException {
+    try {
+      Files.createLink(to, from);
+      Files.delete(from);
+    } catch (FileAlreadyExistsException taken) {
+      throw new FileAlreadyExistsException(to.toString());
+    } catch (FileSystemException noLinks) {
+      // As on exFAT and many network shares. This looks first, so it leaves a moment's gap.
+      if (Presence.exists(to, LinkOption.NOFOLLOW_LINKS)) {
+        throw noLinks;
+      }
+      Files.move(from, to);
+    }
+    syncFolder(parentOf(to));
   }
 
   private <T> T write(Path temporary, Contents<T> contents) throws IOException {

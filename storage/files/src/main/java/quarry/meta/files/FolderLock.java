@@ -6,10 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,13 +24,13 @@ public final class FolderLock implements Closeable {
   private final Path file;
   private final Path realFile;
   private final FileChannel channel;
-  private final Object key;
+  private final Place place;
 
-  private FolderLock(Path file, Path realFile, FileChannel channel, Object key) {
+  private FolderLock(Path file, Path realFile, FileChannel channel, Place place) {
     this.file = file;
     this.realFile = realFile;
     this.channel = channel;
-    this.key = key;
+    this.place = place;
   }
 
   /** Locks a folder by a file in it, which is made if need be. Empty if another holds the lock. */
@@ -47,9 +44,9 @@ public final class FolderLock implements Closeable {
     try {
       FileChannel.open(file, CREATE, WRITE).close();
       // Read first, so that a file that replaces it before the opening does not pass for it.
-      Object key = keyOf(file);
+      Place place = new Place(lockFile);
       channel = FileChannel.open(file, WRITE);
-      lock = channel.tryLock() == null ? null : new FolderLock(lockFile, file, channel, key);
+      lock = channel.tryLock() == null ? null : new FolderLock(lockFile, file, channel, place);
       return Optional.ofNullable(lock);
     } finally {
       if (lock == null) {
@@ -60,11 +57,7 @@ public final class FolderLock implements Closeable {
 
   /** Throws unless the path still leads to the folder that was locked. */
   public void requireInPlace() throws IOException {
-    try {
-      if (!keyOf(file).equals(key)) {
-        throw replaced();
-      }
-    } catch (NoSuchFileException gone) {
+    if (!place.isUnchanged()) {
       throw replaced();
     }
   }
@@ -108,9 +101,5 @@ public final class FolderLock implements Closeable {
         DurableFiles.parentOf(file)
             + " is no longer the folder that this process locked: it was moved or replaced, or a"
             + " volume was mounted or unmounted there");
-  }
-
-  private static Object keyOf(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 }

@@ -25,6 +25,12 @@ public enum WholeFile {
   }
 
   public <T> T write(Path file, DurableFiles.Contents<T> contents) throws IOException {
+    return write(file, true, contents);
+  }
+
+  /** Unless it may replace, throws if the name is taken by the time that the file is whole. */
+  public <T> T write(Path file, boolean mayReplace, DurableFiles.Contents<T> contents)
+      throws IOException {
     // Resolved first, so that an error names a missing folder and not the temporary file.
     Path folder = DurableFiles.parentOf(file).toRealPath();
     Path partial =
@@ -35,7 +41,10 @@ public enum WholeFile {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
     partial.toFile().deleteOnExit();
     try {
-      return new DurableFiles().replace(file, partial, contents);
+      DurableFiles disk = new DurableFiles();
+      return mayReplace
+          ? disk.replace(file, partial, contents)
+          : disk.createNew(file, partial, contents);
     } finally {
       Files.deleteIfExists(partial);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -38,5 +39,17 @@ class WholeFileTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(Files.getPosixFilePermissions(dir.resolve("plain")))
         .isEqualTo(Files.getPosixFilePermissions(Files.createFile(dir.resolve("any"))));
+  }
+
+  @Test
+  void aFileThatAppearsMeanwhileIsNotReplacedUnasked(@TempDir Path dir) {
+    Path file = dir.resolve("a");
+
+    assertThatThrownBy(
+            () -> WholeFile.ORDINARY.write(file, false, _ -> Files.writeString(file, "another's")))
+        .isInstanceOf(FileAlreadyExistsException.class);
+
+    assertThat(file).hasContent("another's");
+    assertThat(dir.toFile().list()).containsExactly("a");
   }
 }

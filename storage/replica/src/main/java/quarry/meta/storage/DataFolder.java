@@ -1,24 +1,19 @@
 package quarry.meta.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import quarry.meta.files.FolderLock;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 
 /**
  * A locked data folder: its identity, and its parts, each of which is either whole or absent. A
- * damaged part is moved to {@code damaged/}, where it replaces only an earlier part of its kind.
- * Files that are not ours are never touched.
+ * damaged part is moved to {@code damaged/}. Files that are not ours are never touched.
  */
 final class DataFolder implements AutoCloseable {
   static final String LOG = "log";
@@ -32,11 +27,6 @@ final class DataFolder implements AutoCloseable {
   /** The identity's version keeps out a release that could misread any part of the folder. */
   private static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
 
-  /**
-   * Closing a second channel on the lock file would drop this process's lock, so none is opened.
-   */
-  private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
-
   /** Makes a part at a path. */
   interface Creator {
     void create(Path path) throws IOException;
@@ -45,14 +35,13 @@ final class DataFolder implements AutoCloseable {
   private final Disk disk;
   private final Path root;
   private final Identity identity;
-  private final FileChannel lock;
+  private final FolderLock lock;
   private volatile int requiredLevel = FormatLevel.FIRST;
 
   DataFolder(Disk disk, StorageOptions options) throws IOException {
-    if (!Files.isDirectory(options.folder())) {
+    if (!Presence.isDirectory(options.folder())) {
       disk.createFolder(options.folder());
     }
-    this.disk = disk;
     this.root = options.folder().toRealPath();
     this.identity =
         Identity.newBuilder()
@@ -61,7 +50,13 @@ final class DataFolder implements AutoCloseable {
             .setVoter(options.voter())
             .build();
     refuseForeignParts(root);
-    this.lock = lock(root);
+    this.lock =
+        FolderLock.tryLock(root.resolve(LOCK))
+            .orElseThrow(
+                () ->
+                    new UnusableFolderException(
+                        root + " is in use by another quarry-meta process"));
+    this.disk = disk.guardedBy(lock);
   }
 
   /**
@@ -71,12 +66,12 @@ final class DataFolder implements AutoCloseable {
   private static void refuseForeignParts(Path root) throws IOException {
     // Other programs have locks too, but ours is always an empty file.
     Path lock = root.resolve(LOCK);
-    if ((Files.isRegularFile(lock) && Files.size(lock) == 0)
-        || (Files.isRegularFile(root.resolve(IDENTITY)) && identityIn(root).isPresent())) {
+    if ((Presence.isRegularFile(lock) && Files.size(lock) == 0)
+        || (Presence.isRegularFile(root.resolve(IDENTITY)) && identityIn(root).isPresent())) {
       return;
     }
     for (String part : namesThatWeReplace()) {
-      if (Files.exists(root.resolve(part))) {
+      if (Presence.exists(root.resolve(part))) {
         throw new UnusableFolderException(
             "%s holds '%s', but is not a quarry-meta data folder. Use a new or empty folder"
                 .formatted(root, part));
@@ -91,25 +86,6 @@ final class DataFolder implements AutoCloseable {
         .toList();
   }
 
-  private static FileChannel lock(Path root) throws IOException {
-    if (LOCKED_HERE.add(root)) {
-      boolean locked = false;
-      try {
-        FileChannel channel = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
-        locked = channel.tryLock() != null;
-        if (locked) {
-          return channel;
-        }
-        channel.close();
-      } finally {
-        if (!locked) {
-          LOCKED_HERE.remove(root);
-        }
-      }
-    }
-    throw new UnusableFolderException(root + " is in use by another quarry-meta process");
-  }
-
   static Optional<Identity> identityIn(Path folder) throws IOException {
     try {
       return Optional.of(FORMAT.read(folder.resolve(IDENTITY)));
@@ -118,14 +94,21 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Operations that fail once the path leads to another folder than the locked one. */
+  Disk disk() {
+    return disk;
+  }
+
   Path path(String part) {
     return root.resolve(part);
   }
 
   void requireEmpty() throws IOException {
-    if (PARTS.stream().anyMatch(part -> Files.exists(path(part)))) {
-      throw new UnusableFolderException(
-          root + " already holds a replica, so there is nothing to create");
+    for (String part : PARTS) {
+      if (Presence.exists(path(part))) {
+        throw new UnusableFolderException(
+            root + " already holds a replica, so there is nothing to create");
+      }
     }
   }
 
@@ -183,7 +166,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   void setAside(String part, DamagedDataException cause) throws IOException {
-    if (Files.notExists(path(part))) {
+    if (!Presence.exists(path(part))) {
       return;
     }
     DamagedParts.setAside(disk, path(part), path(DamagedParts.FOLDER).resolve(part), cause);
@@ -199,9 +182,6 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (lock.isOpen()) {
-      lock.close();
-      LOCKED_HERE.remove(root);
-    }
+    lock.close();
   }
 }

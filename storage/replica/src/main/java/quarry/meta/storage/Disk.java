@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.FolderLock;
+import quarry.meta.files.Presence;
 
 /** A data folder's file operations. Every sync outside RocksDB goes through one. Thread-safe. */
 public class Disk extends DurableFiles {
@@ -20,6 +22,30 @@ public class Disk extends DurableFiles {
   public final void replace(Path file, ByteBuffer contents) throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     replace(file, temporary, out -> Channels.newChannel(out).write(contents));
+  }
+
+  /** Call before deleting or cutting a file by its path. See {@link #guardedBy}. */
+  public void requireInPlace() throws IOException {}
+
+  /** Returns operations that fail once the locked folder is no longer the one at its path. */
+  final Disk guardedBy(FolderLock lock) {
+    DurableFiles guarded = lock.guard(this);
+    return new Disk() {
+      @Override
+      public void sync(Path file, FileChannel channel) throws IOException {
+        guarded.sync(file, channel);
+      }
+
+      @Override
+      public void syncFolder(Path folder) throws IOException {
+        guarded.syncFolder(folder);
+      }
+
+      @Override
+      public void requireInPlace() throws IOException {
+        lock.requireInPlace();
+      }
+    };
   }
 
   /** Whether a folder is in memory, so that no copy of a disk or a machine's image includes it. */
@@ -65,7 +91,7 @@ public class Disk extends DurableFiles {
 
   /** Deletes a file or a whole folder, if it exists. Not durable, and follows no links. */
   public static void deleteTree(Path path) throws IOException {
-    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+    if (Presence.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       for (Path child : list(path)) {
         deleteTree(child);
       }

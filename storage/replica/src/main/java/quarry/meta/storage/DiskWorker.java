@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs disk jobs in order. The first failure is reported, and no later job runs: what
@@ -17,11 +18,14 @@ public final class DiskWorker implements AutoCloseable {
     void run() throws IOException;
   }
 
+  private final Disk disk;
   private final ExecutorService thread;
   private final Consumer<Throwable> onFailure;
-  private volatile boolean failed;
+  private volatile @Nullable Throwable failure;
 
-  public DiskWorker(String name, Consumer<Throwable> onFailure) {
+  /** No job begins once the disk's folder is not in its place. */
+  public DiskWorker(String name, Disk disk, Consumer<Throwable> onFailure) {
+    this.disk = disk;
     this.thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
     this.onFailure = onFailure;
@@ -37,19 +41,26 @@ public final class DiskWorker implements AutoCloseable {
     }
   }
 
-  /** Waits for the jobs queued so far. Not for the worker's own thread. */
-  public void await() {
+  /**
+   * Waits for the jobs queued so far, and throws if any failed. Not for the worker's own thread.
+   */
+  public void await() throws IOException {
     CompletableFuture.runAsync(() -> {}, thread).join();
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new IOException("an earlier job failed", cause);
+    }
   }
 
   private void run(Job job) {
-    if (failed) {
+    if (failure != null) {
       return;
     }
     try {
+      disk.requireInPlace();
       job.run();
     } catch (IOException | RuntimeException | Error e) {
-      failed = true;
+      failure = e;
       onFailure.accept(e);
     }
   }

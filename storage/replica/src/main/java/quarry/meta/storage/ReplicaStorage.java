@@ -45,6 +45,7 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Host host;
   private final DataFolder folder;
   private final DiskSpace space;
   private final @Nullable FileVoterStore voterStore;
@@ -71,9 +72,10 @@ public final class ReplicaStorage implements AutoCloseable {
             options.nodeId()
                 + " has run before. Start it on the empty folder, and it will catch up");
       }
-      folder.create(DataFolder.STATE, path -> LiveStore.create(disk, path, options, contents));
-      folder.create(DataFolder.LOG, path -> FileLog.create(disk, path));
-      FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark);
+      Disk guarded = folder.disk();
+      folder.create(DataFolder.STATE, path -> LiveStore.create(guarded, path, options, contents));
+      folder.create(DataFolder.LOG, path -> FileLog.create(guarded, path));
+      FileVoterStore.create(guarded, folder.path(DataFolder.VOTER), mark);
       folder.writeIdentity(FormatLevel.NEWEST);
     }
   }
@@ -87,16 +89,18 @@ public final class ReplicaStorage implements AutoCloseable {
     this(options, host, new Disk());
   }
 
-  public ReplicaStorage(StorageOptions options, Host host, Disk disk) throws IOException {
+  public ReplicaStorage(StorageOptions options, Host host, Disk machine) throws IOException {
+    this.host = host;
     try {
-      this.folder = keep(new DataFolder(disk, options));
+      this.folder = keep(new DataFolder(machine, options));
+      Disk disk = folder.disk();
       folder.claim();
       this.space = new DiskSpace(folder.path(DataFolder.BALLAST), folder::requiredLevel);
       if (space.latest().isShort()) {
         // Others filled the disk while this node was stopped, and the store needs room to open.
         Disk.deleteTree(ColdLog.folderOf(folder.path(DataFolder.LOG)));
       }
-      this.voterStore = options.voter() ? openVoter(disk, options, host) : null;
+      this.voterStore = options.voter() ? openVoter(machine, options, host) : null;
       this.state = openState(disk, options, host);
       this.checkpoints =
           keep(
@@ -138,6 +142,13 @@ public final class ReplicaStorage implements AutoCloseable {
 
   /** Looks at the disk again, and may wait for it. The log after the index will join the store. */
   public DiskReserve.Reading measureSpace(long flushedIndex) throws IOException {
+    try {
+      // RocksDB writes by path and asks nobody, so a node that is idle must notice too.
+      folder.disk().requireInPlace();
+    } catch (IOException e) {
+      host.onFailure().accept(e);
+      throw e;
+    }
     long unflushed = log.bytesUpTo(Long.MAX_VALUE) - log.bytesUpTo(flushedIndex);
     return space.measure(store().bytes() + unflushed, state::mergingBytes);
   }
@@ -180,10 +191,11 @@ public final class ReplicaStorage implements AutoCloseable {
         options.folder());
   }
 
-  private FileVoterStore openVoter(Disk disk, StorageOptions options, Host host)
+  private FileVoterStore openVoter(Disk machine, StorageOptions options, Host host)
       throws IOException {
-    StartMark mark = keep(openMark(disk, options));
-    WatermarkFile watermark = new WatermarkFile(disk, options.watermarkFile());
+    StartMark mark = keep(openMark(machine, options));
+    WatermarkFile watermark = new WatermarkFile(machine, options.watermarkFile());
+    Disk disk = folder.disk();
     var file = folder.path(DataFolder.VOTER);
     return openPart(
         DataFolder.VOTER,

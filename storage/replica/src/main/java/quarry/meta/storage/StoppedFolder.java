@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.files.Presence;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.format.Identity;
@@ -32,7 +33,7 @@ public final class StoppedFolder implements AutoCloseable {
                     new IOException(
                         root + " is not a node's data folder: it has no readable 'identity'"));
     Path lockFile = root.resolve(DataFolder.LOCK);
-    this.lock = Files.exists(lockFile) ? share(lockFile) : null;
+    this.lock = Presence.exists(lockFile) ? share(lockFile) : null;
   }
 
   private FileChannel share(Path lockFile) throws IOException {

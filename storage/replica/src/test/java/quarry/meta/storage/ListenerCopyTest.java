@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +14,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.wire.CheckpointManifest;
+import quarry.meta.namespace.store.Row;
 import quarry.meta.storage.format.Identity;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.StoreOptions;
 
 /** A listener fills from a voter's RocksDB, from another listener, or from its own old folder. */
 class ListenerCopyTest {
@@ -123,6 +130,57 @@ class ListenerCopyTest {
       assertThat(listener.rows()).isEmpty();
     }
     assertThat(folder.resolve("damaged/conversion/rocksdb")).isDirectoryContaining("glob:**.sst");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\d+\\.sst", "CURRENT", "MANIFEST-\\d+"})
+  void aConversionThatLacksAFileOfItsSourceGivesWayToAFreshCopy(String name) throws IOException {
+    Path folder = releasedFolder();
+    new TestReplica(folder, false).close();
+    for (Path file : Disk.list(folder.resolve("state/converting-2/rocksdb"))) {
+      if (file.getFileName().toString().matches(name)) {
+        Files.delete(file);
+      }
+    }
+    assertConversionIsSetAside(folder);
+  }
+
+  @Test
+  void aConversionThatEndsWithRowsMissingIsNotInstalled() throws IOException {
+    Path folder = releasedFolder();
+    new TestReplica(folder, false).close();
+    // As when a range begins again, and its first table has been dropped.
+    try (RocksStore source =
+        RocksStore.open(folder.resolve("state/converting-2/rocksdb"), StoreOptions.SMALL)) {
+      String key = rows.get(100).substring(0, rows.get(100).indexOf('='));
+      source.write(List.of(new Row(HexFormat.of().parseHex(key), null)));
+    }
+    assertConversionIsSetAside(folder);
+  }
+
+  @Test
+  void aConversionThatHasBegunGetsNoSecondPlan() throws IOException {
+    Path folder = releasedFolder();
+    new TestReplica(folder, false).close();
+    Files.createDirectory(folder.resolve("state/converting-2/runs"));
+    Files.delete(folder.resolve("state/converting-2/plan"));
+
+    try (TestReplica listener = new TestReplica(folder, false)) {
+      assertThat(listener.checkpoints.unfinishedConversion()).isNull();
+    }
+    assertThat(folder.resolve("damaged/conversion/rocksdb")).isDirectory();
+  }
+
+  private void assertConversionIsSetAside(Path folder) throws IOException {
+    try (TestReplica listener = new TestReplica(folder, false)) {
+      CompletableFuture<Object> installed = new CompletableFuture<>();
+      listener.checkpoints.install(installed::complete);
+      assertThat(Calls.await(CompletableFuture.anyOf(installed, listener.failure)))
+          .isEqualTo(false);
+      assertThat(folder.resolve("damaged/conversion/rocksdb")).isDirectory();
+      assertThat(listener.copyFrom(voter, voter.checkpoint())).isTrue();
+      assertThat(listener.rows()).isEqualTo(rows);
+    }
   }
 
   /** A voter's store and log are laid out as a listener's were. */

@@ -3,8 +3,10 @@ package quarry.meta.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,36 @@ class VoterCopyTest {
     source.close();
     source = new TestReplica(temp.resolve("source"), true);
     assertThat(temp.resolve("source/damaged/state")).exists();
+  }
+
+  @Test
+  void bytesWhoseSyncFailedAreNotInstalledUntilTheyHaveBeenWrittenAgain() throws IOException {
+    CheckpointManifest manifest = source.checkpoint();
+    receiver.close();
+    Disk disk = new FailingDisk(0).only("checkpoint-check");
+    receiver = new TestReplica(temp.resolve("receiver"), true, disk);
+    receiver.download(source, manifest);
+    receiver.checkpoints.install(_ -> {});
+    Calls.await(receiver.failure);
+    receiver.close();
+
+    receiver = new TestReplica(temp.resolve("receiver"), true);
+    assertThat(receiver.rows()).isEmpty();
+    Path inDoubt = Files.createDirectory(temp.resolve("in-doubt"));
+    List<Path> staged = Disk.list(temp.resolve("receiver/state/staging-2"));
+    for (Path file : staged) {
+      Files.createLink(inDoubt.resolve(file.getFileName()), file);
+    }
+    receiver.download(source, manifest);
+
+    assertThat(receiver.bytesReceived).isZero();
+    for (Path file : staged) {
+      assertThat(Files.isSameFile(file, inDoubt.resolve(file.getFileName())))
+          .as("%s is the old file", file)
+          .isEqualTo(Files.size(file) == 0);
+    }
+    assertThat(receiver.install()).isTrue();
+    assertThat(receiver.rows()).isEqualTo(source.rows());
   }
 
   private static CheckpointFile largestIn(CheckpointManifest manifest) {

@@ -5,9 +5,11 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,23 @@ class ArchitectureTest {
         .haveNameMatching("java\\.util\\.concurrent\\.(Executors|.*Pool.*|ThreadLocalRandom)")
         .orShould()
         .callMethod(Thread.class, "start")
+        .check(PRODUCT);
+  }
+
+  /** These answer false after any error. {@code Presence} throws when it cannot tell. */
+  @Test
+  void noFileIsTakenForAbsentBecauseALookAtItFailed() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "quarry.meta.bench..", "quarry.meta.faults..", "quarry.meta.security..")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "is Files.exists, isDirectory or isRegularFile",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(Files.class)
+                        && access.getName().matches("exists|isDirectory|isRegularFile")))
         .check(PRODUCT);
   }
 

@@ -29,7 +29,7 @@ public record AotCaches(Path dir) {
 
   /** The JVM flags that use a role's cache, or none if it has not been made. */
   List<String> useFlags(Role role) {
-    return Files.exists(file(role)) ? List.of("-XX:AOTCache=" + file(role)) : List.of();
+    return Files.isReadable(file(role)) ? List.of("-XX:AOTCache=" + file(role)) : List.of();
   }
 
   /** The JVM flags that have a node write {@code recording} as it stops. */

@@ -2,12 +2,12 @@ package quarry.meta.launcher;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.files.Presence;
 
 /** {@code cluster.json}: how to reach a running local cluster, and how to restart its processes. */
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -46,7 +46,7 @@ public record ClusterFile(
 
   /** Reads the file in a cluster's folder. */
   public static ClusterFile read(Path dir) throws IOException {
-    if (!Files.exists(in(dir))) {
+    if (!Presence.exists(in(dir))) {
       throw new IOException(
           "no cluster is running in %s; start one with: quarry-meta up --dir %s"
               .formatted(dir, dir));

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.Peer;
+import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.NodeConfig;
@@ -96,7 +97,7 @@ final class ClusterFolder implements AutoCloseable {
 
   /** A voter keeps this in its configuration, in case its data folder goes back in time. */
   private int votersAdded(String id) throws IOException {
-    return Files.exists(config(id)) ? NodeConfig.read(config(id)).votersAdded() : 0;
+    return Presence.exists(config(id)) ? NodeConfig.read(config(id)).votersAdded() : 0;
   }
 
   private void writeConfigs(ClusterSpec spec) throws IOException {

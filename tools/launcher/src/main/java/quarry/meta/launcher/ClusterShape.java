@@ -3,10 +3,10 @@ package quarry.meta.launcher;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.files.Presence;
 
 /**
  * What a local cluster's folder remembers between starts. It is first saved once the voters have
@@ -37,8 +37,8 @@ record ClusterShape(
     require(logRetentionBytes >= 0, "the log retention cannot be negative");
   }
 
-  static boolean existsIn(Path dir) {
-    return Files.exists(file(dir));
+  static boolean existsIn(Path dir) throws IOException {
+    return Presence.exists(file(dir));
   }
 
   static ClusterShape create(ClusterSpec spec) throws IOException {

@@ -106,7 +106,7 @@ final class Readiness implements AutoCloseable {
 
   /** Returns the one number that a query gives, or 0 until the tables exist. */
   private static long query(Path database, String sql) {
-    if (!Files.exists(database)) {
+    if (Files.notExists(database)) {
       return 0;
     }
     try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + database);

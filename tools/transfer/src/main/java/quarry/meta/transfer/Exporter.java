@@ -53,16 +53,24 @@ public final class Exporter {
 
   /** Exports to the file, replacing it, and compressed if its name ends in {@code .gz}. */
   public static Result export(Session session, Path target, Observer observer) throws IOException {
+    return export(session, target, true, observer);
+  }
+
+  /** Unless it may replace, throws if the file exists by the time that the export is complete. */
+  public static Result export(Session session, Path target, boolean mayReplace, Observer observer)
+      throws IOException {
     try (Snapshot snapshot = session.snapshot()) {
-      return export(new PinnedSource(snapshot), target, observer);
+      return export(new PinnedSource(snapshot), target, mayReplace, observer);
     }
   }
 
   /** Likewise, from any source. */
-  public static Result export(BackupSource source, Path target, Observer observer)
-      throws IOException {
+  public static Result export(
+      BackupSource source, Path target, boolean mayReplace, Observer observer) throws IOException {
     return WholeFile.ORDINARY.write(
-        target, out -> new Exporter(out, TextFile.isGzipped(target)).write(source, observer));
+        target,
+        mayReplace,
+        out -> new Exporter(out, TextFile.isGzipped(target)).write(source, observer));
   }
 
   private Result write(BackupSource source, Observer observer) throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.apache.commons.codec.digest.DigestUtils;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Texts;
 
 /**
@@ -20,9 +21,9 @@ import quarry.meta.protocol.Texts;
 record Input(Path file, ImportOptions.Format format, List<String> schema, String md5) {
   /** Returns the file, or for an inventory's manifest, the data files that it names. */
   static List<Input> resolve(Path file, ImportOptions options) throws IOException {
-    if (!Files.isRegularFile(file)) {
+    if (!Presence.isRegularFile(file)) {
       throw new IllegalArgumentException(
-          file + (Files.exists(file) ? " is not a file" : " does not exist"));
+          file + (Presence.exists(file) ? " is not a file" : " does not exist"));
     }
     ImportOptions.Format format = options.format() != null ? options.format() : formatOf(file);
     return format == ImportOptions.Format.INVENTORY

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.file.PathUtils;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Texts;
 
 /** Reads an S3 Inventory's manifest, and finds its data files in the downloaded folders. */
@@ -53,7 +54,7 @@ final class Inventory {
   private static void verify(Path manifestFile) throws IOException {
     Path checksumFile =
         manifestFile.resolveSibling(PathUtils.getBaseName(manifestFile) + ".checksum");
-    if (Files.exists(checksumFile)
+    if (Presence.exists(checksumFile)
         && !DigestUtils.md5Hex(Files.readAllBytes(manifestFile))
             .equalsIgnoreCase(Files.readString(checksumFile, ISO_8859_1).strip())) {
       throw invalid(
@@ -67,7 +68,7 @@ final class Inventory {
    * The key is relative to a bucket, of which any part may have been downloaded. So each ending of
    * the key, longest first, is tried from the manifest's folder and the folders above it.
    */
-  private static Path locate(Path manifestFile, String key) {
+  private static Path locate(Path manifestFile, String key) throws IOException {
     List<String> parts = List.of(key.split("/", -1));
     if (parts.contains("..") || key.indexOf('\0') >= 0) {
       throw invalid(manifestFile, "names a file outside the inventory: " + Texts.quote(key));
@@ -77,7 +78,8 @@ final class Inventory {
       String[] ending = parts.subList(first, parts.size()).toArray(String[]::new);
       for (Path folder = home; folder != null; folder = folder.getParent()) {
         Path candidate = Path.of(folder.toString(), ending);
-        if (Files.isRegularFile(candidate)) {
+        // Folders above the inventory may be closed to this user.
+        if (Files.isReadable(candidate) && Presence.isRegularFile(candidate)) {
           return candidate;
         }
       }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
+import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 
 /**
@@ -45,7 +46,7 @@ record ResumePoint(int version, int input, long rows, ImportReport report) {
   static ResumePoint read(Path file) throws IOException {
     try {
       ResumePoint saved =
-          Files.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
+          Presence.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
       return saved != null && saved.version == VERSION && saved.report != null ? saved : START;
     } catch (JsonProcessingException damaged) {
       return START;

@@ -7,20 +7,23 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.Place;
 
-/** A folder on a real disk. It must exist. */
+/** A folder on a real disk. It must exist, and is changed only while its path leads to it. */
 public final class DiskFolder implements Folder {
   private final DurableFiles durable = new DurableFiles();
   private final Path path;
+  private final Place place;
   private final boolean tryDirect;
 
-  public DiskFolder(Path path) {
+  public DiskFolder(Path path) throws IOException {
     this(path, true);
   }
 
   /** Without {@code tryDirect}, it behaves as on a file system that has no direct I/O. */
-  public DiskFolder(Path path, boolean tryDirect) {
+  public DiskFolder(Path path, boolean tryDirect) throws IOException {
     this.path = path;
+    this.place = new Place(path);
     this.tryDirect = tryDirect;
   }
 
@@ -38,6 +41,7 @@ public final class DiskFolder implements Folder {
 
   @Override
   public Writer create(String name) throws IOException {
+    requireInPlace();
     return DiskFile.open(Files.createFile(path.resolve(name)), Libc.O_WRONLY, tryDirect);
   }
 
@@ -55,6 +59,7 @@ public final class DiskFolder implements Folder {
 
   @Override
   public void rename(String from, String to) throws IOException {
+    requireInPlace();
     Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -65,12 +70,19 @@ public final class DiskFolder implements Folder {
 
   @Override
   public void delete(String name) throws IOException {
+    requireInPlace();
     Files.deleteIfExists(path.resolve(name));
   }
 
   @Override
   public void sync() throws IOException {
     durable.syncFolder(path);
+  }
+
+  private void requireInPlace() throws IOException {
+    if (!place.isUnchanged()) {
+      throw new IOException(path + " is no longer the folder that was opened");
+    }
   }
 
   @Override

@@ -46,6 +46,9 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
   /** The changer's. */
   private @Nullable Staging staging;
 
+  /** The changer's. */
+  private boolean hasStaged;
+
   public FileCheckpoints(
       Disk disk,
       StateFolder folder,
@@ -60,9 +63,9 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
     this.manifests = new Manifests(state);
     this.requiredLevel = requiredLevel;
     this.core = core;
-    this.changer = new DiskWorker("checkpoint-change", onFailure);
-    this.checker = new DiskWorker("checkpoint-check", onFailure);
-    this.sender = new DiskWorker("checkpoint-send", onFailure);
+    this.changer = new DiskWorker("checkpoint-change", disk, onFailure);
+    this.checker = new DiskWorker("checkpoint-check", disk, onFailure);
+    this.sender = new DiskWorker("checkpoint-send", disk, onFailure);
     this.installer = new Installer(disk, folder, state, changer, onFailure);
     this.unfinishedConversion = installer.openConversion();
   }
@@ -149,6 +152,11 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
           kept.put(
               manifest.getId(), new KeptCheckpoint(manifest, folder.staging(), next.files(), true));
           List<Long> held = next.resume();
+          if (!hasStaged) {
+            // A failed sync ends an opening, so only what an earlier one left is in doubt.
+            next.rewrite(held);
+            hasStaged = true;
+          }
           for (int file = 0; file < held.size(); file++) {
             verifyIfComplete(next, file, held.get(file));
           }

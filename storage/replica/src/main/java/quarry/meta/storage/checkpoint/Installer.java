@@ -39,7 +39,7 @@ final class Installer implements AutoCloseable {
     this.folder = folder;
     this.state = state;
     this.changer = changer;
-    this.converter = new DiskWorker("checkpoint-convert", onFailure);
+    this.converter = new DiskWorker("checkpoint-convert", disk, onFailure);
   }
 
   /** Any thread. */

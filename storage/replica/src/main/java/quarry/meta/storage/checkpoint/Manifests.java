@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import quarry.meta.consensus.wire.CheckpointFile;
+import quarry.meta.files.Presence;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.rocks.Tables;
@@ -69,7 +70,7 @@ final class Manifests {
 
   /** Reads a whole file, and throws {@link DamagedDataException} unless it is as described. */
   void verify(Path file, CheckpointFile description) throws IOException {
-    if (!Files.isRegularFile(file)
+    if (!Presence.isRegularFile(file)
         || Files.size(file) != description.getSize()
         || checksum(file, description.getSelfChecking()) != description.getChecksum()) {
       throw new DamagedDataException(file + " fails its checksum");

@@ -1,13 +1,17 @@
 package quarry.meta.storage.checkpoint;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +31,8 @@ import quarry.meta.storage.Disk;
 final class Staging {
   /** Syncing as the bytes arrive keeps the log's syncs from queueing behind gigabytes. */
   private static final long SYNC_EVERY_BYTES = 8 << 20;
+
+  private static final int REWRITE_BYTES = 256 << 10;
 
   private final Disk disk;
   private final Path folder;
@@ -76,14 +82,38 @@ final class Staging {
     return held;
   }
 
+  /**
+   * Moves the held bytes to new files. After a failed sync Linux goes on serving them from memory,
+   * and the next sync succeeds without them. On ext4 so does one after writing them again in place.
+   */
+  void rewrite(List<Long> held) throws IOException {
+    Path fresh = folder.resolve("rewritten.tmp");
+    for (int file = 0; file < held.size(); file++) {
+      if (held.get(file) > 0) {
+        try (FileChannel channel = FileChannel.open(fresh, CREATE_NEW, WRITE)) {
+          for (long at = 0; at < held.get(file); at += REWRITE_BYTES) {
+            int length = (int) Math.min(REWRITE_BYTES, held.get(file) - at);
+            write(fresh, channel, Disk.read(files.get(file), at, length), at);
+          }
+        }
+        Files.move(fresh, files.get(file), StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+  }
+
   void write(int file, long offset, ByteString data) throws IOException {
     try (FileChannel channel = FileChannel.open(files.get(file), CREATE, WRITE)) {
-      Disk.write(channel, data.asReadOnlyByteBuffer(), offset);
-      unsyncedBytes += data.size();
-      if (unsyncedBytes >= SYNC_EVERY_BYTES) {
-        disk.sync(files.get(file), channel);
-        unsyncedBytes = 0;
-      }
+      write(files.get(file), channel, data.asReadOnlyByteBuffer(), offset);
+    }
+  }
+
+  private void write(Path file, FileChannel channel, ByteBuffer bytes, long offset)
+      throws IOException {
+    unsyncedBytes += bytes.remaining();
+    Disk.write(channel, bytes, offset);
+    if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+      disk.sync(file, channel);
+      unsyncedBytes = 0;
     }
   }
 
@@ -103,9 +133,17 @@ final class Staging {
     }
     try {
       manifests.verify(files.get(file), manifest.getFiles(file));
-      disk.syncFile(files.get(file));
     } catch (IOException e) {
       if (e instanceof DamagedDataException || superseded) {
+        return false;
+      }
+      throw e;
+    }
+    try {
+      disk.syncFile(files.get(file));
+    } catch (NoSuchFileException e) {
+      // Any other failure counts even then, since the next checkpoint may have this file too.
+      if (superseded) {
         return false;
       }
       throw e;

@@ -1,12 +1,12 @@
 package quarry.meta.storage.checkpoint;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.meta.consensus.wire.CheckpointManifest.Engine;
+import quarry.meta.files.Presence;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DamagedParts;
@@ -52,7 +52,7 @@ public final class StateFolder {
           root + " is half converted. Start the listener, which needs no cluster to finish that");
     }
     Path runs = store(root, Engine.RUNS, generation);
-    return Files.isDirectory(runs) ? runs : store(root, Engine.ROCKSDB, generation);
+    return Presence.isDirectory(runs) ? runs : store(root, Engine.ROCKSDB, generation);
   }
 
   public StateFolder(Disk disk, Path root, Engine engine) throws IOException {
@@ -66,10 +66,10 @@ public final class StateFolder {
     this.generation = pointer.getGeneration();
     // The process may have died between a rename and its sync.
     disk.syncFolder(root);
-    if (engine == Engine.RUNS && Files.notExists(live())) {
+    if (engine == Engine.RUNS && !Presence.exists(live())) {
       leaveRocksDb();
     }
-    if (!Files.isDirectory(live())) {
+    if (!Presence.isDirectory(live())) {
       throw new DamagedDataException(live() + " is missing");
     }
     deleteRubbish();
@@ -78,7 +78,7 @@ public final class StateFolder {
   /** A listener of release 0.1.0 becomes an empty one that has just downloaded its old store. */
   private void leaveRocksDb() throws IOException {
     Path old = store(root, Engine.ROCKSDB, generation);
-    if (Files.isDirectory(old)) {
+    if (Presence.isDirectory(old)) {
       Conversion.prepare(disk, old, conversion());
     }
     if (Conversion.existsIn(conversion())) {

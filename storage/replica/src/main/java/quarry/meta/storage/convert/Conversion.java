@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,20 +14,24 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.files.Presence;
 import quarry.meta.listenerstore.FileInfo;
 import quarry.meta.listenerstore.RangeWriter;
 import quarry.meta.listenerstore.RunStore;
 import quarry.meta.listenerstore.io.DiskFolder;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.Audit;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.ConversionPlan;
 import quarry.meta.storage.rocks.DrainedStore;
 import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.runs.ListenerStore;
 
 /**
  * One conversion, in a folder of its own: the RocksDB store, the runs so far, and the plan, which
@@ -50,8 +55,8 @@ public final class Conversion {
   private volatile boolean stopped;
 
   /** Whether a folder holds a conversion. */
-  public static boolean existsIn(Path folder) {
-    return Files.isDirectory(sourceIn(folder));
+  public static boolean existsIn(Path folder) throws IOException {
+    return Presence.isDirectory(sourceIn(folder));
   }
 
   /** Durably ends a conversion that will not be finished, and deletes it. */
@@ -72,7 +77,8 @@ public final class Conversion {
     this.folder = folder;
     this.limits = limits;
     Path planFile = folder.resolve("plan");
-    if (Files.notExists(planFile)) {
+    // Once a range has begun, another plan would give its number to other keys.
+    if (!Presence.exists(planFile) && !Presence.exists(folder.resolve("runs"))) {
       PLAN.write(disk, planFile, plan(sourceIn(folder)));
     }
     // The process may have died between the plan's rename and its sync.
@@ -114,6 +120,7 @@ public final class Conversion {
         }
       }
       RangeWriter.assemble(runs, plan.getSplitsCount() + 1);
+      requireWhole();
       Disk.deleteTree(target);
       disk.createFolder(target);
       for (FileInfo file : RunStore.describe(runs)) {
@@ -123,6 +130,17 @@ public final class Conversion {
       return true;
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
+    }
+  }
+
+  /** A range whose record is lost begins again, and finds some of its tables dropped. */
+  private void requireWhole() throws IOException {
+    try (ListenerStore store = ListenerStore.inspect(folder.resolve("runs"))) {
+      if (!Arrays.equals(Namespace.stateMetadataOf(store), plan.getStateMetadata().toByteArray())
+          || !Audit.matches(store)) {
+        throw new DamagedDataException(
+            "the rows converted in " + folder + " do not match the log's count and digest");
+      }
     }
   }
 

@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -50,8 +51,8 @@ public final class ColdLog implements AutoCloseable {
     this.logFolder = logFolder;
     this.folder = folderOf(logFolder);
     this.formatLevel = host.formatLevel();
-    this.reader = new DiskWorker("log-cold", host.onFailure());
-    List<Path> files = Files.isDirectory(folder) ? Disk.list(folder) : List.of();
+    this.reader = new DiskWorker("log-cold", host.disk(), host.onFailure());
+    List<Path> files = Presence.isDirectory(folder) ? Disk.list(folder) : List.of();
     for (Path file : files.reversed()) {
       ColdSegment segment = ColdSegment.named(file);
       if (segment != null && joins(segment, logBase)) {
@@ -208,6 +209,7 @@ public final class ColdLog implements AutoCloseable {
    */
   private void delete(List<ColdSegment> segments) throws IOException {
     for (ColdSegment segment : segments) {
+      disk.requireInPlace();
       Files.deleteIfExists(segment.in(folder));
     }
   }

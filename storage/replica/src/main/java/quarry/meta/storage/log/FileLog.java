@@ -102,7 +102,7 @@ public final class FileLog implements Log, AutoCloseable {
       supply.close();
       throw e;
     }
-    this.reader = new DiskWorker("log-reader", host.onFailure());
+    this.reader = new DiskWorker("log-reader", host.disk(), host.onFailure());
     deleteDroppedSegments(() -> {});
   }
 

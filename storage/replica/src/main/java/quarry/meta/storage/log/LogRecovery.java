@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Limits;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -38,7 +39,7 @@ final class LogRecovery {
 
   /** Reads a log, all of which is then durable. */
   static LogRecovery recover(Disk disk, Path folder, long stateIndex) throws IOException {
-    List<SegmentFile> files = Files.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
+    List<SegmentFile> files = Presence.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
     LogRecovery recovery = new LogRecovery();
     for (SegmentFile file : files) {
       recovery.scan(file);

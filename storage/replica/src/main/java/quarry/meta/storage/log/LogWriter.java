@@ -77,6 +77,7 @@ final class LogWriter implements AutoCloseable {
     this.worker =
         new DiskWorker(
             "log-writer",
+            disk,
             failure -> {
               failed = true;
               onFailure.accept(failure);

@@ -63,7 +63,7 @@ final class SegmentSupply implements AutoCloseable {
     this.folder = folder;
     this.fillToBytes = options.preallocate() ? options.segmentBytes() : 0;
     this.nextSequence = nextSequence;
-    this.worker = new DiskWorker("log-files", onFailure);
+    this.worker = new DiskWorker("log-files", disk, onFailure);
   }
 
   /** Returns the next segment: the spare, or a bare file rather than wait for one. */
@@ -97,6 +97,7 @@ final class SegmentSupply implements AutoCloseable {
           first.run();
           for (SegmentFile file : SegmentFile.list(folder)) {
             if (file.sequence() < sequence) {
+              disk.requireInPlace();
               Files.delete(file.path());
               disk.syncFolder(folder);
             }

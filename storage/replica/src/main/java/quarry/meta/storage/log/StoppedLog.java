@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.files.Presence;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.format.SegmentStart;
@@ -62,7 +63,7 @@ public final class StoppedLog {
   }
 
   private void findParts(Path folder) throws IOException {
-    List<SegmentFile> files = Files.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
+    List<SegmentFile> files = Presence.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
     if (files.isEmpty()) {
       problems.add(folder + " holds no log");
     }

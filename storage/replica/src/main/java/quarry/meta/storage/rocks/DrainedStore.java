@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.storage.convert.RowSource;
 
@@ -31,8 +32,14 @@ public final class DrainedStore implements RowSource, AutoCloseable {
 
   @Override
   public void drop(byte[] from, byte[] through) {
+    // The digest would not show the loss of any row above the objects, so those stay.
+    byte[] end = Keys.end(Keys.OBJECT);
+    if (!Keys.isBelow(from, end)) {
+      return;
+    }
     try {
-      db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(from, through), true);
+      byte[] last = Keys.isBelow(through, end) ? through : end;
+      db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(from, last), true);
     } catch (RocksDBException e) {
       throw RocksStore.failure("delete tables", e);
     }

@@ -3,14 +3,20 @@ package quarry.meta.storage.rocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import quarry.meta.files.Place;
+import quarry.meta.files.Presence;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DiskStore;
+import quarry.meta.storage.UnusableFolderException;
 
 /** Opens RocksDB in a folder, with the settings that suit the use it is put to. */
 final class StoreFolder {
@@ -18,14 +24,32 @@ final class StoreFolder {
     RocksDB.loadLibrary();
   }
 
+  /** RocksDB lets no process open a path twice, so these stay out of reach until it ends. */
+  private static final Set<Path> ABANDONED = ConcurrentHashMap.newKeySet();
+
   /** An open database, and the options that must outlive it. */
-  record Opened(RocksDB db, Options options, RateLimiter limiter, boolean readOnly)
+  record Opened(RocksDB db, Options options, RateLimiter limiter, boolean readOnly, Place place)
       implements AutoCloseable {
     @Override
     public void close() {
+      if (!readOnly && place.isTakenByAnother()) {
+        abandon();
+        return;
+      }
       db.close();
       options.close();
       limiter.close();
+    }
+
+    /** Closing would flush, delete tables and write a new manifest, in the other store. */
+    private void abandon() {
+      ABANDONED.add(place.path());
+      try {
+        db.disableFileDeletions();
+        db.pauseBackgroundWork();
+      } catch (RocksDBException e) {
+        throw RocksStore.failure("stop its work", e);
+      }
     }
   }
 
@@ -39,6 +63,12 @@ final class StoreFolder {
   }
 
   static Opened open(Path folder, StoreOptions store) throws IOException {
+    if (ABANDONED.contains(folder)) {
+      throw new UnusableFolderException(
+          folder
+              + " was replaced, as by a late mount, while this node had it open. Start the node"
+              + " again");
+    }
     long heldBytes = heldBytes(folder);
     IndexMemory.requireRoom(folder, heldBytes, store.indexBytes());
     return start(folder, false, RocksSettings.options(store, heldBytes));
@@ -46,7 +76,7 @@ final class StoreFolder {
 
   /** Changes no file, and takes little memory. */
   static Opened inspect(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve("CURRENT"))) {
+    if (!Presence.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
     return start(folder, true, RocksSettings.forInspection());
@@ -54,7 +84,19 @@ final class StoreFolder {
 
   /** As {@link #inspect}, but tables can be deleted. Nothing is compacted. */
   static Opened drain(Path folder) throws IOException {
+    // Only an opening that changes nothing tells a missing file from a failing disk.
+    try (Opened store = inspect(folder)) {
+      for (LiveFileMetaData table : store.db.getLiveFilesMetaData()) {
+        requireFile(Path.of(table.path(), table.fileName()));
+      }
+    }
     return start(folder, false, RocksSettings.forInspection().setDisableAutoCompactions(true));
+  }
+
+  private static void requireFile(Path file) throws IOException {
+    if (!Presence.exists(file)) {
+      throw new DamagedDataException(file + " is missing");
+    }
   }
 
   private static long heldBytes(Path folder) throws IOException {
@@ -66,12 +108,13 @@ final class StoreFolder {
   }
 
   private static Opened start(Path folder, boolean readOnly, Options options) throws IOException {
+    Place place = new Place(folder);
     RateLimiter limiter = CompactionPace.newLimiter();
     options.setRateLimiter(limiter);
     try {
       String path = folder.toString();
       RocksDB db = readOnly ? RocksDB.openReadOnly(options, path) : RocksDB.open(options, path);
-      return new Opened(db, options, limiter, readOnly);
+      return new Opened(db, options, limiter, readOnly, place);
     } catch (RocksDBException e) {
       options.close();
       limiter.close();

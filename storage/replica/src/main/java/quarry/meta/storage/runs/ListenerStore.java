@@ -2,12 +2,12 @@ package quarry.meta.storage.runs;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.FileInfo;
 import quarry.meta.listenerstore.MaintenanceThreads;
@@ -18,6 +18,7 @@ import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DiskStore;
 
 /** A {@link RunStore} in a real folder, with the thread that merges it. */
@@ -140,9 +141,15 @@ public final class ListenerStore implements DiskStore {
     runs.close();
   }
 
-  private static <T> T call(Supplier<T> action) throws IOException {
+  private interface Action<T> {
+    T run() throws IOException;
+  }
+
+  private static <T> T call(Action<T> action) throws IOException {
     try {
-      return action.get();
+      return action.run();
+    } catch (NoSuchFileException e) {
+      throw new DamagedDataException(e.getFile() + " is missing", e);
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
     }

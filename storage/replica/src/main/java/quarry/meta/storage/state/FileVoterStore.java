@@ -88,8 +88,8 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
             .map(each -> new Watermark(each.getHistory(), each.getIndex(), each.getHash()))
             .distinct()
             .toList();
-    this.worker = new DiskWorker("voter-state", onFailure);
-    this.watermarkWorker = new DiskWorker("watermark", onFailure);
+    this.worker = new DiskWorker("voter-state", storage, onFailure);
+    this.watermarkWorker = new DiskWorker("watermark", storage, onFailure);
   }
 
   /** Durably notes that the disk has lost something. Only before {@link #recovered}. */

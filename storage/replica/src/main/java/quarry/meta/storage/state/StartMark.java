@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Recovery;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
+import quarry.meta.files.Presence;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
@@ -76,7 +77,7 @@ public final class StartMark implements AutoCloseable {
     Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(ownerOnly));
     Files.setPosixFilePermissions(folder, ownerOnly);
     Path file = folder.resolve(name);
-    Mark stored = Files.exists(file) ? decode(Files.readAllBytes(file)) : null;
+    Mark stored = Presence.exists(file) ? decode(Files.readAllBytes(file)) : null;
     boolean inMemory = disk.isInMemory(folder);
     if (!inMemory) {
       LOG.warn(
