@@ -1,9 +1,6 @@
 package quarry.meta.storage.log;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +30,6 @@ final class LogRecovery {
   private final FoundLog found = new FoundLog();
   private final List<Path> unused = new ArrayList<>();
   private boolean begun;
-  private int newestDurableOffset;
 
   private LogRecovery() {}
 
@@ -95,7 +91,6 @@ final class LogRecovery {
     }
     found.add(file.sequence(), scan.salt(), scan.end());
     begun = true;
-    newestDurableOffset = scan.durableOffset();
   }
 
   private boolean follows(SegmentFile file, SegmentStart start, Position base) {
@@ -108,20 +103,17 @@ final class LogRecovery {
                 && index.positionAt(base.getIndex()).equals(base)));
   }
 
+  /**
+   * Moves the newest segment's records to a new file. After a failed sync the kernel keeps the
+   * pages but calls them clean, so a second sync would succeed without storing them. Writing them
+   * again in place is not enough: ext4 goes on counting their blocks as never written.
+   */
   private void repair(Disk disk, Path folder) throws IOException {
-    Path newest = SegmentFile.in(folder, index.newest().sequence()).path();
-    int end = index.newest().end();
-    try (FileChannel channel = FileChannel.open(newest, WRITE)) {
-      // After a failed sync the kernel keeps the pages but calls them clean, so a second sync
-      // would succeed without storing them. Writing them again makes it store them.
-      int from = newestDurableOffset;
-      Disk.write(channel, Disk.read(newest, from, end - from), from);
-      channel.truncate(end);
-      disk.sync(newest, channel);
-    }
+    // First, since a spare segment makes room for the copy.
     for (Path file : unused) {
       Files.delete(file);
     }
-    disk.syncFolder(folder);
+    Path newest = SegmentFile.in(folder, index.newest().sequence()).path();
+    disk.replace(newest, Disk.read(newest, 0, index.newest().end()));
   }
 }

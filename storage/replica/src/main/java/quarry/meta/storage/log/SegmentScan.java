@@ -20,7 +20,6 @@ final class SegmentScan {
   private final ByteBuffer bytes;
   private final SegmentFormat format;
   private int end = SegmentFormat.HEADER_BYTES;
-  private int durableOffset = SegmentFormat.HEADER_BYTES;
 
   SegmentScan(SegmentFile file, ByteBuffer bytes) throws IOException {
     this.file = file;
@@ -35,11 +34,6 @@ final class SegmentScan {
   /** The end of the start record and the entries read so far. */
   int end() {
     return end;
-  }
-
-  /** How much the records read so far say had been synced. */
-  int durableOffset() {
-    return durableOffset;
   }
 
   /** Reads the first record. Null means that the segment was never used, or is torn there. */
@@ -71,7 +65,6 @@ final class SegmentScan {
       }
       each.accept(entry, frame.bytes());
       end += frame.bytes();
-      durableOffset = frame.durableOffset();
     }
   }
 

@@ -168,6 +168,32 @@ class FileLogTest {
     }
   }
 
+  /** On ext4, blocks whose first sync failed read as zeros, however often they are written. */
+  @Test
+  void entriesWhoseSyncFailedAreInANewFileBeforeTheyCount() throws IOException {
+    FailingDisk disk = new FailingDisk(Integer.MAX_VALUE).only("log-writer");
+    FileLog.create(disk, folder);
+    Entry entry;
+    try (FileLog log = Logs.open(folder, Logs.TINY, disk, failure::complete)) {
+      disk.failAfter(0);
+      entry = Logs.after(log.last(), 100, random);
+      log.append(entry);
+      log.sync(() -> {});
+      Calls.await(failure);
+    }
+    // The first segment is the one that the log was created with.
+    Path segment = SegmentFile.list(folder).get(1).path();
+    Path inDoubt = Files.createLink(folder.resolve("in-doubt"), segment);
+
+    try (FileLog log = Logs.open(folder)) {
+      Files.write(inDoubt, new byte[(int) Files.size(inDoubt)]);
+      assertThat(log.last().getIndex()).isEqualTo(1);
+    }
+    try (FileLog log = Logs.open(folder)) {
+      assertThat(Logs.readAll(log)).containsExactly(entry);
+    }
+  }
+
   @Test
   void afterAFailedSyncNothingIsAcknowledgedEvenIfTheNextWouldSucceed() throws IOException {
     FailingDisk disk = new FailingDisk(Integer.MAX_VALUE);
