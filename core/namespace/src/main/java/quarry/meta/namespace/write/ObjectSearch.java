@@ -48,6 +48,14 @@ final class ObjectSearch {
     return !keys.stream().allMatch(pending::isDeleted);
   }
 
+  /** Leaves the last step's keys for the next to read again. The rows before them stay passed. */
+  void takeBackKeys() {
+    if (!keys.isEmpty()) {
+      from = keys.getFirst().bytes();
+      keys.clear();
+    }
+  }
+
   boolean isAtEnd() {
     return from == null;
   }

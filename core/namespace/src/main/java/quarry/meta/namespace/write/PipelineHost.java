@@ -18,6 +18,11 @@ public interface PipelineHost {
   /** As {@link #runRead}, for a task that no write waits for. There is one at a time. */
   void runScan(Runnable task);
 
+  /** As {@link #runRead}, for a task that may take seconds on a sound disk. */
+  default void runSearch(Runnable task) {
+    runRead(task);
+  }
+
   /** Runs a task on the pipeline's thread, and polls the pipeline afterwards. From any thread. */
   void runOnPipeline(Runnable task);
 

@@ -38,18 +38,15 @@ final class UndecidedWrites {
 
     final List<KeyLocks.Turn<Write>> turns = new ArrayList<>(2);
 
-    /** Only for the deletion of a bucket. */
-    final @Nullable ObjectSearch search;
-
     /** Unfinished reads, and turns that have not come. */
     int awaited;
 
     boolean hasFailed;
+    boolean hasSearched;
 
     Write(PendingWrite attempt, long floorIndex) {
       this.attempt = attempt;
       this.floorIndex = floorIndex;
-      this.search = attempt.deletesBucket() ? new ObjectSearch(attempt.objectPrefix()) : null;
     }
   }
 
@@ -57,6 +54,7 @@ final class UndecidedWrites {
   private final PipelineHost host;
   private final OldRecordBytes old;
   private final PendingRows pending;
+  private final BucketSearches searches;
   private final KeyLocks<Write> locks = new KeyLocks<>(this::onArrived);
 
   /** Oldest first. */
@@ -73,6 +71,7 @@ final class UndecidedWrites {
     this.state = state;
     this.host = host;
     this.old = old;
+    this.searches = new BucketSearches(state, host, pending);
   }
 
   /**
@@ -92,6 +91,7 @@ final class UndecidedWrites {
         previous = attempt;
       }
       if (hasNothingToWaitFor(attempt)) {
+        searches.onDeciding(attempt);
         read.accept(attempt);
       } else {
         enqueue(new Write(attempt, index));
@@ -101,8 +101,10 @@ final class UndecidedWrites {
 
   /** Hands over every write that is ready, and those that thereby become so. */
   void takeReady(Consumer<PendingWrite> read, Consumer<PendingWrite> unreadable) {
+    searches.poll();
     for (Write write = ready.poll(); write != null; write = ready.poll()) {
-      if (!searchOn(write)) {
+      if (!startsSearch(write)) {
+        searches.onDeciding(write.attempt);
         all.remove(write);
         write.turns.forEach(locks::release);
         (write.hasFailed ? unreadable : read).accept(write.attempt);
@@ -194,25 +196,24 @@ final class UndecidedWrites {
     }
   }
 
-  /** Returns whether a bucket's deletion must wait for one more step of its search. */
-  private boolean searchOn(Write write) {
-    ObjectSearch search = write.search;
+  /** Returns whether it deletes a bucket, and must first wait to learn if that is empty. */
+  private boolean startsSearch(Write write) {
     PendingWrite attempt = write.attempt;
-    if (search == null
+    if (!attempt.deletesBucket()
+        || write.hasSearched
         || write.hasFailed
         || pending.current(attempt.keys[0], attempt.stored(0)) == null) {
       return false;
     }
-    attempt.hasObjects = search.hasFound(pending);
-    if (attempt.hasObjects || search.isAtEnd()) {
-      return false;
-    }
-    Read step =
-        view -> {
-          search.step(view);
-          return 0;
-        };
-    host.runRead(task(write, false, step));
+    write.hasSearched = true;
+    write.awaited++;
+    searches.find(
+        attempt,
+        finding -> {
+          attempt.hasObjects = finding == BucketSearches.Finding.OBJECTS;
+          write.hasFailed = finding == BucketSearches.Finding.UNKNOWN;
+          onArrived(write);
+        });
     return true;
   }
 

@@ -22,7 +22,8 @@ public final class WriteReplies {
           ErrorCode.UPGRADE_REQUIRED, "this needs format level 2; run 'quarry-meta upgrade'");
   static final Reply UNREADABLE =
       Replies.unavailable(
-          "the leader could not read the records, or has no room for them now; retry shortly");
+          "the leader could not read the records in time, or has no room for them now; retry"
+              + " shortly");
 
   private WriteReplies() {}
 
