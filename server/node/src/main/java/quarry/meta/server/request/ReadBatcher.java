@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -19,7 +21,11 @@ import quarry.meta.requests.RequestCounters;
 final class ReadBatcher {
   private static final Reply OVERLOADED = Replies.overloaded("this node's readers are overloaded");
 
+  /** Another node would answer sooner, and the caller may have given up without a word. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Loop loop;
+  private final LongSupplier nanoClock;
   private final Executor workers;
   private final int batchSize;
   private final Function<Request, Reply> reader;
@@ -29,11 +35,13 @@ final class ReadBatcher {
 
   ReadBatcher(
       Loop loop,
+      LongSupplier nanoClock,
       Executor workers,
       int batchSize,
       Function<Request, Reply> reader,
       RequestCounters counters) {
     this.loop = loop;
+    this.nanoClock = nanoClock;
     this.workers = workers;
     this.batchSize = batchSize;
     this.reader = reader;
@@ -57,7 +65,8 @@ final class ReadBatcher {
     gathered = new ArrayList<>(batchSize);
     counters.uncachedReads.add(batch.size());
     try {
-      workers.execute(() -> answer(batch));
+      long queuedNanos = nanoClock.getAsLong();
+      workers.execute(() -> answer(batch, queuedNanos));
     } catch (RejectedExecutionException full) {
       counters.refusedReads.add(batch.size());
       batch.forEach(read -> read.done().accept(OVERLOADED));
@@ -65,10 +74,14 @@ final class ReadBatcher {
   }
 
   /** On a worker. */
-  private void answer(List<Read> batch) {
+  private void answer(List<Read> batch, long queuedNanos) {
     Reply[] replies = new Reply[batch.size()];
     for (int i = 0; i < replies.length; i++) {
-      replies[i] = reader.apply(batch.get(i).request());
+      Read read = batch.get(i);
+      boolean isUnwanted =
+          (read.call() != null && read.call().isAbandoned())
+              || nanoClock.getAsLong() - queuedNanos > MAX_WAIT_NANOS;
+      replies[i] = isUnwanted ? OVERLOADED : reader.apply(read.request());
     }
     loop.execute(
         () -> {

@@ -35,7 +35,8 @@ final class WorkerRoute implements ReadRoute {
   private static FairQueue queueFor(
       Loop loop, RequestDispatcher.Parts parts, Executor workers, int batchSize) {
     ReadBatcher batcher =
-        new ReadBatcher(loop, workers, batchSize, parts.state()::read, parts.counters());
+        new ReadBatcher(
+            loop, System::nanoTime, workers, batchSize, parts.state()::read, parts.counters());
     return new FairQueue(parts.gate(), batcher::add);
   }
 }

@@ -1,0 +1,64 @@
+package quarry.meta.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.Loop;
+import quarry.meta.requests.Read;
+import quarry.meta.requests.RequestCounters;
+
+class ReadBatcherTest implements Loop {
+  private long nanos;
+
+  @Test
+  void readsThatHaveWaitedLongForAWorkerAreRefusedWithoutWork() {
+    Queue<Runnable> workers = new ArrayDeque<>();
+    List<Reply> replies = new ArrayList<>();
+    ReadBatcher batcher =
+        new ReadBatcher(this, () -> nanos, workers::add, 1, this::slowly, new RequestCounters());
+    Read read = new Read(Request.getDefaultInstance(), replies::add, 0, null, null);
+    for (int i = 0; i < 100; i++) {
+      batcher.add(read);
+    }
+
+    while (!workers.isEmpty()) {
+      workers.remove().run();
+    }
+    batcher.add(read);
+    workers.remove().run();
+
+    assertThat(nanos).isEqualTo(TimeUnit.SECONDS.toNanos(7));
+    assertThat(replies).hasSize(101);
+    assertThat(replies.get(99).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(replies.getLast().getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  private Reply slowly(Request request) {
+    nanos += TimeUnit.SECONDS.toNanos(1);
+    return Replies.ok(1);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public void schedule(Runnable task, long delayNanos) {
+    throw new UnsupportedOperationException();
+  }
+}
