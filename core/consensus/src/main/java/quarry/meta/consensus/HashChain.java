@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,8 @@ import quarry.meta.consensus.wire.Position;
  */
 public final class HashChain {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private static final int PART_BYTES = 512 << 10;
 
   private HashChain() {}
 
@@ -62,7 +65,19 @@ public final class HashChain {
 
   private static long hash(Position previous, long term, int kind, ByteString payload) {
     long place = HASHER.hashLongLongLongToLong(previous.getHash(), previous.getIndex(), term);
-    return HASHER.hashLongLongLongToLong(
-        place, kind, HASHER.hashBytesToLong(payload.toByteArray()));
+    return HASHER.hashLongLongLongToLong(place, kind, hash(payload));
+  }
+
+  /** Copies a large payload a part at a time, which gives the same hash. */
+  private static long hash(ByteString payload) {
+    if (payload.size() <= PART_BYTES) {
+      return HASHER.hashBytesToLong(payload.toByteArray());
+    }
+    HashStream64 stream = HASHER.hashStream();
+    for (int at = 0; at < payload.size(); at += PART_BYTES) {
+      stream.putBytes(
+          payload.substring(at, Math.min(payload.size(), at + PART_BYTES)).toByteArray());
+    }
+    return stream.getAsLong();
   }
 }

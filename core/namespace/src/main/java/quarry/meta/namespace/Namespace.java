@@ -82,11 +82,16 @@ public final class Namespace implements AutoCloseable {
     apply(payloads, lastIndex, _ -> stateMetadata);
   }
 
-  private static List<Map.Entry<Long, Payload>> decodeStep(Iterator<LoggedPayload> rest) {
+  private List<Map.Entry<Long, Payload>> decodeStep(Iterator<LoggedPayload> rest) {
     List<Map.Entry<Long, Payload>> step = new ArrayList<>();
     for (long weight = 0; weight < STEP_WEIGHT && rest.hasNext(); ) {
       LoggedPayload logged = rest.next();
-      Payload payload = Payload.decode(logged.bytes());
+      long plainBytes = Payload.plainBytes(logged.bytes());
+      if (plainBytes > STEP_WEIGHT) {
+        state.store().makeRoomFor(plainBytes);
+        state.views().refresh();
+      }
+      Payload payload = Payload.decodeToApply(logged.bytes());
       step.add(Map.entry(logged.index(), payload));
       weight += payload.weight();
     }

@@ -24,6 +24,7 @@ final class Contents {
   private RunSet runs;
   private volatile int fullBuffers;
   private volatile long filledBytes;
+  private volatile int filledKeys;
   private volatile long flushedBuffers;
 
   Contents(RunSet runs, StoreLimits limits, LayerView.Context context) {
@@ -39,12 +40,14 @@ final class Contents {
     long before = filledBytes;
     buffers.getFirst().add(rows);
     filledBytes = buffers.getFirst().bytes();
+    filledKeys = buffers.getFirst().keys();
     return filledBytes - before;
   }
 
   /** How full the newest buffer is: 1 or more when it should be ended. */
   double fill() {
-    return (double) filledBytes / limits.bufferBytes();
+    return Math.max(
+        (double) filledBytes / limits.bufferBytes(), (double) filledKeys / limits.bufferKeys());
   }
 
   int fullBuffers() {
@@ -63,8 +66,14 @@ final class Contents {
       buffers.push(new WriteBuffer(chunks, buffers.getFirst().keys()));
       fullBuffers = buffers.size() - 1;
       filledBytes = 0;
+      filledKeys = 0;
     }
     return flushedBuffers + fullBuffers;
+  }
+
+  /** Whether rows of this size would take a buffer far past its own. */
+  boolean isHeavy(long rowBytes) {
+    return rowBytes > limits.bufferBytes() / 2;
   }
 
   synchronized LayerView view() {

@@ -125,7 +125,7 @@ public final class RangeWriter implements AutoCloseable {
   /** Adds a row above all earlier ones. The arrays may be reused afterwards. */
   public void add(byte[] key, int keyLength, byte[] value, int valueLength) {
     try {
-      if (writer != null && writer.bytes() >= limits.runBytes()) {
+      if (writer != null && (writer.bytes() >= limits.runBytes() || writer.isFull())) {
         endRun(false);
       }
       if (writer == null) {

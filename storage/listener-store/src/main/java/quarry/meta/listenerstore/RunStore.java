@@ -149,6 +149,18 @@ public final class RunStore implements OrderedStore {
     }
   }
 
+  /** A heap with small buffers is small too, and cannot hold them beside such a write. */
+  @Override
+  public void makeRoomFor(long bytes) {
+    if (contents.isHeavy(bytes)) {
+      checkWritable();
+      contents.endBuffer();
+      while (contents.fullBuffers() > 0 && !closed) {
+        maintain();
+      }
+    }
+  }
+
   @Override
   public StoreView view() {
     return contents.view();

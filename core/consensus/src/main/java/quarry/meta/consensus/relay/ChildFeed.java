@@ -122,7 +122,10 @@ final class ChildFeed {
     }
     int batchBytes = node.settings().batchBytes();
     heldBack = false;
-    while (!fetching && sent.getIndex() < limit && hasRoom(LIVE_WINDOW_BATCHES)) {
+    while (!fetching
+        && sent.getIndex() < limit
+        && hasRoom(LIVE_WINDOW_BATCHES)
+        && !holdsTooMuch(commitIndex)) {
       earn(limit);
       if (creditBytes <= 0 && hasBacklog(limit) && !node.backgroundRate().allows(now)) {
         heldBack = true;
@@ -143,6 +146,13 @@ final class ChildFeed {
       send(List.of());
     }
     return null;
+  }
+
+  /** Whether the child holds so many uncommitted bytes that it must first hear of a commit. */
+  private boolean holdsTooMuch(long commitIndex) {
+    Log log = node.log();
+    return sent.getIndex() > commitIndex
+        && log.bytesUpTo(sent.getIndex()) - log.bytesUpTo(commitIndex) > RelayAppender.HEAVY_BYTES;
   }
 
   private void earn(long limit) {

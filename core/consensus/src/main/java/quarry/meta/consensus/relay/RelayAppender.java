@@ -16,6 +16,12 @@ final class RelayAppender {
   /** Nothing waits for these syncs. They keep what a crash loses, and each sync, small. */
   private static final int SYNC_EVERY_BATCHES = 32;
 
+  /** The smallest heap holds one such entry while it is applied, and the next as it arrives. */
+  static final int HEAVY_BYTES = 2 << 20;
+
+  /** A node that is further behind reads from its disk, and must not fall behind its parent's. */
+  private static final int NEAR_ENTRIES = 64;
+
   private final Log log;
   private final LocalProgress progress;
   private final long batchBytes;
@@ -24,6 +30,7 @@ final class RelayAppender {
   private final List<Entry> held = new ArrayList<>();
 
   private long committedIndex;
+  private long heavyIndex;
   private long appendedBytes;
   private long syncedBytes;
   private boolean syncing;
@@ -56,6 +63,7 @@ final class RelayAppender {
       for (Entry entry : committed) {
         log.append(entry);
         appendedBytes += entry.getSerializedSize();
+        heavyIndex = entry.getSerializedSize() > HEAVY_BYTES ? entry.getIndex() : heavyIndex;
       }
       committed.clear();
       syncIfDue();
@@ -68,6 +76,12 @@ final class RelayAppender {
   /** The newest entry in the log that has been named as committed, or else the log's base. */
   long committedIndex() {
     return Math.clamp(committedIndex, log.base().getIndex(), log.last().getIndex());
+  }
+
+  /** Whether a heavy entry, which is committed, is about to be applied. No more should come. */
+  boolean isDigesting() {
+    long ahead = Math.min(heavyIndex, committedIndex()) - progress.appliedIndex();
+    return ahead > 0 && ahead <= NEAR_ENTRIES && !progress.needsCheckpoint();
   }
 
   /** The log has been changed by someone else, so held entries may no longer follow it. */

@@ -199,7 +199,7 @@ final class Uplink {
     }
     ParentLink link = parent;
     // While the disk or applying is behind, the parent's window closes, and no other is opened.
-    boolean backedUp = unapplied.isFull() || node.log().isBackedUp();
+    boolean backedUp = unapplied.isFull() || node.log().isBackedUp() || appender.isDigesting();
     long pingAt = link == null ? Long.MAX_VALUE : link.poll(now, !backedUp, this::follow);
     boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.BETTER;
     return motive == Motive.NONE || backedUp

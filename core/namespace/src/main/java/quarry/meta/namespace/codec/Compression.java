@@ -1,6 +1,10 @@
 package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -47,35 +51,55 @@ final class Compression {
         .finish();
   }
 
-  /** The result is valid until this thread next packs or unpacks. */
-  static ByteReader unpack(ByteString encoded) {
-    byte[] bytes = encoded.toByteArray();
-    ByteReader in = new ByteReader(bytes);
-    if (in.u8() != FORMAT) {
-      return new ByteReader(bytes);
+  /** Lends the plain bytes to a reader, which must not pack or unpack. */
+  static <T> T unpack(ByteString encoded, Function<PlainBytes, T> reader) {
+    ByteReader header = headerOf(encoded);
+    if (header.u8() != FORMAT) {
+      return reader.apply(new PlainBytes(encoded));
     }
-    long length = in.varint();
-    if (length < 0 || length > Math.min(Integer.MAX_VALUE, (long) in.remaining() * MAX_RATIO)) {
+    long length = header.varint();
+    ByteString block = encoded.substring(header.position());
+    if (length < 0 || length > Math.min(Integer.MAX_VALUE, (long) block.size() * MAX_RATIO)) {
       throw new MalformedException("a compressed entry claims an impossible length");
+    } else if (length > MAX_SCRATCH_BYTES) {
+      return unpackOutsideHeap(block, (int) length, reader);
     }
     byte[] plain = scratch((int) length);
+    decompress(ByteBuffer.wrap(block.toByteArray()), ByteBuffer.wrap(plain), (int) length);
+    return reader.apply(new PlainBytes(new ByteReader(plain, (int) length)));
+  }
+
+  /** A small heap has room for an entry and its rows, and not for two more copies. */
+  private static <T> T unpackOutsideHeap(
+      ByteString block, int length, Function<PlainBytes, T> reader) {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer packed = arena.allocate(block.size()).asByteBuffer();
+      block.copyTo(packed);
+      ByteBuffer plain = arena.allocate(length).asByteBuffer();
+      decompress(packed.flip(), plain, length);
+      return reader.apply(new PlainBytes(UnsafeByteOperations.unsafeWrap(plain)));
+    }
+  }
+
+  private static void decompress(ByteBuffer block, ByteBuffer plain, int length) {
     try {
-      if (LZ4.safeDecompressor()
-              .decompress(bytes, in.position(), in.remaining(), plain, 0, (int) length)
-          == length) {
-        return new ByteReader(plain, (int) length);
+      if (LZ4.safeDecompressor().decompress(block, 0, block.limit(), plain, 0, length) != length) {
+        throw new MalformedException("a compressed entry is shorter than it claims");
       }
     } catch (LZ4Exception e) {
       throw new MalformedException("a compressed entry is damaged: " + e.getMessage());
     }
-    throw new MalformedException("a compressed entry is shorter than it claims");
   }
 
   /** Returns the length of what {@link #unpack} would give. */
   static long plainBytes(ByteString encoded) {
-    ByteReader in =
-        new ByteReader(encoded.substring(0, Math.min(encoded.size(), HEADER_BYTES)).toByteArray());
-    return in.u8() == FORMAT ? in.varint() : encoded.size();
+    ByteReader header = headerOf(encoded);
+    return header.u8() == FORMAT ? header.varint() : encoded.size();
+  }
+
+  private static ByteReader headerOf(ByteString encoded) {
+    return new ByteReader(
+        encoded.substring(0, Math.min(encoded.size(), HEADER_BYTES)).toByteArray());
   }
 
   private static byte[] scratch(int bytes) {

@@ -18,6 +18,8 @@ public record Payload(
   private static final int SECOND_LEVEL_FORMAT = 3;
 
   private static final int EVENT_WEIGHT = 96;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final byte[] UNREAD = {};
 
   /** Whether it holds anything that format level 1 lacks, apart from records' own fields. */
   public boolean needsSecondLevel() {
@@ -44,23 +46,34 @@ public record Payload(
   }
 
   public static Payload decode(ByteString encoded) {
-    ByteReader in = Compression.unpack(encoded);
-    int format = in.expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
-    Totals totals = Totals.read(in);
-    int count = in.count();
+    return Compression.unpack(encoded, plain -> read(plain, true));
+  }
+
+  /** The same, but an old value is empty. To apply an effect it is enough that there was one. */
+  public static Payload decodeToApply(ByteString encoded) {
+    return Compression.unpack(encoded, plain -> read(plain, false));
+  }
+
+  private static Payload read(PlainBytes plain, boolean withOldValues) {
+    int format = plain.reader().expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
+    Totals totals = Totals.read(plain.reader());
+    int count = plain.count();
     List<Effect> effects = new ArrayList<>(count);
     byte[] previous = {};
     for (int i = 0; i < count; i++) {
-      int rest = in.count();
+      int rest = plain.count();
+      ByteReader in = plain.reader((long) rest + MAX_VARINT_BYTES);
       long shared = in.varint();
       if (shared < 0 || shared > previous.length || shared + rest == 0) {
         throw new MalformedException("a key does not fit the one before it");
       }
       byte[] key = Arrays.copyOf(previous, (int) shared + rest);
       in.fill(key, (int) shared);
-      effects.add(new Effect(new RowKey(key), readValue(in), readValue(in)));
+      effects.add(
+          new Effect(new RowKey(key), readValue(plain, withOldValues), readValue(plain, true)));
       previous = key;
     }
+    ByteReader in = plain.reader(Integer.MAX_VALUE);
     List<SessionEvent> events = SessionEvent.readAll(in, totals.timeMs());
     return new Payload(
         totals,
@@ -71,9 +84,12 @@ public record Payload(
 
   /** Decodes nothing else. */
   public static Totals totalsOf(ByteString encoded) {
-    ByteReader in = Compression.unpack(encoded);
-    in.expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
-    return Totals.read(in);
+    return Compression.unpack(
+        encoded,
+        plain -> {
+          plain.reader().expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
+          return Totals.read(plain.reader());
+        });
   }
 
   /** Returns the length of its records and its shortened keys, without decoding anything. */
@@ -112,8 +128,14 @@ public record Payload(
     }
   }
 
-  private static byte @Nullable [] readValue(ByteReader in) {
-    int length = in.count();
-    return length == 0 ? null : in.raw(length);
+  private static byte @Nullable [] readValue(PlainBytes plain, boolean isWanted) {
+    int length = plain.count();
+    if (length == 0) {
+      return null;
+    } else if (isWanted) {
+      return plain.reader(length).raw(length);
+    }
+    plain.reader(length).skip(length);
+    return UNREAD;
   }
 }

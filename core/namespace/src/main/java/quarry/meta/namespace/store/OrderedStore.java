@@ -12,6 +12,12 @@ public interface OrderedStore extends AutoCloseable {
   /** Applies the rows in order, all or none. Called by one thread at a time. */
   void write(List<Row> rows);
 
+  /**
+   * Announces a write of some megabytes, by the thread that will make it. The store may wait for
+   * the disk to free memory, which open views then still hold.
+   */
+  default void makeRoomFor(long bytes) {}
+
   /** Returns the rows as they are now. Never overlaps a write. */
   StoreView view();
 

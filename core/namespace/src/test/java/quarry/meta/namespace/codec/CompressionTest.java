@@ -31,13 +31,12 @@ class CompressionTest {
     ByteString packed = pack(repeating(1_000));
     for (int length = 0; length < packed.size(); length++) {
       ByteString cut = packed.substring(0, length);
-      assertThatThrownBy(() -> Compression.unpack(cut)).isInstanceOf(MalformedException.class);
+      assertThatThrownBy(() -> unpack(cut)).isInstanceOf(MalformedException.class);
     }
   }
 
   private static byte[] unpack(ByteString packed) {
-    ByteReader plain = Compression.unpack(packed);
-    return plain.raw(plain.remaining());
+    return Compression.unpack(packed, plain -> plain.reader().raw(plain.reader().remaining()));
   }
 
   private static ByteString pack(byte[] plain) {

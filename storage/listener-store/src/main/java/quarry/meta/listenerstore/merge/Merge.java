@@ -84,7 +84,8 @@ public final class Merge {
     if (entry.isDelete && prior == Prior.ABSENT) {
       return 0;
     }
-    if (cuts.isDueBefore(entry, writer == null ? 0 : writer.bytes())) {
+    if (cuts.isDueBefore(entry, writer == null ? 0 : writer.bytes())
+        || (writer != null && writer.isFull())) {
       endRun();
     }
     if (writer == null) {

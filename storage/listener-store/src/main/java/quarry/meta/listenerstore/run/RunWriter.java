@@ -24,6 +24,7 @@ public final class RunWriter {
   private final PageOutput out;
   private final PageBuilder builder;
   private final boolean isBase;
+  private final long maxRows;
   private final List<IndexEntry> index = new ArrayList<>();
   private final ByteWriter overflow = new ByteWriter(0);
   private final byte[] lastKey = new byte[PageFormat.MAX_KEY_BYTES];
@@ -43,6 +44,7 @@ public final class RunWriter {
       throws IOException {
     this.builder = new PageBuilder(limits.pageRows());
     this.isBase = isBase;
+    this.maxRows = limits.runRows();
     this.out = new PageOutput(folder, id, limits.runBytes(), pool);
   }
 
@@ -59,6 +61,11 @@ public final class RunWriter {
   /** What its finished pages take so far. */
   public long bytes() {
     return (long) out.pages() * PageFormat.SIZE;
+  }
+
+  /** Whether it must end, however short it is, because of the heap that its rows take. */
+  public boolean isFull() {
+    return rows >= maxRows;
   }
 
   public PagePool.Table table() {

@@ -35,6 +35,9 @@ public record StoreLimits(
   public static final StoreLimits DEFAULT =
       new StoreLimits(MAX_BUFFER_BYTES, 32 << 20, Integer.MAX_VALUE, 256, 1 << 30);
 
+  /** So few take no memory to speak of. */
+  private static final int MIN_KEYS = 8192;
+
   public StoreLimits {
     if (bufferBytes < 1 || runBytes < 1 || pageRows < 1 || deadRows < 1 || spareBytes < 0) {
       throw new IllegalArgumentException("a store's limits must be positive");
@@ -45,6 +48,16 @@ public record StoreLimits(
   public StoreLimits dividedBy(int divisor) {
     return new StoreLimits(
         bufferBytes / divisor, runBytes / divisor, pageRows, deadRows, spareBytes / divisor);
+  }
+
+  /** A buffer is also full at this many keys, whose indexes take about 50 bytes each. */
+  public long bufferKeys() {
+    return Math.max(MIN_KEYS, bufferBytes / 128);
+  }
+
+  /** A run also ends at this many rows. Its writer holds up to 24 bytes of heap for each. */
+  public long runRows() {
+    return Math.max(MIN_KEYS, bufferBytes / 24);
   }
 
   public StoreLimits withBufferBytes(long bytes) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import quarry.meta.storage.Disk;
@@ -43,9 +44,14 @@ final class SegmentAppender implements AutoCloseable {
     if (bytes > buffer.remaining()) {
       flush();
     }
-    ByteBuffer out = bytes > buffer.capacity() ? ByteBuffer.allocate(bytes) : buffer;
-    format.put(out, body, written + out.position(), durable);
-    if (bytes > buffer.capacity()) {
+    if (bytes <= buffer.capacity()) {
+      format.put(buffer, body, written + buffer.position(), durable);
+      return;
+    }
+    // A small heap has no room for a second copy of a large entry.
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer out = arena.allocate(bytes).asByteBuffer();
+      format.put(out, body, written, durable);
       write(out);
     }
   }

@@ -1,9 +1,11 @@
 package quarry.meta.storage.log;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import quarry.meta.storage.format.SegmentHeader;
 record SegmentFormat(long salt) {
   static final int HEADER_BYTES = 30;
   static final int FRAME_BYTES = 16;
+  private static final int LARGE_BYTES = 1 << 20;
 
   private static final StoredFile<SegmentHeader> HEADER =
       new StoredFile<>("QLOG", SegmentHeader.parser());
@@ -40,7 +43,10 @@ record SegmentFormat(long salt) {
 
     <M> M parse(Parser<M> parser, Path file) throws DamagedDataException {
       try {
-        return parser.parseFrom(body.duplicate());
+        // A large record shares the buffer, which is never reused, to spare the heap a copy.
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(body.duplicate()).newCodedInput();
+        in.enableAliasing(body.limit() > LARGE_BYTES);
+        return parser.parseFrom(in);
       } catch (InvalidProtocolBufferException e) {
         throw new DamagedDataException(file + " holds a record that cannot be parsed", e);
       }

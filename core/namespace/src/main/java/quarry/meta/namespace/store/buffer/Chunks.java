@@ -1,11 +1,13 @@
 package quarry.meta.namespace.store.buffer;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
  * Equal arrays that {@link RowArena}s use over and over, so that no collection has to copy recent
- * rows. It keeps as many as were ever in use at once. Any thread may take and give back.
+ * rows. It keeps as many as were ever in use at once, until the heap runs short. Any thread may
+ * take and give back.
  */
 public final class Chunks {
   private static final int MIN_BYTES = 256 << 10;
@@ -21,7 +23,7 @@ public final class Chunks {
   final int offsetBits;
 
   private final int chunkBytes;
-  private final Deque<byte[]> idle = new ArrayDeque<>();
+  private final Deque<SoftReference<byte[]>> idle = new ArrayDeque<>();
 
   public Chunks(long bufferBytes) {
     int wanted = Math.clamp(bufferBytes / CHUNKS_PER_BUFFER, MIN_BYTES, MAX_BYTES);
@@ -31,14 +33,16 @@ public final class Chunks {
 
   /** Returns a chunk with any content or, if that would be too short, an array of this length. */
   synchronized byte[] take(int leastBytes) {
-    return leastBytes > chunkBytes || idle.isEmpty()
-        ? new byte[Math.max(leastBytes, chunkBytes)]
-        : idle.pop();
+    byte[] chunk = null;
+    while (chunk == null && leastBytes <= chunkBytes && !idle.isEmpty()) {
+      chunk = idle.pop().get();
+    }
+    return chunk != null ? chunk : new byte[Math.max(leastBytes, chunkBytes)];
   }
 
   synchronized void giveBack(byte[] chunk) {
     if (chunk.length == chunkBytes) {
-      idle.push(chunk);
+      idle.push(new SoftReference<>(chunk));
     }
   }
 }

@@ -1,0 +1,70 @@
+package quarry.meta.listenerstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.listenerstore.io.MemoryFolder;
+import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.RunSummary;
+import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
+
+/** What a store with the buffers of a small heap holds in it. */
+class SmallHeapTest {
+  private static final StoreLimits LIMITS = StoreLimits.DEFAULT.withBufferBytes(1 << 20);
+
+  private final MemoryFolder folder = new MemoryFolder();
+  private final RunStore store = open(folder);
+
+  @Test
+  void tinyRowsEndARunByTheirNumber() throws IOException {
+    store.write(rows(0, 200_000));
+    store.flush();
+
+    assertThat(folder.list().stream().filter(name -> name.endsWith(RunSummary.SUFFIX)))
+        .hasSizeGreaterThan(4);
+    try (StoreView view = store.view()) {
+      assertThat(Changes.text(view).size()).isEqualTo(200_000);
+    }
+  }
+
+  @Test
+  void tinyRowsFillABufferByTheirNumber() {
+    for (int from = 0; from < 30_000; from += 1000) {
+      store.write(rows(from, from + 1000));
+    }
+
+    assertThat(store.getFlushed(key(0))).isNotNull();
+  }
+
+  @Test
+  void onlyAHeavyWriteHasTheBuffersFlushedFirst() {
+    store.write(rows(0, 1));
+
+    store.makeRoomFor(100_000);
+    assertThat(store.getFlushed(key(0))).isNull();
+    store.makeRoomFor(3 << 20);
+    assertThat(store.getFlushed(key(0))).isNotNull();
+  }
+
+  private static RunStore open(MemoryFolder folder) {
+    RunStore.create(folder);
+    return RunStore.open(folder, new PagePool(1 << 20), LIMITS, new SplittableRandom(1)::nextLong);
+  }
+
+  private static byte[] key(int number) {
+    return Integer.toString(10_000_000 + number).getBytes(UTF_8);
+  }
+
+  private static List<Row> rows(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Row(key(i), new byte[1], Row.Prior.ABSENT))
+        .toList();
+  }
+}
