@@ -70,6 +70,25 @@ class LimitedReadsTest {
     assertThat(node.read(open).getError()).isEqualTo(ErrorCode.OK);
   }
 
+  @Test
+  void eachCredentialLeavesAsManyPinsAsItTakes() {
+    Request.Builder open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance());
+    Request.Builder limited = open.clone().addCallerBuckets("abc");
+
+    assertThat(takeAll(open, "reader")).isEqualTo(128);
+    assertThat(takeAll(limited, "one tenant")).isEqualTo(64);
+    assertThat(takeAll(limited, "another")).isEqualTo(32);
+    assertThat(takeAll(open, "backup")).isEqualTo(16);
+  }
+
+  private long takeAll(Request.Builder open, String keyId) {
+    Request request = open.setCallerKeyId(keyId).build();
+    return Stream.generate(() -> node.read(request).getError())
+        .limit(Pins.MAX_PINS)
+        .filter(ErrorCode.OK::equals)
+        .count();
+  }
+
   private static String regex(String pattern) {
     return pattern.replace(".", "\\.").replace("*", ".*");
   }

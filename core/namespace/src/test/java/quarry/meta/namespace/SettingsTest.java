@@ -63,6 +63,40 @@ class SettingsTest {
   }
 
   @Test
+  void noWriteIsDecidedAfterItsKeysSecretIsRetiredEvenBeforeThatCommits() {
+    List<ErrorCode> outcomes = new ArrayList<>();
+    node.pipeline.submit(
+        new PendingWrite(
+            now ->
+                now.with(Settings.SECRET + "old", utf8(Settings.RETIRED))
+                    .with(Settings.SECRET + "new", utf8(Long.toString(Long.MAX_VALUE))),
+            _ -> {}));
+    for (String secret : List.of("old", "unnamed", "new")) {
+      Request put =
+          Requests.request(Requests.put("k", secret)).toBuilder().setCallerSecret(secret).build();
+      node.pipeline.submit(new PendingWrite(put, reply -> outcomes.add(reply.getError())));
+    }
+    node.settle();
+
+    assertThat(outcomes)
+        .containsExactly(ErrorCode.ACCESS_DENIED, ErrorCode.ACCESS_DENIED, ErrorCode.OK);
+  }
+
+  @Test
+  void noEditOrResetIsDecidedAfterItsAdminsRevocation() {
+    List<ErrorCode> outcomes = new ArrayList<>();
+    node.pipeline.submit(
+        new PendingWrite(now -> now.with(Settings.REVOKED + "gone", ByteString.EMPTY), _ -> {}));
+    node.pipeline.submit(
+        new PendingWrite("gone", now -> now.with("a", utf8("x")), r -> outcomes.add(r.getError())));
+    node.pipeline.submit(PendingWrite.resetTime("gone", reply -> outcomes.add(reply.getError())));
+    node.settle();
+
+    assertThat(outcomes).containsExactly(ErrorCode.ACCESS_DENIED, ErrorCode.ACCESS_DENIED);
+    assertThat(node.namespace.settings().get("a")).isNull();
+  }
+
+  @Test
   void aRefusedEditChangesNothing() {
     Settings before = node.namespace.settings();
     Reply refused =

@@ -20,6 +20,7 @@ public final class ReadPath {
   private final ChangeFeed changes;
   private final FairQueue toChanges;
   private final ParkedReads parked;
+  private final BudgetedCall.Condition withinLagLimit;
 
   /**
    * Makes a path with no read in it.
@@ -34,6 +35,7 @@ public final class ReadPath {
       ChangeFeed changes,
       RequestCounters counters) {
     this.gate = gate;
+    this.withinLagLimit = () -> gate.isServing() ? null : Freshness.LAGGING;
     this.store = store;
     this.changes = changes;
     this.toChanges = new FairQueue(gate, read -> changes.read(read.request(), read.done(), loop));
@@ -49,6 +51,9 @@ public final class ReadPath {
   public void read(Request request, Consumer<Reply> done, @Nullable ReadTimer timer) {
     FairShare share = done instanceof FairShare.Caller caller ? caller.share() : null;
     BudgetedCall call = done instanceof BudgetedCall budgeted ? budgeted : null;
+    if (call != null) {
+      call.requireCurrent(withinLagLimit);
+    }
     parked.admit(
         new Read(
             request,

@@ -90,13 +90,13 @@ public final class WritePath {
   }
 
   /** As {@link #write}, to set the log's time back to the voters' clocks. */
-  public void resetTime(Consumer<Reply> done) {
-    offer(PendingWrite.resetTime(done));
+  public void resetTime(String callerKeyId, Consumer<Reply> done) {
+    offer(PendingWrite.resetTime(callerKeyId, done));
   }
 
   /** As {@link #write}, for the cluster's settings. Answers once the change is committed. */
-  public void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
-    offer(new PendingWrite(edit, done));
+  public void changeSettings(String callerKeyId, SettingsEdit edit, Consumer<Reply> done) {
+    offer(new PendingWrite(callerKeyId, edit, done));
   }
 
   private void offer(PendingWrite attempt) {

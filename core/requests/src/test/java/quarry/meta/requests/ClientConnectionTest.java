@@ -161,6 +161,25 @@ class ClientConnectionTest {
     assertThat(replies()).containsExactly(Replies.tooLarge().toBuilder().setId(1).build());
   }
 
+  @Test
+  void aReadThatOutlastsTheLagLimitAtAWorkerIsRefused() throws IOException {
+    ChangeFeed unused =
+        new ChangeFeed(
+            "c", Runnable::run, Runnable::run, replica, new ListLog(), replica.gate, 8, MIB);
+    ReadPath path =
+        new ReadPath(socket, replica.gate, () -> {}, atWorkers::add, unused, new RequestCounters());
+    ByteBuf frame = Unpooled.buffer();
+    Frames.writeWithId(frame, STAT.toBuilder().setMaxStalenessMs(60_000).build(), 1);
+    new ClientConnection(socket, socket, held, path::read).onInput(frame);
+
+    replica.pass(HandGate.MAX_LAG.plusMillis(1));
+    answer(Replies.ok(1));
+
+    assertThat(replies())
+        .extracting(Reply::getMessage)
+        .containsExactly(Freshness.LAGGING.getMessage());
+  }
+
   private void handle(Request request, Consumer<Reply> done) {
     queue.accept(
         new Read(request, done, 0, ((FairShare.Caller) done).share(), (BudgetedCall) done));

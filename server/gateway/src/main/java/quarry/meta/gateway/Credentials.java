@@ -3,6 +3,7 @@ package quarry.meta.gateway;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -20,6 +21,11 @@ public interface Credentials {
         throw Refusal.accessDenied("these credentials do not allow the operation");
       }
       return request;
+    }
+
+    /** Returns the refusal of a read that was admitted, if the credential has ended since. */
+    default @Nullable Reply objectionToAnswer() {
+      return null;
     }
   }
 

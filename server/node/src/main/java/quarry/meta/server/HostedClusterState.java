@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
@@ -37,6 +38,29 @@ record HostedClusterState(ReplicaHost host, DiscoveryReplies discovery, QuarryCl
   }
 
   @Override
+  public boolean isCurrent() {
+    return host.replica.gate().isServing();
+  }
+
+  @Override
+  public BooleanSupplier awaitCommitted() {
+    ReadGate gate = host.replica.gate();
+    long ticket = gate.ticket();
+    host.core.execute(host.replica::requestCheck);
+    return () -> gate.confirmedTicket() >= ticket;
+  }
+
+  @Override
+  public long logMillis() {
+    return host.state.namespace().totals().timeMs();
+  }
+
+  @Override
+  public long votersMillis() {
+    return host.voter == null ? logMillis() : host.voter.clocks().logMillis(logMillis());
+  }
+
+  @Override
   public int formatLevel() {
     return host.replica.formatLevel();
   }
@@ -52,8 +76,9 @@ record HostedClusterState(ReplicaHost host, DiscoveryReplies discovery, QuarryCl
   }
 
   @Override
-  public void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
+  public void changeSettings(String callerKeyId, SettingsEdit edit, Consumer<Reply> done) {
     host.writes.changeSettings(
+        callerKeyId,
         edit,
         reply ->
             done.accept(reply.getError() == ErrorCode.NOT_LEADER ? discovery.notLeader() : reply));

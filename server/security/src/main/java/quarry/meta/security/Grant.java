@@ -62,6 +62,13 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
       }
       return write.build();
     }
+    if (request.hasAdmin() || request.hasOpenPin()) {
+      return limit(request.toBuilder().setCallerKeyId(keyId).setCallerSecret(secret).build());
+    }
+    return limit(request);
+  }
+
+  private Request limit(Request request) {
     return isLimited() && (spansBuckets(request) || request.hasGetStatus())
         ? request.toBuilder().clearCallerBuckets().addAllCallerBuckets(buckets).build()
         : request;

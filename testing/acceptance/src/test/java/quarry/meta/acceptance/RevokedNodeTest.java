@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Revocations;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.security.Authority;
 
 /** What a node's credential is worth once it is revoked, and what the commands may touch. */
@@ -74,6 +76,17 @@ class RevokedNodeTest {
       }
       assertThat(cluster.as("admin", "stat", "photos/later").code()).isZero();
       assertThat(voter.confirmedWrites() + listener.confirmedWrites()).isZero();
+    }
+  }
+
+  @Test
+  void aClientThatWasRevokedWhileAwayIsDeniedAndDoesNotWait() throws IOException {
+    assertThat(credentials("revoke", "writer").code()).isZero();
+
+    try (QuarryClient revoked = cluster.client("writer")) {
+      assertThatThrownBy(() -> revoked.put("photos", PUT))
+          .isInstanceOfSatisfying(
+              QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
     }
   }
 

@@ -310,6 +310,20 @@ public final class Dispatcher {
       }
     }
 
+    /** A revocation is never undone, so no other node is worth waiting for. */
+    @Override
+    public void onDenied(Link link, String reason) {
+      readClock();
+      String why = link.remote.address + ": " + reason;
+      for (Call call : router.removeWaiting(each -> true)) {
+        if (call.mayHappen()) {
+          giveUp(call, why);
+        } else {
+          call.finish(Replies.error(ErrorCode.ACCESS_DENIED, why), link.remote.address);
+        }
+      }
+    }
+
     @Override
     public void onClosed(Link link, String reason) {
       readClock();

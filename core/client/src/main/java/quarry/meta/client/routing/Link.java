@@ -18,6 +18,8 @@ final class Link implements Network.Events {
     void onReply(Link link, Reply reply);
 
     void onClosed(Link link, String reason);
+
+    void onDenied(Link link, String reason);
   }
 
   /** For one connection that is quiet while its node speaks on others. */
@@ -131,6 +133,13 @@ final class Link implements Network.Events {
   public void onReply(Reply reply) {
     if (open) {
       observer.onReply(this, reply);
+    }
+  }
+
+  @Override
+  public void onDenied(String reason) {
+    if (!closed) {
+      observer.onDenied(this, reason);
     }
   }
 

@@ -40,5 +40,8 @@ public interface Network {
 
     /** The connection ended, or could not be made. */
     void onClosed(String reason);
+
+    /** The node has refused this client's credential for good. {@link #onClosed} follows. */
+    default void onDenied(String reason) {}
   }
 }

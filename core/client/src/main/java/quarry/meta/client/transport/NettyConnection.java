@@ -175,6 +175,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private void onWelcome(Welcome welcome) {
     learn(welcome.getRevocations());
     if (!welcome.getRefusal().isEmpty()) {
+      if (welcome.getDenied() && !failIfRevoked()) {
+        events.onDenied(welcome.getRefusal());
+      }
       fail(welcome.getRefusal());
     } else if (welcome.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
       fail("it speaks protocol version " + welcome.getProtocolVersion());

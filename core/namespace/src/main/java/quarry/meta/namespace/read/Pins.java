@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.wire.Request;
@@ -18,6 +19,10 @@ import quarry.meta.protocol.wire.Request;
  */
 public final class Pins {
   public static final int MAX_PINS = 256;
+
+  /** The other half is kept from tenants, who could otherwise shut out backups and the audit. */
+  private static final int MAX_FOR_TENANTS = MAX_PINS / 2;
+
   public static final Duration DEFAULT_LEASE = Duration.ofMinutes(1);
   public static final Duration MAX_LEASE = Duration.ofMinutes(10);
 
@@ -26,12 +31,16 @@ public final class Pins {
 
   private static final class Held {
     final NamespaceView view;
+    final String owner;
+    final boolean ofTenant;
     final long leaseNanos;
     final long openedNanos;
     long usedNanos;
 
-    Held(NamespaceView view, long leaseNanos, long nowNanos) {
+    Held(NamespaceView view, String owner, boolean ofTenant, long leaseNanos, long nowNanos) {
       this.view = view;
+      this.owner = owner;
+      this.ofTenant = ofTenant;
       this.leaseNanos = leaseNanos;
       this.openedNanos = nowNanos;
       this.usedNanos = nowNanos;
@@ -65,10 +74,25 @@ public final class Pins {
   }
 
   /** Pins a view that the caller holds. Returns the pin's id, or 0 if there is no room. */
-  public synchronized long open(NamespaceView view, long leaseMs) {
+  public long open(NamespaceView view, long leaseMs) {
+    return open(view, leaseMs, "", false);
+  }
+
+  /**
+   * The same, for a credential. It gets no more pins than it leaves free for others.
+   *
+   * @param owner its key id, or empty where there are no credentials
+   * @param ofTenant whether it is limited to buckets
+   */
+  public synchronized long open(NamespaceView view, long leaseMs, String owner, boolean ofTenant) {
     expire();
+    long own = owner.isEmpty() ? 0 : count(held -> held.owner.equals(owner));
+    long free = (long) MAX_PINS - pins.size();
+    if (ofTenant) {
+      free = Math.min(free, MAX_FOR_TENANTS - count(held -> held.ofTenant));
+    }
     long id = random.getAsLong();
-    if (closed || pins.size() >= MAX_PINS || !view.retain()) {
+    if (closed || own >= free || !view.retain()) {
       return 0;
     }
     long grantedMs =
@@ -76,14 +100,15 @@ public final class Pins {
     while (id == 0 || pins.containsKey(id)) {
       id++;
     }
-    pins.put(id, new Held(view, TimeUnit.MILLISECONDS.toNanos(grantedMs), nanoClock.getAsLong()));
+    pins.put(
+        id,
+        new Held(
+            view,
+            owner,
+            ofTenant,
+            TimeUnit.MILLISECONDS.toNanos(grantedMs),
+            nanoClock.getAsLong()));
     return id;
-  }
-
-  /** The other half is kept from tenants, who could otherwise shut out backups and the audit. */
-  public synchronized boolean isHalfFull() {
-    expire();
-    return pins.size() >= MAX_PINS / 2;
   }
 
   /** Renews a pin and returns its view, which the caller must close, or null if it is lost. */
@@ -115,6 +140,10 @@ public final class Pins {
   public synchronized void close() {
     closed = true;
     List.copyOf(pins.keySet()).forEach(this::release);
+  }
+
+  private long count(Predicate<Held> which) {
+    return pins.values().stream().filter(which).count();
   }
 
   private void releaseIfExpired(long id, long nowNanos) {

@@ -73,7 +73,12 @@ public final class Reads {
       case SCAN ->
           ReadReplies.ok(
               index, Scans.objects(view, request.getScan(), request.getCallerBucketsList()));
-      case OPEN_PIN -> openPin(view, request.getOpenPin(), request.getCallerBucketsCount() > 0);
+      case OPEN_PIN ->
+          openPin(
+              view,
+              request.getOpenPin(),
+              request.getCallerKeyId(),
+              request.getCallerBucketsCount() > 0);
       case CLOSE_PIN -> {
         pins.release(request.getClosePin().getPinId());
         yield Replies.ok(index);
@@ -102,14 +107,11 @@ public final class Reads {
             view.index(), listing.page(view.rows()), request.getListObjects(), cached(view));
   }
 
-  private Reply openPin(NamespaceView view, OpenPin request, boolean limited) {
+  private Reply openPin(NamespaceView view, OpenPin request, String owner, boolean limited) {
     List<ByteString> splits = Scans.splits(state.store(), request.getRanges());
-    long id =
-        limited && pins.isHalfFull()
-            ? 0
-            : pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()));
+    long id = pins.open(view, Integer.toUnsignedLong(request.getLeaseMs()), owner, limited);
     if (id == 0) {
-      return Replies.unavailable("this node already holds as many pins as it allows");
+      return Replies.unavailable("this node already holds as many pins as it allows this caller");
     }
     Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited);
     // Splits are other buckets' keys, and the figures are about other buckets too.

@@ -28,6 +28,12 @@ public final class Settings {
   /** Followed by a key id, it names a credential that is revoked. */
   public static final String REVOKED = "credentials/revoked/";
 
+  /** Followed by a root secret's fingerprint, it holds when that ends, in decimal. */
+  public static final String SECRET = "credentials/secret/";
+
+  /** The end of a root secret that no clock can bring back. */
+  public static final String RETIRED = "0";
+
   /** The classes, and how far the survey of them has got. */
   private static final String CLASSES = "storage-class";
 
@@ -70,6 +76,12 @@ public final class Settings {
   /** Whether a setting of this name is one of {@link #ofData}. */
   public static boolean isOfData(String name) {
     return name.startsWith(CLASSES) || name.startsWith(TimeReset.PREFIX);
+  }
+
+  /** Once these name any root secret, one that they do not name is retired too. */
+  public boolean isRetired(String fingerprint) {
+    ByteString end = values.get(SECRET + fingerprint);
+    return end == null ? !under(SECRET).isEmpty() : end.toStringUtf8().equals(RETIRED);
   }
 
   public Settings with(String name, ByteString value) {

@@ -27,7 +27,8 @@ final class Decider {
               .build());
 
   private static final Draft.Result REVOKED =
-      WriteReplies.of(Replies.error(ErrorCode.ACCESS_DENIED, "this credential has been revoked"));
+      WriteReplies.of(
+          Replies.error(ErrorCode.ACCESS_DENIED, "this credential has been revoked or replaced"));
 
   private final PipelineHost host;
   private final DeadlineClock deadlines;
@@ -70,6 +71,9 @@ final class Decider {
 
   private Draft.Result decide(PendingWrite attempt, Draft draft, boolean isSecondLevel) {
     Request request = attempt.request;
+    if ((attempt.edit != null || attempt.resetsTime()) && isWithdrawn(request)) {
+      return REVOKED;
+    }
     if (attempt.edit != null) {
       return WriteReplies.of(
           isSecondLevel ? settings.edit(attempt.edit, draft) : WriteReplies.NEEDS_SECOND_LEVEL);
@@ -87,7 +91,7 @@ final class Decider {
           ? index -> DisplacedRecords.gone(again.at(index))
           : again;
     }
-    if (isRevoked(request.getCallerKeyId())) {
+    if (isWithdrawn(request)) {
       return REVOKED;
     }
     if (request.hasDecideBy() && deadlines.hasPassed(request.getDecideBy())) {
@@ -104,9 +108,14 @@ final class Decider {
         : decideNew(attempt, draft, isSecondLevel);
   }
 
-  /** A write can wait long after it was let in, and must not follow its author's revocation. */
-  private boolean isRevoked(String keyId) {
-    return !keyId.isEmpty() && settings.decided().get(Settings.REVOKED + keyId) != null;
+  /**
+   * A change can wait long after it was let in, and must not follow the end of its author's key.
+   */
+  boolean isWithdrawn(Request request) {
+    String keyId = request.getCallerKeyId();
+    String secret = request.getCallerSecret();
+    return (!keyId.isEmpty() && settings.decided().get(Settings.REVOKED + keyId) != null)
+        || (!secret.isEmpty() && settings.decided().isRetired(secret));
   }
 
   private Outcome openOrClose(Request request, Draft draft, boolean isSecondLevel) {

@@ -141,7 +141,9 @@ public final class Epoch {
       return;
     }
     Draft.Result result =
-        attempt.resetsTime() ? WriteReplies.of(resetTime()) : decider.decide(attempt, openDraft());
+        attempt.resetsTime() && !decider.isWithdrawn(attempt.request)
+            ? WriteReplies.of(resetTime())
+            : decider.decide(attempt, openDraft());
     Draft draft = openDraft();
     draft.answerOnCommit(attempt, result);
     if (draft.bytes() >= limits.entryBytes() || draft.weight() >= FULL_ENTRY_WEIGHT) {

@@ -38,7 +38,7 @@ public final class PendingWrite {
 
   final Request request;
 
-  /** If present, the request is empty and this is what is decided. */
+  /** If present, the request names only the caller, and this is what is decided. */
   final @Nullable SettingsEdit edit;
 
   /** The storage classes that it names, other than S3's. */
@@ -74,13 +74,24 @@ public final class PendingWrite {
 
   /** Sets the log's time back to the voters' clocks. Its reply says what was done. */
   public static PendingWrite resetTime(Consumer<Reply> done) {
+    return resetTime("", done);
+  }
+
+  /** The same, for a caller whose credential must still be valid when it is decided. */
+  public static PendingWrite resetTime(String callerKeyId, Consumer<Reply> done) {
     Admin.Builder reset = Admin.newBuilder().setResetTime(ResetTime.getDefaultInstance());
-    return new PendingWrite(Request.newBuilder().setAdmin(reset).build(), done);
+    return new PendingWrite(
+        Request.newBuilder().setCallerKeyId(callerKeyId).setAdmin(reset).build(), done);
   }
 
   /** Takes a change of settings. Its reply has no body. */
   public PendingWrite(SettingsEdit edit, Consumer<Reply> done) {
-    this(Request.getDefaultInstance(), edit, done);
+    this("", edit, done);
+  }
+
+  /** The same, for a caller whose credential must still be valid when it is decided. */
+  public PendingWrite(String callerKeyId, SettingsEdit edit, Consumer<Reply> done) {
+    this(Request.newBuilder().setCallerKeyId(callerKeyId).build(), edit, done);
   }
 
   private PendingWrite(Request request, @Nullable SettingsEdit edit, Consumer<Reply> done) {

@@ -27,6 +27,9 @@ public record BudgetLimits(
 
   static final int MIN_PROGRESS_BYTES = 256 << 10;
 
+  /** An address's only connection keeps its place for three seconds, which ends a short call. */
+  static final int NEWCOMER_TICKS = 12;
+
   /** A read waits for its reply's room long enough for a stalled holder to be closed. */
   static final int RESERVATION_TICKS = 2 * STALL_TICKS;
 

@@ -42,6 +42,7 @@ public final class ConnectionBudget {
   private long receivedBytes;
   private long handedOverBytes;
   private boolean isClient;
+  private volatile int clientTicks;
   private boolean ticking;
   private boolean closed;
 
@@ -57,8 +58,16 @@ public final class ConnectionBudget {
 
   /** The caller has shown a credential. Returns false if it must be refused, and closed. */
   public boolean admitClient(String credential) {
-    isClient = isClient || counted(node.table.promoteToClient(this, credential + '@' + address));
+    isClient = isClient || counted(node.table.promoteToClient(this, credential, address));
+    if (isClient && isNewcomer()) {
+      keepTicking();
+    }
     return isClient;
+  }
+
+  /** Any thread may call it. */
+  boolean isNewcomer() {
+    return clientTicks < BudgetLimits.NEWCOMER_TICKS;
   }
 
   /** The caller has shown that it is a node. Its messages are bounded by their senders' windows. */
@@ -174,7 +183,9 @@ public final class ConnectionBudget {
     return admitted;
   }
 
-  /** Only a connection with something unfinished is ticked, so idle ones cost nothing. */
+  /**
+   * Only a connection that is new or has something unfinished is ticked, so idle ones cost nothing.
+   */
   private void keepTicking() {
     if (!ticking && !closed) {
       ticking = true;
@@ -187,6 +198,11 @@ public final class ConnectionBudget {
     if (closed) {
       return;
     }
+    boolean isNewClient = isClient && isNewcomer();
+    if (isNewClient) {
+      int counted = clientTicks;
+      clientTicks = counted + 1;
+    }
     boolean isInTheWay = requests.isInTheWay() || replies.isInTheWay() || anonymous.isInTheWay();
     if (incoming.tick(receivedBytes, isInTheWay)
         || outgoing.tick(handedOverBytes - host.unsentBytes(), isInTheWay)) {
@@ -195,7 +211,7 @@ public final class ConnectionBudget {
       if (reservations.tick()) {
         reservations.refuseAll();
       }
-      if (!incoming.isIdle() || !outgoing.isIdle() || !reservations.isEmpty()) {
+      if (isNewClient || !incoming.isIdle() || !outgoing.isIdle() || !reservations.isEmpty()) {
         keepTicking();
       }
     }

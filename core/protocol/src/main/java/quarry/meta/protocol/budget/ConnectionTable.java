@@ -11,12 +11,13 @@ import java.util.Set;
 
 /**
  * Decides which connections stay once there are too many. Whoever has the most loses its oldest:
- * among strangers, which have shown no credential yet, and among clients. Thread-safe.
+ * among strangers, which have shown no credential yet, by address; and among clients by credential,
+ * and within one by address. Thread-safe.
  */
 final class ConnectionTable {
   private final BudgetLimits limits;
   private final Groups strangers = new Groups();
-  private final Groups clients = new Groups();
+  private final Clients clients = new Clients();
   private final Set<ConnectionBudget> peers = new HashSet<>();
 
   ConnectionTable(BudgetLimits limits) {
@@ -31,20 +32,18 @@ final class ConnectionTable {
     }
   }
 
-  synchronized boolean promoteToClient(ConnectionBudget connection, String caller) {
+  synchronized boolean promoteToClient(
+      ConnectionBudget connection, String credential, String address) {
     if (!strangers.contains(connection)) {
       return false;
     }
     if (clients.size() >= limits.clientConnections() || known() >= limits.knownConnections()) {
-      Set<ConnectionBudget> most = clients.largest();
-      // Between equals, taking one away would only have them take turns at reconnecting.
-      if (most.size() <= clients.sizeOf(caller) + 1) {
+      if (!clients.makeRoomFor(credential, address)) {
         return false;
       }
-      evictOldest(clients, most);
     }
     strangers.remove(connection);
-    clients.add(connection, caller);
+    clients.add(connection, credential, address);
     return true;
   }
 
@@ -56,7 +55,7 @@ final class ConnectionTable {
       if (clients.size() == 0) {
         return false;
       }
-      evictOldest(clients, clients.largest());
+      clients.evictFromBusiestAddress();
     }
     strangers.remove(connection);
     return peers.add(connection);
@@ -80,6 +79,69 @@ final class ConnectionTable {
     ConnectionBudget oldest = group.iterator().next();
     groups.remove(oldest);
     oldest.evict();
+  }
+
+  /** Each credential's connections, by address. */
+  private static final class Clients {
+    private final Map<String, Groups> byCredential = new LinkedHashMap<>();
+    private final Map<ConnectionBudget, String> credentials = new HashMap<>();
+
+    void add(ConnectionBudget connection, String credential, String address) {
+      credentials.put(connection, credential);
+      byCredential.computeIfAbsent(credential, absent -> new Groups()).add(connection, address);
+    }
+
+    void remove(ConnectionBudget connection) {
+      String credential = credentials.remove(connection);
+      Groups own = credential == null ? null : byCredential.get(credential);
+      if (own != null) {
+        own.remove(connection);
+        if (own.size() == 0) {
+          byCredential.remove(credential);
+        }
+      }
+    }
+
+    /** Between equals, taking one away would only have them take turns at reconnecting. */
+    boolean makeRoomFor(String credential, String address) {
+      Groups own = byCredential.getOrDefault(credential, new Groups());
+      Groups most = largest();
+      if (most.size() > own.size() + 1 && canSpare(most.largest())) {
+        evictFrom(most);
+      } else if (own.largest().size() > own.sizeOf(address) + 1) {
+        evictFrom(own);
+      } else {
+        return false;
+      }
+      return true;
+    }
+
+    /** Many modest callers may share a credential, and each gets its turn. */
+    private static boolean canSpare(Set<ConnectionBudget> ofAddress) {
+      return ofAddress.size() > 1 || !ofAddress.iterator().next().isNewcomer();
+    }
+
+    void evictFromBusiestAddress() {
+      evictFrom(
+          Collections.max(
+              byCredential.values(), Comparator.comparingInt(each -> each.largest().size())));
+    }
+
+    private void evictFrom(Groups ofCredential) {
+      ConnectionBudget oldest = ofCredential.largest().iterator().next();
+      remove(oldest);
+      oldest.evict();
+    }
+
+    private Groups largest() {
+      return byCredential.values().stream()
+          .max(Comparator.comparingInt(Groups::size))
+          .orElseGet(Groups::new);
+    }
+
+    int size() {
+      return credentials.size();
+    }
   }
 
   /** Connections by whose they are, the oldest first. */

@@ -190,6 +190,22 @@ class BudgetTest {
   }
 
   @Test
+  void oneCredentialOnManyAddressesMakesWayForAnother() {
+    List<Caller> hog = new ArrayList<>();
+    for (Caller next = new Caller("0"); next.connection.admitClient("hog"); ) {
+      hog.add(next);
+      next = new Caller(Integer.toString(hog.size()));
+    }
+    assertThat(new Caller("a").connection.admitClient("admin")).isFalse();
+
+    runTicks(BudgetLimits.NEWCOMER_TICKS);
+    assertThat(new Caller("a").connection.admitClient("admin")).isTrue();
+
+    runTasks();
+    assertThat(hog.stream().filter(caller -> caller.closed)).containsExactly(hog.get(0));
+  }
+
+  @Test
   void aCallerWithEveryConnectionMakesWayForOtherCallersAndForNodes() {
     List<Caller> hog = new ArrayList<>();
     for (Caller next = new Caller("a"); next.connection.admitClient("hog"); ) {

@@ -88,8 +88,13 @@ public final class Exchange {
   /** The same, but a failed precondition goes on with {@code ifChanged}, unless that is null. */
   public void call(Request request, Continuation then, @Nullable Runnable ifChanged) {
     Request admitted = rights.admit(request);
-    mayHaveWritten |= request.hasWrite() || request.hasAdmin();
-    connection.handler.handle(admitted, new Call(request, then, ifChanged));
+    Call call = new Call(request, then, ifChanged);
+    if (request.hasWrite() || request.hasAdmin()) {
+      mayHaveWritten = true;
+    } else {
+      call.requireAuthorized(rights::objectionToAnswer);
+    }
+    connection.handler.handle(admitted, call);
   }
 
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */

@@ -49,6 +49,9 @@ public interface Access extends AutoCloseable {
   /** Whether an admitted client is known to be a node. */
   boolean isNode(Channel channel);
 
+  /** Whether a caller that {@link #admit} refused is a client whose credential is revoked. */
+  boolean isRevokedClient(Channel channel);
+
   /** Limits an admitted client to its rights, and names it in its requests. */
   RequestHandler restrict(Channel channel, RequestHandler requests);
 

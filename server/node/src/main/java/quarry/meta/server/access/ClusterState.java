@@ -2,6 +2,7 @@ package quarry.meta.server.access;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.write.SettingsEdit;
@@ -16,6 +17,18 @@ public interface ClusterState {
   /** Whether the node has, since it started, applied all that the cluster had then committed. */
   boolean hasCaughtUp();
 
+  /** Whether the node is within its lag limit. */
+  boolean isCurrent();
+
+  /** Returns what becomes true once the node has applied all that the cluster has now committed. */
+  BooleanSupplier awaitCommitted();
+
+  /** The time of the last entry applied. */
+  long logMillis();
+
+  /** On the leader: the time by the voters' clocks, which no one wrong clock decides. */
+  long votersMillis();
+
   /** As applied. */
   int formatLevel();
 
@@ -25,8 +38,12 @@ public interface ClusterState {
   /** Whether this node decides writes. */
   boolean isLeading();
 
-  /** Answers after the commit, or with NOT_LEADER and the leader's address. */
-  void changeSettings(SettingsEdit edit, Consumer<Reply> done);
+  /**
+   * Answers after the commit, or with NOT_LEADER and the leader's address.
+   *
+   * @param callerKeyId who asks, or empty for the node itself
+   */
+  void changeSettings(String callerKeyId, SettingsEdit edit, Consumer<Reply> done);
 
   /** Asks each voter, this one included. One that does not answer gives an empty status. */
   CompletableFuture<List<NodeStatus>> askVoters();

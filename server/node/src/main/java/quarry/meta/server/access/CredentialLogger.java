@@ -1,6 +1,5 @@
 package quarry.meta.server.access;
 
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,13 +18,11 @@ import quarry.meta.security.NodeSecurity;
 final class CredentialLogger {
   private final NodeSecurity security;
   private final ClusterState cluster;
-  private final InstantSource clock;
   private CompletableFuture<?> step = CompletableFuture.completedFuture(true);
 
-  CredentialLogger(NodeSecurity security, ClusterState cluster, InstantSource clock) {
+  CredentialLogger(NodeSecurity security, ClusterState cluster) {
     this.security = security;
     this.cluster = cluster;
-    this.clock = clock;
   }
 
   void poll() {
@@ -36,7 +33,7 @@ final class CredentialLogger {
     Set<String> revoked = security.revocations().keyIds();
     Map<String, Long> ends = log.secretEnds();
     String held = security.accessKeys().fingerprints().getFirst();
-    long now = clock.millis();
+    long now = cluster.votersMillis();
     if (!revoked.stream().allMatch(log::isRevoked)) {
       step = change(settings -> new LoggedCredentials(settings).revoke(revoked));
     } else if (ends.values().stream()
@@ -60,7 +57,7 @@ final class CredentialLogger {
 
   private CompletableFuture<Reply> change(SettingsEdit edit) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    cluster.changeSettings(edit, reply::complete);
+    cluster.changeSettings("", edit, reply::complete);
     return reply;
   }
 }

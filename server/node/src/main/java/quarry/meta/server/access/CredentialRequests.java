@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.meta.namespace.state.Settings;
@@ -36,7 +35,6 @@ final class CredentialRequests implements RequestHandler {
   private final RevocationList list;
   private final Gatekeeper gatekeeper;
   private final ClusterState cluster;
-  private final InstantSource clock;
   private final RequestHandler others;
 
   CredentialRequests(
@@ -44,13 +42,11 @@ final class CredentialRequests implements RequestHandler {
       RevocationList list,
       Gatekeeper gatekeeper,
       ClusterState cluster,
-      InstantSource clock,
       RequestHandler others) {
     this.security = security;
     this.list = list;
     this.gatekeeper = gatekeeper;
     this.cluster = cluster;
-    this.clock = clock;
     this.others = others;
   }
 
@@ -70,17 +66,19 @@ final class CredentialRequests implements RequestHandler {
     if (invalid != null) {
       done.accept(invalid);
     } else if (request.getAdmin().hasRotateSecret()) {
-      rotate(request.getAdmin().getRotateSecret(), done);
+      rotate(request.getCallerKeyId(), request.getAdmin().getRotateSecret(), done);
     } else {
       try {
-        revoke(security.verify(request.getAdmin().getRevocations()), done);
+        revoke(
+            request.getCallerKeyId(), security.verify(request.getAdmin().getRevocations()), done);
       } catch (GeneralSecurityException e) {
         done.accept(invalid("bad revocations: " + e.getMessage()));
       }
     }
   }
 
-  private void revoke(Revocations offered, Consumer<Reply> done) throws GeneralSecurityException {
+  private void revoke(String caller, Revocations offered, Consumer<Reply> done)
+      throws GeneralSecurityException {
     RevocationQuorum quorum = new RevocationQuorum(security, cluster);
     int count = offered.keyIds().size();
     if (cluster.requiredLevel() < FormatLevel.SECOND) {
@@ -89,6 +87,7 @@ final class CredentialRequests implements RequestHandler {
       return;
     }
     log(
+        caller,
         settings -> new LoggedCredentials(settings).revoke(offered.keyIds()),
         reply -> {
           if (reply.getError() == ErrorCode.OK) {
@@ -100,7 +99,7 @@ final class CredentialRequests implements RequestHandler {
         });
   }
 
-  private void rotate(RotateSecret rotation, Consumer<Reply> done) {
+  private void rotate(String caller, RotateSecret rotation, Consumer<Reply> done) {
     String next = rotation.getFingerprint();
     long overlapMs = rotation.getOverlapMs();
     if (!next.matches("[0-9A-F]{16}")) {
@@ -108,8 +107,9 @@ final class CredentialRequests implements RequestHandler {
     } else if (overlapMs < 0 || overlapMs > MAX_OVERLAP.toMillis()) {
       done.accept(invalid("an overlap is limited to " + MAX_OVERLAP.toDays() + " days"));
     } else {
-      long overlapEnd = overlapMs == 0 ? LoggedCredentials.RETIRED : clock.millis() + overlapMs;
-      log(settings -> rotate(new LoggedCredentials(settings), next, overlapEnd), done);
+      long overlapEnd =
+          overlapMs == 0 ? LoggedCredentials.RETIRED : cluster.votersMillis() + overlapMs;
+      log(caller, settings -> rotate(new LoggedCredentials(settings), next, overlapEnd), done);
     }
   }
 
@@ -128,11 +128,11 @@ final class CredentialRequests implements RequestHandler {
     return new LoggedCredentials(log.makeCurrent(next, overlapEnd)).endOverlapBy(overlapEnd);
   }
 
-  private void log(SettingsEdit edit, Consumer<Reply> done) {
+  private void log(String caller, SettingsEdit edit, Consumer<Reply> done) {
     if (cluster.isLeading() && cluster.formatLevel() < cluster.requiredLevel()) {
       done.accept(Replies.unavailable("the cluster's format level is being raised"));
     } else {
-      cluster.changeSettings(edit, done);
+      cluster.changeSettings(caller, edit, done);
     }
   }
 
@@ -153,7 +153,7 @@ final class CredentialRequests implements RequestHandler {
       if (status.getRole().equals("leader")) {
         status.setUnloggedRevocations(gatekeeper.unloggedRevocations());
       }
-      if (status.getReady() && gatekeeper.holdsOnlyEndedSecrets()) {
+      if (status.getReady() && gatekeeper.holdsOnlyRetiredSecrets()) {
         status.setReady(false).setProblem(ENDED_SECRET);
       }
       return reply.toBuilder().setBody(status.build().toByteString()).build();

@@ -3,7 +3,9 @@ package quarry.meta.server.access;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.FormatLevel;
@@ -12,6 +14,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.RequestRate;
+import quarry.meta.security.AccessKeys;
 import quarry.meta.security.Grant;
 import quarry.meta.security.NodeSecurity;
 import quarry.meta.server.status.BusiestNames;
@@ -41,11 +44,15 @@ final class Gatekeeper {
     }
   }
 
+  /** The secrets that this node holds, and whether it has heard the log since it got them. */
+  private record Held(AccessKeys keys, BooleanSupplier isLogAsNew) {}
+
   private final NodeSecurity security;
   private final ClusterState cluster;
   private final InstantSource clock;
   private final BusiestNames callers = new BusiestNames(System::nanoTime);
   private volatile Logged logged;
+  private volatile @Nullable Held held;
 
   Gatekeeper(NodeSecurity security, ClusterState cluster, InstantSource clock) {
     this.security = security;
@@ -66,7 +73,11 @@ final class Gatekeeper {
     count(request, grant, forwards);
     // Looked at before the revocations, which are then at least as new as what it vouches for.
     boolean caughtUp = cluster.hasCaughtUp();
-    if (!isValid(grant) || (request.hasWrite() && !isValidCaller(request))) {
+    Reply objection = objectionToCredential(grant);
+    if (objection != null) {
+      return objection;
+    }
+    if (request.hasWrite() && !isValidCaller(request)) {
       return WITHDRAWN;
     }
     return switch (request.getOperationCase()) {
@@ -97,13 +108,35 @@ final class Gatekeeper {
     return caughtUp ? LIMIT_NEEDS_UPGRADE : NOT_CURRENT;
   }
 
-  /** The node that forwarded a write may not have heard what this one has. */
+  /**
+   * The node that forwarded a write may not have heard what this one has. A secret that the applied
+   * log does not name is judged where the write is decided.
+   */
   private boolean isValidCaller(Request write) {
-    return !isRevoked(write.getCallerKeyId()) && !isRetired(write.getCallerSecret());
+    return !isRevoked(write.getCallerKeyId()) && !hasEnded(write.getCallerSecret());
   }
 
-  boolean isValid(Grant grant) {
-    return !isRevoked(grant.keyId()) && !isRetired(grant.secret());
+  /** Returns the refusal of a credential that has ended, or that this node cannot judge yet. */
+  @Nullable Reply objectionToCredential(Grant grant) {
+    if (isRevoked(grant.keyId())) {
+      return WITHDRAWN;
+    }
+    return grant.secret().isEmpty() ? null : objectionToHeld(grant.secret());
+  }
+
+  /**
+   * Once the log names any secret, one that it does not name was replaced before that, or is newer
+   * than what this node has applied. A secret is handed out only after it is logged, so a check
+   * that began after the node got it tells which.
+   */
+  private @Nullable Reply objectionToHeld(String fingerprint) {
+    // Looked at before the log, which is then at least as new as what it vouches for.
+    boolean isLogAsNew = held().isLogAsNew().getAsBoolean();
+    Map<String, Long> ends = logged().secretEnds();
+    if (ends.isEmpty() || ends.containsKey(fingerprint)) {
+      return hasEnded(fingerprint) ? WITHDRAWN : null;
+    }
+    return isLogAsNew ? WITHDRAWN : NOT_CURRENT;
   }
 
   boolean isRevoked(String keyId) {
@@ -115,24 +148,39 @@ final class Gatekeeper {
     return (int) security.revocations().keyIds().stream().filter(id -> !inLog.contains(id)).count();
   }
 
-  /**
-   * Once the log names any secret, one that it does not name may have been replaced before that,
-   * and so counts as retired too.
-   */
+  /** Whether a secret that this node holds is known to be accepted no more. */
   boolean isRetired(String fingerprint) {
-    return !fingerprint.isEmpty() && !logged().secretEnds().isEmpty() && !isInForce(fingerprint);
+    return Objects.equals(objectionToHeld(fingerprint), WITHDRAWN);
   }
 
-  /** Whether the log names the secret, and its end has not come. */
-  boolean isInForce(String fingerprint) {
-    Long end = logged().secretEnds().get(fingerprint);
-    return end != null && (end == LoggedCredentials.NEVER || clock.millis() < end);
+  /** Whether a secret that this node lacks is in force, or the node is too far behind to say. */
+  boolean mayBeInForce(String fingerprint) {
+    boolean isCurrent = cluster.isCurrent();
+    return logged().secretEnds().containsKey(fingerprint) ? !hasEnded(fingerprint) : !isCurrent;
   }
 
-  /** Whether the log says that even this node's newest secret has ended. */
-  boolean holdsOnlyEndedSecrets() {
-    String newest = security.accessKeys().fingerprints().getFirst();
-    return logged().secretEnds().containsKey(newest) && !isInForce(newest);
+  /**
+   * The leader logs the end of an overlap within a second. Before that, both this node's clock and
+   * the log's time must have passed it, since either may be wrong.
+   */
+  private boolean hasEnded(String fingerprint) {
+    long end = logged().secretEnds().getOrDefault(fingerprint, LoggedCredentials.NEVER);
+    return end == LoggedCredentials.RETIRED
+        || (end != LoggedCredentials.NEVER && clock.millis() >= end && cluster.logMillis() >= end);
+  }
+
+  boolean holdsOnlyRetiredSecrets() {
+    return security.accessKeys().fingerprints().stream().allMatch(this::isRetired);
+  }
+
+  private Held held() {
+    AccessKeys keys = security.accessKeys();
+    Held known = held;
+    if (known == null || known.keys() != keys) {
+      known = new Held(keys, cluster.awaitCommitted());
+      held = known;
+    }
+    return known;
   }
 
   private Logged logged() {

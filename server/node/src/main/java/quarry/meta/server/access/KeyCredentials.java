@@ -5,6 +5,7 @@ import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.Credentials.Rights;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.security.AccessKeys;
@@ -25,9 +26,9 @@ record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements C
     if (key == null) {
       requireHeld(accessKey);
     }
-    return key == null || !gatekeeper.isValid(key.grant())
-        ? null
-        : new S3Key(key.secret(), new KeyRights(key.grant(), gatekeeper));
+    return key != null && isValid(key)
+        ? new S3Key(key.secret(), new KeyRights(key.grant(), gatekeeper))
+        : null;
   }
 
   @Override
@@ -36,16 +37,24 @@ record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements C
     if (key == null) {
       requireHeld(AccessKeys.accessKeyIn(token));
     }
-    return key == null || !gatekeeper.isValid(key.grant())
-        ? null
-        : new KeyRights(key.grant(), gatekeeper);
+    return key != null && isValid(key) ? new KeyRights(key.grant(), gatekeeper) : null;
+  }
+
+  /** A denial is final, so a node that cannot tell yet has the caller try again. */
+  private boolean isValid(AccessKeys.Key key) {
+    Reply objection = gatekeeper.objectionToCredential(key.grant());
+    if (objection != null && objection.getError() == ErrorCode.UNAVAILABLE) {
+      throw ReplyErrors.toRefusal(objection);
+    }
+    return objection == null;
   }
 
   /** A key of a new secret that has not reached this node may be good, and is worth a retry. */
   private void requireHeld(String accessKey) {
     String fingerprint = AccessKeys.fingerprintIn(accessKey);
-    if (gatekeeper.isInForce(fingerprint)
-        && !security.accessKeys().fingerprints().contains(fingerprint)) {
+    if (!fingerprint.isEmpty()
+        && !security.accessKeys().fingerprints().contains(fingerprint)
+        && gatekeeper.mayBeInForce(fingerprint)) {
       throw new Refusal(503, "Unavailable", "this node lacks the key's root secret; try another");
     }
   }
@@ -68,6 +77,11 @@ record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements C
         throw ReplyErrors.toRefusal(request, objection);
       }
       return grant.identify(request);
+    }
+
+    @Override
+    public @Nullable Reply objectionToAnswer() {
+      return gatekeeper.objectionToCredential(grant);
     }
   }
 }

@@ -18,9 +18,9 @@ record LoggedCredentials(Settings settings) {
   static final long NEVER = Long.MAX_VALUE;
 
   /** The end of a secret that no clock can bring back. */
-  static final long RETIRED = 0;
+  static final long RETIRED = Long.parseLong(Settings.RETIRED);
 
-  private static final String SECRET = "credentials/secret/";
+  private static final String SECRET = Settings.SECRET;
 
   Set<String> revokedKeyIds() {
     return Set.copyOf(settings.under(Settings.REVOKED).keySet());

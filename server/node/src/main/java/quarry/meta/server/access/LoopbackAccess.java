@@ -39,6 +39,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   }
 
   @Override
+  public boolean isRevokedClient(Channel channel) {
+    return false;
+  }
+
+  @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
     return requests;
   }

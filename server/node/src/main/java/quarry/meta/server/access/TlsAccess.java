@@ -32,6 +32,7 @@ import quarry.meta.gateway.Credentials;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Revocations;
+import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
@@ -94,9 +95,9 @@ public final class TlsAccess implements Access {
   public RequestHandler attach(ClusterState cluster, RequestHandler requests) {
     Gatekeeper gatekeeper = new Gatekeeper(security, cluster, clock);
     attached = gatekeeper;
-    CredentialLogger logger = new CredentialLogger(security, cluster, clock);
+    CredentialLogger logger = new CredentialLogger(security, cluster);
     files.scheduleWithFixedDelay(() -> poll(logger), 0, POLL_MS, TimeUnit.MILLISECONDS);
-    return new CredentialRequests(security, list, gatekeeper, cluster, clock, requests);
+    return new CredentialRequests(security, list, gatekeeper, cluster, requests);
   }
 
   private Gatekeeper gatekeeper() {
@@ -172,6 +173,12 @@ public final class TlsAccess implements Access {
   }
 
   @Override
+  public boolean isRevokedClient(Channel channel) {
+    Shown shown = admitted.get(channel);
+    return shown != null && !shown.holder().role().isNode() && isRevoked(shown.holder().keyId());
+  }
+
+  @Override
   public RequestHandler restrict(Channel channel, RequestHandler requests) {
     Shown shown = admitted.get(channel);
     if (shown == null) {
@@ -179,11 +186,15 @@ public final class TlsAccess implements Access {
     }
     Grant grant = shown.holder().grant();
     Gatekeeper gatekeeper = gatekeeper();
+    BudgetedCall.Condition stillValid = () -> gatekeeper.objectionToCredential(grant);
     return (request, done) -> {
       boolean changes = request.hasWrite() || request.hasAdmin();
       Reply objection =
           changes && hasExpired(shown) ? EXPIRED : gatekeeper.objectionTo(request, grant, false);
       if (objection == null) {
+        if (!changes && done instanceof BudgetedCall read) {
+          read.requireAuthorized(stillValid);
+        }
         requests.handle(grant.identify(request), request.hasAdmin() ? keepOpen(shown, done) : done);
       } else {
         done.accept(objection);

@@ -221,7 +221,9 @@ public final class NativePort {
     private void refuse(ChannelHandlerContext context, String reason) {
       if (!answered) {
         answered = true;
-        sendFrame(context.channel(), welcome.toBuilder().setRefusal(reason).build())
+        boolean denied = access.isRevokedClient(context.channel());
+        sendFrame(
+                context.channel(), welcome.toBuilder().setRefusal(reason).setDenied(denied).build())
             .addListener(ChannelFutureListener.CLOSE);
       }
     }

@@ -64,7 +64,7 @@ public final class ControlRequests implements RequestHandler {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (request.hasAdmin() && logged.start(request.getAdmin(), naming(done))) {
+    if (request.hasAdmin() && logged.start(request, naming(done))) {
       return;
     }
     if (request.getDiscover().getPing()) {

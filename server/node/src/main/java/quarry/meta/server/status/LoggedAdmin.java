@@ -8,6 +8,7 @@ import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.state.CurrentNamespace;
 
@@ -24,13 +25,15 @@ public final class LoggedAdmin {
   }
 
   /** Returns false for any other action. A NOT_LEADER reply has no body yet. */
-  boolean start(Admin admin, Consumer<Reply> done) {
+  boolean start(Request request, Consumer<Reply> done) {
+    Admin admin = request.getAdmin();
+    String caller = request.getCallerKeyId();
     switch (admin.getActionCase()) {
       case ADD_STORAGE_CLASS ->
-          writes.changeSettings(KnownClasses.add(admin.getAddStorageClass()), done);
+          writes.changeSettings(caller, KnownClasses.add(admin.getAddStorageClass()), done);
       case REMOVE_STORAGE_CLASS ->
-          writes.changeSettings(KnownClasses.remove(admin.getRemoveStorageClass()), done);
-      case RESET_TIME -> writes.resetTime(done);
+          writes.changeSettings(caller, KnownClasses.remove(admin.getRemoveStorageClass()), done);
+      case RESET_TIME -> writes.resetTime(caller, done);
       default -> {
         return false;
       }

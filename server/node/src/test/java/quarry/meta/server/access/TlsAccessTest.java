@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +35,10 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Revocations;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.GetStatus;
@@ -64,6 +69,7 @@ class TlsAccessTest {
   private final FakeCluster cluster = new FakeCluster();
   private final List<Request> served = new ArrayList<>();
   private volatile Instant now = Instant.now();
+  private volatile Duration ownClockError = Duration.ZERO;
   private Authority authority;
   private NodeSecurity security;
   private TlsAccess access;
@@ -72,6 +78,7 @@ class TlsAccessTest {
   private final class FakeCluster implements ClusterState {
     volatile Settings settings = Settings.none();
     volatile boolean caughtUp = true;
+    volatile boolean cutOff;
     volatile boolean leading;
     volatile int level = FormatLevel.SECOND;
     volatile List<NodeStatus> otherVoters = List.of();
@@ -84,6 +91,26 @@ class TlsAccessTest {
     @Override
     public boolean hasCaughtUp() {
       return caughtUp;
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return caughtUp;
+    }
+
+    @Override
+    public BooleanSupplier awaitCommitted() {
+      return () -> caughtUp && !cutOff;
+    }
+
+    @Override
+    public long logMillis() {
+      return now.toEpochMilli();
+    }
+
+    @Override
+    public long votersMillis() {
+      return now.toEpochMilli();
     }
 
     @Override
@@ -102,7 +129,8 @@ class TlsAccessTest {
     }
 
     @Override
-    public synchronized void changeSettings(SettingsEdit edit, Consumer<Reply> done) {
+    public synchronized void changeSettings(
+        String caller, SettingsEdit edit, Consumer<Reply> done) {
       try {
         settings = leading ? edit.apply(settings) : settings;
         done.accept(leading ? Replies.ok(1) : Replies.error(ErrorCode.NOT_LEADER, ""));
@@ -118,6 +146,24 @@ class TlsAccessTest {
     }
   }
 
+  private record NoSocket() implements ConnectionBudget.Host {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void afterTick(Runnable task) {}
+
+    @Override
+    public long unsentBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+
   @BeforeEach
   void start() throws IOException {
     authority = Authority.create(temp.resolve("cluster"), "c1");
@@ -130,7 +176,7 @@ class TlsAccessTest {
 
   private void startNode() throws IOException {
     security = new NodeSecurity(folder("voter-1").path());
-    access = new TlsAccess(security, () -> now);
+    access = new TlsAccess(security, () -> now.plus(ownClockError));
     access.keepIn(temp.resolve("data"));
     handler =
         access.attach(
@@ -336,6 +382,70 @@ class TlsAccessTest {
   }
 
   @Test
+  void theLeadersOwnClockNeitherStretchesNorEndsAnOverlap() throws IOException {
+    cluster.leading = true;
+    ownClockError = Duration.ofHours(2);
+    String oldToken = token("writer");
+    assertThat(rotate("00000000000000AA", 60_000)).isEqualTo(ErrorCode.OK);
+    assertThat(logged().secretEnds()).containsEntry(held(), now.toEpochMilli() + 60_000);
+
+    ownClockError = Duration.ofHours(4);
+    new CredentialLogger(security, cluster).poll();
+    assertThat(status(oldToken, WRITE)).isEqualTo(200);
+
+    ownClockError = Duration.ofHours(-2);
+    now = now.plusSeconds(60);
+    await().until(() -> status(oldToken, WRITE) == 401);
+  }
+
+  @Test
+  void aNodeThatMayHaveMissedARotationDeniesNoKeyOfIt() throws IOException {
+    cluster.settings = logged().makeCurrent("00000000000000AA", 0);
+    String ofUnheldSecret = token("writer").replace(held(), "00000000000000BB");
+    cluster.caughtUp = false;
+    assertThat(List.of(http("writer", STAT), status(ofUnheldSecret, STAT))).containsOnly(503);
+
+    cluster.caughtUp = true;
+    cluster.cutOff = true;
+    assertThat(http("writer", STAT)).isEqualTo(503);
+
+    cluster.cutOff = false;
+    assertThat(List.of(http("writer", STAT), status(ofUnheldSecret, STAT))).containsOnly(401);
+    assertThat(ownStatus().getReady()).isFalse();
+  }
+
+  @Test
+  void aReadThatWasAdmittedIsNotAnsweredAfterItsRevocation() throws IOException {
+    List<Reply> sent = new ArrayList<>();
+    class Call extends BudgetedCall {
+      Call() {
+        super(
+            new Budget(new BudgetLimits(64 << 20, 16 << 20, 1 << 20, 64)).open("", new NoSocket()));
+      }
+
+      @Override
+      public void accept(Reply reply) {
+        finish(reply);
+      }
+
+      @Override
+      protected void send(Reply reply) {
+        sent.add(reply);
+      }
+    }
+    Call waiting = new Call();
+    access.restrict(connect("writer"), (_, _) -> {}).handle(STAT, waiting);
+    Credentials.Rights overHttp = rights(token("writer"));
+    assertThat(overHttp.objectionToAnswer()).isNull();
+
+    cluster.settings = logged().revoke(Set.of(keyId("writer")));
+    waiting.accept(Replies.ok(1));
+
+    assertThat(sent).extracting(Reply::getError).containsExactly(ErrorCode.ACCESS_DENIED);
+    assertThat(overHttp.objectionToAnswer()).isEqualTo(sent.getFirst());
+  }
+
+  @Test
   void aRotationThatIsRepeatedCanShortenItsOverlapButNotLengthenIt() throws IOException {
     cluster.leading = true;
     String oldToken = token("writer");
@@ -367,7 +477,7 @@ class TlsAccessTest {
     FakeCluster leader = new FakeCluster();
     leader.settings = cluster.settings;
     leader.leading = true;
-    CredentialLogger logger = new CredentialLogger(security, leader, () -> now);
+    CredentialLogger logger = new CredentialLogger(security, leader);
 
     leader.otherVoters = List.of(holding("00000000000000AA"), NodeStatus.getDefaultInstance());
     logger.poll();

@@ -1,0 +1,31 @@
+# One wrong clock stretched or ended a rotation's overlap
+
+- **Kind:** security
+- **State:** fixed
+- **Found by:** independent model-run testing of the known bugs
+- **Cases:** known/leaders-clock-stretches-overlap, known/leaders-clock-ends-overlap-for-good
+
+## How it showed
+
+A leader whose clock was a day ahead made an overlap of 2 s last a day. One that was two hours ahead for three seconds ended an overlap of an hour for good.
+
+## Cause
+
+The leader set the end, and logged the retirement, by its own wall clock. Each node also judged keys by its own.
+
+## Fix
+
+The leader uses the time on which the voters agree, as the log does. Until the retirement is logged, a node refuses the old keys only if both its own clock and the log's time have passed the end.
+The log's time alone was rejected: it can be stuck far ahead until `reset-time`, and would then end every overlap at once.
+
+## Tests
+
+`TlsAccessTest.theLeadersOwnClockNeitherStretchesNorEndsAnOverlap`.
+
+## Cost
+
+An overlap ends up to a second late.
+
+## What remains
+
+A node judges by what it has applied. So a sole voter whose apply hangs takes old keys' writes past the end of an overlap that it has not applied.
