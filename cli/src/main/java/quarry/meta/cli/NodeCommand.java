@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
+import quarry.meta.server.Vouching;
 
 /** {@code quarry-meta node}. */
 @Command(name = "node", description = "Run one voter or listener until it is stopped.")
@@ -20,6 +21,11 @@ final class NodeCommand implements Callable<Integer> {
   boolean trustDisk;
 
   @Option(
+      names = "--moved",
+      description = "Vouch that this voter will never be started again at its old address.")
+  boolean moved;
+
+  @Option(
       names = "--create",
       description =
           "First create the data folder. Only for the first start of a new cluster's voter.")
@@ -30,7 +36,7 @@ final class NodeCommand implements Callable<Integer> {
     if (create) {
       Node.format(NodeConfig.read(config));
     }
-    Node.run(config, trustDisk);
+    Node.run(config, new Vouching(trustDisk, moved));
     return 0;
   }
 }

@@ -78,19 +78,18 @@ public final class Node {
   /**
    * Runs until the process is asked to stop.
    *
-   * @param trustDisk whether the operator vouches that the data folder is not an old copy
    * @throws IOException if the configuration, the folder or a port cannot be used
    */
-  public static void run(Path configFile, boolean trustDisk) throws IOException {
-    run(new Node(NodeConfig.read(configFile), configFile), trustDisk);
+  public static void run(Path configFile, Vouching vouching) throws IOException {
+    run(new Node(NodeConfig.read(configFile), configFile), vouching);
   }
 
   /** Runs a listener, which needs no file, until the process is asked to stop. */
   public static void runListener(NodeConfig config) throws IOException {
-    run(new Node(config, null), false);
+    run(new Node(config, null), Vouching.NONE);
   }
 
-  private static void run(Node node, boolean trustDisk) throws IOException {
+  private static void run(Node node, Vouching vouching) throws IOException {
     Sizing sizing = new Sizing(node.firstConfig);
     ThreadPlacement.start(sizing.isVoter(), sizing.isVoter() ? 0 : sizing.requestLoops());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
@@ -103,10 +102,9 @@ public final class Node {
                 }));
     try {
       node.awaitOwnAddress();
-      // The operator vouched for the disk as it was, not as a later failure leaves it.
-      for (boolean trust = trustDisk; !node.stopAsked.isDone(); trust = false) {
+      for (Vouching now = vouching; !node.stopAsked.isDone(); now = now.afterFailure()) {
         NodeConfig config = node.currentConfig();
-        node.live(config, trust).ifPresent(failure -> node.notice.show(config, failure));
+        node.live(config, now).ifPresent(failure -> node.notice.show(config, failure));
         node.pause();
       }
     } finally {
@@ -140,12 +138,12 @@ public final class Node {
   }
 
   /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
-  private Optional<Throwable> live(NodeConfig config, boolean trustDisk) throws IOException {
+  private Optional<Throwable> live(NodeConfig config, Vouching vouching) throws IOException {
     try (OpenParts openParts = new OpenParts()) {
       Access access = openParts.keep(accessChoice.open(config));
       ReplicaHost host;
       try {
-        host = new ReplicaHost(config, configFile, access, trustDisk, openParts);
+        host = new ReplicaHost(config, configFile, access, vouching, openParts);
         access.keepIn(Path.of(config.dataDir()));
       } catch (UnusableFolderException e) {
         throw e;

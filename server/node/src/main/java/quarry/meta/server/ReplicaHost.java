@@ -6,31 +6,24 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.ListenerReplica;
-import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.latency.OldRecordWaits;
-import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftOptions;
-import quarry.meta.consensus.wire.Membership;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
-import quarry.meta.server.net.OwnAddressProbe;
 import quarry.meta.server.net.PacketLoss;
 import quarry.meta.server.net.PeerNetwork;
 import quarry.meta.server.request.JitWarmUp;
@@ -42,7 +35,6 @@ import quarry.meta.server.status.SpaceWatch;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
-import quarry.meta.storage.UnusableFolderException;
 
 /** Wires a replica to its disk, its peers and its threads. */
 final class ReplicaHost {
@@ -66,7 +58,7 @@ final class ReplicaHost {
       NodeConfig config,
       @Nullable Path configFile,
       Access access,
-      boolean trustDisk,
+      Vouching vouching,
       OpenParts openParts)
       throws IOException {
     Sizing sizing = new Sizing(config);
@@ -88,7 +80,13 @@ final class ReplicaHost {
     ApplyThread applier = openParts.keep(new ApplyThread(state, core, this::fail));
     EventLoop bulkLoop = openParts.loops("bulk", 1).next();
     if (sizing.isVoter() && storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
-      refuseSecondProcess(config, applier.stateMetadata().getMembership(), access, bulkLoop);
+      CopyGuard guard =
+          new CopyGuard(
+              config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
+      guard.refuseSecondProcess(access, bulkLoop);
+      if (!vouching.moved()) {
+        guard.refuseMovedMajority();
+      }
     }
     WriteThreads writeThreads =
         openParts.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));
@@ -126,7 +124,7 @@ final class ReplicaHost {
                 host,
                 storage.voterStore(),
                 RaftOptions.defaults(
-                    config.self(), config.voters(), config.votersAdded(), trustDisk))
+                    config.self(), config.voters(), config.votersAdded(), vouching.trustDisk()))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     space =
@@ -143,33 +141,6 @@ final class ReplicaHost {
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
       PacketLoss.watch(peers, core, voter::setLoss);
-    }
-  }
-
-  /** A folder that no start mark speaks of may be a copy, whose original still runs. */
-  private void refuseSecondProcess(
-      NodeConfig config, Membership applied, Access access, EventLoop loop)
-      throws UnusableFolderException {
-    Stream<Peer> logged =
-        Stream.concat(
-                Stream.of(applied),
-                storage.log().membershipEntries().reversed().stream()
-                    .limit(1)
-                    .map(HashChain::membershipOf))
-            .flatMap(membership -> membership.getMembersList().stream().map(Memberships::peer));
-    List<String> addresses =
-        Stream.of(logged, config.voters().stream(), Stream.of(config.self()))
-            .flatMap(peers -> peers)
-            .filter(peer -> peer.id().equals(config.id()))
-            .map(Peer::address)
-            .distinct()
-            .toList();
-    Optional<String> running =
-        new OwnAddressProbe(config.clusterId(), config.id(), access, loop).findRunning(addresses);
-    if (running.isPresent()) {
-      throw new UnusableFolderException(
-          "%s is already running at %s. A voter must run as one process; stop that one first"
-              .formatted(config.id(), running.get()));
     }
   }
 

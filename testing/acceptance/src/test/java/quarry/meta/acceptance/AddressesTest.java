@@ -77,7 +77,7 @@ class AddressesTest {
       String moved = cluster.at(SECOND[0]);
       cluster.configure("copy", settings -> settings.put("listen", moved).put("advertise", moved));
       cluster.configure("copy", settings -> listVoters(cluster, settings));
-      List<String> runCopy = Commands.small("node", "--config", copy + "/node.json");
+      List<String> runCopy = Commands.small("node", "--config", copy + "/node.json", "--moved");
 
       // Only its log knows where the original is.
       assertThat(cluster.spawn("copy", runCopy).waitFor()).isNotZero();

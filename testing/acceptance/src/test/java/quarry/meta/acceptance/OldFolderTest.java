@@ -3,9 +3,13 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,26 +18,20 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.StorageOptions;
 
-/** A real voter's watermark, beside its configuration. */
+/** A real sole voter on a folder that is old, or a copy. */
 @Tag("slow")
 class OldFolderTest {
   @Test
   void aSoleVoterRefusesAnOldFolderAfterARebootAndGoesOnWithItsOwn(@TempDir Path temp)
       throws Exception {
     Path dir = temp.resolve("c");
-    LocalCluster cluster =
-        LocalCluster.start(
-            new ClusterSpec(dir)
-                .voters(1)
-                .listeners(0)
-                .basePort(LoopbackPorts.findFree(3))
-                .small()
-                .withoutLedgerview());
+    LocalCluster cluster = soleVoter(dir);
     ClusterFile.Node voter = cluster.describe().voters().getFirst();
     try (QuarryClient client = QuarryClient.connect(voter.address())) {
       client.createBucket("early");
@@ -72,6 +70,56 @@ class OldFolderTest {
     } finally {
       cluster.discard();
     }
+  }
+
+  @Test
+  void aSoleVotersCopyStartsElsewhereOnlyOnceTheMoveIsVouchedFor(@TempDir Path temp)
+      throws Exception {
+    LocalCluster cluster = soleVoter(temp.resolve("c"));
+    ClusterFile.Node voter = cluster.describe().voters().getFirst();
+    String address = voter.address().replace("127.0.0.1", "127.0.0.21");
+    Process moved = null;
+    try (QuarryClient client = QuarryClient.connect(voter.address());
+        QuarryClient elsewhere = QuarryClient.connect(address)) {
+      client.createBucket("early");
+      cluster.process(voter.id()).kill();
+      copy(Path.of(voter.dataDir()), temp.resolve("copy"));
+      JsonMapper json = new JsonMapper();
+      ObjectNode settings =
+          json.readValue(temp.resolve("c/voter-1/node.json").toFile(), ObjectNode.class);
+      Path config = temp.resolve("node.json");
+      json.writeValue(
+          config.toFile(),
+          settings.put("listen", address).put("advertise", address).put("dataDir", "copy"));
+      Path output = temp.resolve("output");
+      ProcessBuilder node =
+          new ProcessBuilder(new ArrayList<>(Commands.small("node", "--config", config.toString())))
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile());
+
+      moved = node.start();
+      assertThat(moved.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(output).content().contains("last ran at " + voter.address(), "--moved");
+
+      node.command().add("--moved");
+      moved = node.start();
+      assertThat(elsewhere.withTimeout(Duration.ofMinutes(1)).listBuckets("")).hasSize(1);
+    } finally {
+      if (moved != null) {
+        moved.destroyForcibly().waitFor();
+      }
+      cluster.discard();
+    }
+  }
+
+  private static LocalCluster soleVoter(Path dir) throws Exception {
+    return LocalCluster.start(
+        new ClusterSpec(dir)
+            .voters(1)
+            .listeners(0)
+            .basePort(LoopbackPorts.findFree(3))
+            .small()
+            .withoutLedgerview());
   }
 
   private static void copy(Path from, Path to) throws Exception {

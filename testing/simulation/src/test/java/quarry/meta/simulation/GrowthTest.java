@@ -48,6 +48,7 @@ class GrowthTest {
 
     founder.cutPower();
     founder.disk().restore(alone);
+    founder.disk().loseWatermarkFile();
     story.isolate(List.of(founder));
     founder.start(true);
     story.world.runFor(3 * SECONDS);

@@ -7,9 +7,14 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.DiskImage;
 
 /** Old folders, and parts of them, that look current unless something outside them remembers. */
@@ -77,6 +82,16 @@ class OldFoldersTest {
 
   @OnManySeeds
   void aCopyThatIsSomeSecondsOldCannotBeTrustedAfterAPowerCut(long seed) {
+    assertNotTrusted(seed, 6 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/trusted-old-copy-loses-writes.md")
+  void aCopyFromTheLastMomentCannotBeTrustedEither() {
+    assertNotTrusted(1, 0);
+  }
+
+  private static void assertNotTrusted(long seed, long ageNanos) {
     Story story = new Story(seed, 3, 0);
     Machine leader = story.leader();
     Machine victim = story.followers().get(0);
@@ -84,7 +99,7 @@ class OldFoldersTest {
     DiskImage copy = victim.disk().copy();
     laggard.cutPower();
     story.write();
-    story.world.runFor(6 * SECONDS);
+    story.world.runFor(ageNanos);
     long term = story.term();
 
     leader.cutPower();
@@ -95,6 +110,34 @@ class OldFoldersTest {
     story.world.runFor(3 * SECONDS);
 
     assertThat(story.term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"configuration", "watermark"})
+  void atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedByEither(String remembering) {
+    Story story = new Story(1, Setup.plain(2, 0), FormatLevel.FIRST);
+    Machine stays = story.leader();
+    Machine removed = story.followers().getFirst();
+    Configuration stale = stays.configuration();
+    removed.kill();
+    story.removeVoter(removed);
+    story.write();
+    story.await(() -> stays.configuration().voters().size() == 1);
+    long term = story.term();
+
+    stays.cutPower();
+    stays.disk().wipe();
+    if (remembering.equals("watermark")) {
+      stays.configure(stale);
+    } else {
+      stays.disk().loseWatermarkFile();
+    }
+    stays.start();
+    removed.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    assertThat(status(removed).obstacle()).contains("restore a backup");
   }
 
   private static List<DiskImage> copies(List<Machine> voters) {

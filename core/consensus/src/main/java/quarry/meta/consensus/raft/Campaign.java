@@ -70,6 +70,7 @@ final class Campaign {
 
   boolean meets(RollCall rollCall) {
     return rollCall.isMet(membership(), this::granting)
+        && whoLostMore().isEmpty()
         && !RollCall.haveMostEarlierVotersLostData(voter.log().beforeOpenChange(), this::granting);
   }
 
@@ -92,29 +93,37 @@ final class Campaign {
               + " they lack. Stop them all, and create or restore every one on an empty folder.")
           .formatted(String.join(", ", leftOut));
     }
-    if (RollCall.haveTooManyLostData(membership(), this::answering)
-        || RollCall.haveMostEarlierVotersLostData(
-            voter.log().beforeOpenChange(), this::answering)) {
-      return (membership().getChangeAnnounced()
-              ? "Half of the voters or more have lost data since a change of voters began,"
-              : "A majority of the voters have lost data,")
-          + " so acknowledged writes may be missing."
-          + " Bring back their disks, or restore a backup into a new cluster.";
-    }
     List<String> silent = waitingFor();
-    if (!silent.isEmpty()) {
-      return "Too few voters can prove that their disks are current, so the cluster is waiting for "
-          + String.join(", ", silent)
-          + ". Start them; or, if no disk was restored from a copy, restart the other voters once"
-          + " with --trust-disk.";
-    }
-    for (Member member : needsRollCall() ? RollCall.roll(membership()) : List.<Member>of()) {
+    boolean rollAnswers = needsRollCall() && silent.isEmpty();
+    // This comes first, since the cluster may be well and only out of reach.
+    for (Member member : rollAnswers ? RollCall.roll(membership()) : List.<Member>of()) {
       if (RollCall.isOutdated(membership(), Objects.requireNonNull(answering(member.getId())))) {
         return ("The configuration of %s records a voter that this log does not know, so this disk"
                 + " may be an old copy. Start the voters that were added. If the configuration is"
                 + " wrong, correct its \"voters\" and \"votersAdded\".")
             .formatted(member.getId());
       }
+    }
+    if (RollCall.haveTooManyLostData(membership(), this::answering)
+        || RollCall.haveMostEarlierVotersLostData(
+            voter.log().beforeOpenChange(), this::answering)) {
+      return (RollCall.mayHaveChanged(membership(), this::answering)
+              ? "Half of the voters or more have lost data since a change of voters began,"
+              : "A majority of the voters have lost data,")
+          + " so acknowledged writes may be missing."
+          + " Bring back their disks, or restore a backup into a new cluster.";
+    }
+    if (!silent.isEmpty()) {
+      return "Too few voters can prove that their disks are current, so the cluster is waiting for "
+          + String.join(", ", silent)
+          + ". Start them; or, if no disk was restored from a copy, restart the other voters once"
+          + " with --trust-disk.";
+    }
+    if (rollAnswers && !whoLostMore().isEmpty()) {
+      return ("This log lacks committed entries that %s had before losing data. Unless another"
+              + " voter has them, bring back the lost disks, or restore a backup into a new"
+              + " cluster.")
+          .formatted(String.join(", ", whoLostMore()));
     }
     return "";
   }
@@ -133,6 +142,19 @@ final class Campaign {
       }
     }
     return 2 * created > voters.size() ? withHistory : List.of();
+  }
+
+  /** The members that have lost a committed entry which this log lacks too. */
+  private List<String> whoLostMore() {
+    return membership().getMembersList().stream()
+        .map(Member::getId)
+        .filter(
+            id -> {
+              Incarnation incarnation = answering(id);
+              return incarnation != null
+                  && WatermarkKeeper.lacksLostEntry(voter.log(), incarnation);
+            })
+        .toList();
   }
 
   private boolean needsRollCall() {

@@ -29,6 +29,17 @@ final class MembershipRules {
             membership, member.toBuilder().setStartId(incarnation.getStartId()).build());
   }
 
+  /**
+   * Takes a joining member off the roll until it is named again. That is a removal and an addition
+   * in one entry, so the leader must have committed in its term. At level 1 such a member is one
+   * that is being removed, and configurations may still name it.
+   */
+  static Membership unname(Membership membership, Member member) {
+    return member.getJoining() && !Memberships.isAtFirstLevel(membership)
+        ? Memberships.with(membership, member.toBuilder().clearStartId().build())
+        : membership;
+  }
+
   /** Records the address of the start that is named, which changes nothing about who counts. */
   static Membership move(Membership membership, String id, Incarnation incarnation) {
     Member member = Memberships.find(membership, id);

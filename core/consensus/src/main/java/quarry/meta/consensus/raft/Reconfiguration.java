@@ -61,7 +61,7 @@ final class Reconfiguration {
     }
     for (Member member : membership().getMembersList()) {
       Incarnation incarnation = followers.incarnationOf(member.getId());
-      if (incarnation != null && (RollCall.isOnRoll(member) || mayEndRollCall())) {
+      if (incarnation != null && (RollCall.isOnRoll(member) || mayJoinRoll(member))) {
         named = MembershipRules.name(named, member, incarnation);
         named = MembershipRules.move(named, member.getId(), incarnation);
       }
@@ -72,6 +72,8 @@ final class Reconfiguration {
         append(MembershipRules.remove(membership(), member, voter.id()));
       } else if (member.getJoining() && mayChange() && isReady(member) && announce()) {
         promote(member);
+      } else if (member.getJoining() && mayChange() && hasFallenAway(member)) {
+        append(MembershipRules.unname(membership(), member));
       }
     }
   }
@@ -176,6 +178,18 @@ final class Reconfiguration {
       append(MembershipRules.announce(membership()));
     }
     return announced;
+  }
+
+  /** After a power cut the cluster waits for its roll, so a newcomer must first have caught up. */
+  private boolean mayJoinRoll(Member member) {
+    return followers.incarnationIfStored(member.getId(), membership().getIndex()) != null
+        && mayEndRollCall();
+  }
+
+  private boolean hasFallenAway(Member member) {
+    Replicator link = followers.get(member.getId());
+    return link != null
+        && Math.max(link.silenceNanos(), link.stalledNanos()) >= voter.options().witnessWaitNanos();
   }
 
   /** A longer roll or an announcement may void this term's roll call, so it must not be needed. */

@@ -75,11 +75,28 @@ final class RollCall {
 
   /**
    * Whether the voters that are known to have lost data could have committed something among
-   * themselves: most of them, or half once a change of voters is announced.
+   * themselves: most of them, or half once a change of voters may have begun.
    */
   static boolean haveTooManyLostData(
       Membership membership, Function<String, @Nullable Incarnation> answering) {
-    return lostLessKept(membership, answering) >= (membership.getChangeAnnounced() ? 0 : 1);
+    int lead = lostLessKept(membership, answering);
+    return lead > 0 || (lead == 0 && mayHaveChanged(membership, answering));
+  }
+
+  /** Level 1 announces nothing, so there only a configuration that has dropped a voter can tell. */
+  static boolean mayHaveChanged(
+      Membership membership, Function<String, @Nullable Incarnation> answering) {
+    if (!Memberships.isAtFirstLevel(membership)) {
+      return membership.getChangeAnnounced();
+    }
+    List<String> voters = Memberships.voters(membership).stream().map(Member::getId).toList();
+    return voters.stream()
+        .map(answering)
+        .anyMatch(
+            each ->
+                each != null
+                    && each.getConfiguredVotersCount() > 0
+                    && !each.getConfiguredVotersList().containsAll(voters));
   }
 
   /**

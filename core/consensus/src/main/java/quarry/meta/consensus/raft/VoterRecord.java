@@ -217,6 +217,7 @@ final class VoterRecord {
                 .setStartId(state.getStartId())
                 .setVerified(state.getVerified())
                 .setLost(state.getLost())
+                .addAllLostEntries(state.getLost() ? watermarks.asLostEntries() : List.of())
                 .addAllVouchedStartIds(
                     state.getVerified() ? state.getFormerStartIdsList() : List.of())
                 .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));

@@ -1,11 +1,14 @@
 package quarry.meta.consensus.raft;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.wire.Incarnation;
+import quarry.meta.consensus.wire.LostEntry;
 
 /** Judges the log that a voter starts with by its {@link Watermark}s, and keeps them recent. */
 final class WatermarkKeeper {
@@ -41,6 +44,26 @@ final class WatermarkKeeper {
     }
   }
 
+  /** The watermarks found at start, for a voter that has lost its data to tell candidates. */
+  List<LostEntry> asLostEntries() {
+    return store.watermarks().stream()
+        .map(
+            found ->
+                LostEntry.newBuilder()
+                    .setHistory(found.history())
+                    .setIndex(found.index())
+                    .setHash(found.hash())
+                    .build())
+        .toList();
+  }
+
+  /** Whether a log lacks a committed entry that another voter has had and lost. */
+  static boolean lacksLostEntry(RaftLog log, Incarnation other) {
+    return other.getLostEntriesList().stream()
+        .map(lost -> new Watermark(lost.getHistory(), lost.getIndex(), lost.getHash()))
+        .anyMatch(lost -> lost.speaksOf(log.membership()) && lost.isMissingFrom(log.entries()));
+  }
+
   boolean foundBehind() {
     return foundBehind;
   }
@@ -58,7 +81,8 @@ final class WatermarkKeeper {
 
   /** For a verified voter only: a start on a wrong folder must say nothing against the real one. */
   void refresh(long now) {
-    if (!saving && now >= dueAt && log.settledIndex() > index) {
+    boolean due = now >= dueAt || log.settledMembership().getIndex() > index;
+    if (!saving && due && log.settledIndex() > index) {
       dueAt = now + INTERVAL_NANOS;
       save(() -> {});
     }

@@ -16,6 +16,7 @@ import quarry.meta.consensus.raft.ModelState.Event;
  * @param late votes come one by one, and answers are counted at any later time, which covers delays
  *     and pauses
  * @param partial appends stop anywhere, and acknowledgements are lost
+ * @param firstLevel with {@code level1}: format level 1, and configurations that are always current
  * @param checksInvariants false with {@code visible}, which looks only for what a client could see
  */
 record ModelBounds(
@@ -26,10 +27,11 @@ record ModelBounds(
     int log,
     boolean late,
     boolean partial,
+    boolean firstLevel,
     boolean checksInvariants,
     Map<Event, Integer> events) {
   private static final Set<String> SETTINGS =
-      Set.of("voters", "spares", "grown", "terms", "log", "late", "partial", "visible");
+      Set.of("voters", "spares", "grown", "terms", "log", "late", "partial", "level1", "visible");
 
   static ModelBounds parse(String text) {
     Map<String, Integer> settings = new HashMap<>();
@@ -50,6 +52,7 @@ record ModelBounds(
         settings.getOrDefault("log", 0),
         settings.containsKey("late"),
         settings.containsKey("partial"),
+        settings.containsKey("level1"),
         !settings.containsKey("visible"),
         events);
   }

@@ -84,7 +84,8 @@ final class ModelFaults {
     // What no step would read is left out, so that it does not multiply the states.
     int former = bounds.has(Event.TRUST) ? old.vouched() | 1 << old.id() : 0;
     int configured = 0;
-    for (int voter = 0; voter < state.nodes.length && rules == ModelRules.RELEASED; voter++) {
+    boolean listsVoters = rules == ModelRules.RELEASED || bounds.firstLevel();
+    for (int voter = 0; voter < state.nodes.length && listsVoters; voter++) {
       configured |= state.committed.isVoter(voter) ? 1 << voter : 0;
     }
     node.start =

@@ -20,7 +20,7 @@ final class ModelNode {
    *
    * @param vouched the start ids that it also counts under
    * @param recorded the number of promotions in its configuration
-   * @param configured the voters in its configuration; only for {@link ModelRules#RELEASED}
+   * @param configured the voters in its configuration; only at level 1
    */
   record Start(int id, boolean verified, boolean lost, int vouched, int recorded, int configured) {
     private static final Map<Long, Incarnation> INCARNATIONS = new ConcurrentHashMap<>();

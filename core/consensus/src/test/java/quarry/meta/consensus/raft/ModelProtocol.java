@@ -119,9 +119,16 @@ final class ModelProtocol {
       }
       return;
     }
+    if (state.may(Event.UNNAME) && n != l) {
+      ModelState after = state.then("%d takes %d off the roll", l, n, 0).spend(Event.UNNAME);
+      change(after, l, MembershipRules.unname(membership, member));
+    }
     Incarnation incarnation = answers(state, l, 0).apply(id(n));
     boolean ready =
-        member.getJoining() && incarnation != null && Quorum.isVerified(member, incarnation);
+        !bounds.firstLevel()
+            && member.getJoining()
+            && incarnation != null
+            && Quorum.isVerified(member, incarnation);
     Membership announced = rules.announce(membership);
     boolean mayChangeVoters = announced.equals(membership);
     if (ready || (n == l && state.may(Event.REMOVE))) {

@@ -118,6 +118,12 @@ enum ModelRules {
       return false;
     }
   },
+  IGNORES_DROPPED_VOTERS {
+    @Override
+    Answers heard(Answers answers) {
+      return answers.edit(Incarnation.Builder::clearConfiguredVoters);
+    }
+  },
   IGNORES_CONFIGURATIONS {
     @Override
     Answers heard(Answers answers) {

@@ -17,7 +17,8 @@ import quarry.meta.protocol.FormatLevel;
  * Visits every state within some bounds, depth first, and stops at one that breaks a promise.
  *
  * <p>It leaves out checkpoints, unsynced writes, appends that arrive after their leader has
- * stopped, and format level 1; the simulator has those. States are told apart by a 64-bit hash.
+ * stopped, and the raise from level 1; the simulator has those. States are told apart by a 64-bit
+ * hash.
  */
 final class ModelSearch {
   /**
@@ -74,7 +75,8 @@ final class ModelSearch {
 
   /** Node 0 leads term 1, and every voter is verified and holds its first entry. */
   private ModelState first() {
-    Membership.Builder founders = Membership.newBuilder().setFormatLevel(FormatLevel.NEWEST);
+    int level = bounds.firstLevel() ? FormatLevel.FIRST : FormatLevel.NEWEST;
+    Membership.Builder founders = Membership.newBuilder().setFormatLevel(level);
     for (int n = 0; n < bounds.voters(); n++) {
       founders.addMembers(Member.newBuilder().setId(ModelState.id(n)));
     }

@@ -18,6 +18,8 @@ final class ModelState {
   enum Event {
     ADD,
     REMOVE,
+    /** A joining member that has fallen silent is taken off the roll. */
+    UNNAME,
     WRITE,
     REBOOT,
     POWER_CUT,

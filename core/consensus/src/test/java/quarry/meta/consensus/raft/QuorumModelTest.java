@@ -47,8 +47,12 @@ class QuorumModelTest {
         WIPES,
         WRONG_FOLDERS,
         TWO_TO_THREE,
+        TWO_TO_THREE + " unname=1",
+        HALF_PROMOTES + " unname=1",
         ONE_TO_THREE,
         HALF_REMOVES,
+        HALF_REMOVES + " level1",
+        REMOVAL + " level1",
         HALF_PROMOTES,
         OPEN_REMOVAL
       })
@@ -73,6 +77,7 @@ class QuorumModelTest {
     "KEEPS_NO_WATERMARK, " + WRONG_FOLDERS + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,
+    "IGNORES_DROPPED_VOTERS, " + HALF_REMOVES + " level1, " + FORK,
     "TAKES_EVERY_CHANGE_FOR_COMMITTED, " + OPEN_REMOVAL + ", " + FORK,
     "ALWAYS_REFUSES_HALF_LOST, " + REMOVAL + ", " + STRANDED,
     "LEAVES_JOINING_MEMBERS_OFF_THE_ROLL, " + TWO_TO_THREE + " visible, " + FORK,
@@ -89,9 +94,13 @@ class QuorumModelTest {
       strings = {
         THREE_TO_FIVE,
         FOUNDER_RETURNS,
+        "voters=2 spares=1 add=1 unname=1 harm=1 terms=3 log=9",
+        "voters=2 spares=1 add=1 unname=1 swap=1 terms=2 log=9",
         MOVE_AND_REBOOT,
         HARM_IN_TURN,
         HALF_OF_FOUR,
+        HALF_OF_FOUR + " level1",
+        OPEN_REMOVAL + " level1",
         "voters=3 remove=1 old_branch=1 harm=1 terms=3 log=5",
         "voters=3 write=1 old_branch=1 harm=1 terms=3 log=4",
         "voters=2 spares=1 add=1 old_branch=1 terms=3 log=8",
@@ -116,6 +125,7 @@ class QuorumModelTest {
     "VOTES_FROM_ANY_RUN, " + LATE_VOTES + ", a term is led twice",
     "MOST_OF_THE_ROLL_COMMITS, " + MOVE_AND_REBOOT + " visible, " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_OF_FOUR + ", " + FORK,
+    "IGNORES_DROPPED_VOTERS, " + HALF_OF_FOUR + " level1, " + FORK,
     "ASKS_NO_RECORD_OF_A_NEWCOMER, " + FOUNDER_RETURNS + " visible, " + FORK,
     "TAKES_EVERY_VOTER_FOR_A_WITNESS, " + THREE_TO_FIVE + " visible, " + FORK
   })

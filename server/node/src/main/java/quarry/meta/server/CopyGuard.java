@@ -1,0 +1,79 @@
+package quarry.meta.server;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.raft.Memberships;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.server.access.Access;
+import quarry.meta.server.net.OwnAddressProbe;
+import quarry.meta.storage.UnusableFolderException;
+
+/** For a voter's folder that no start mark speaks of. It may be a copy, whose original can run. */
+final class CopyGuard {
+  private final NodeConfig config;
+  private final Membership applied;
+  private final Membership newest;
+
+  CopyGuard(NodeConfig config, Membership applied, List<Entry> logged) {
+    this.config = config;
+    this.applied = applied;
+    this.newest = logged.isEmpty() ? applied : HashChain.membershipOf(logged.getLast());
+  }
+
+  /** Calls every address that this voter is known by. */
+  void refuseSecondProcess(Access access, EventLoop loop) throws UnusableFolderException {
+    Stream<Peer> logged =
+        Stream.of(applied, newest)
+            .flatMap(membership -> membership.getMembersList().stream().map(Memberships::peer));
+    List<String> addresses =
+        Stream.of(logged, config.voters().stream(), Stream.of(config.self()))
+            .flatMap(peers -> peers)
+            .filter(peer -> peer.id().equals(config.id()))
+            .map(Peer::address)
+            .distinct()
+            .toList();
+    Optional<String> running =
+        new OwnAddressProbe(config.clusterId(), config.id(), access, loop).findRunning(addresses);
+    if (running.isPresent()) {
+      throw new UnusableFolderException(
+          "%s is already running at %s. A voter must run as one process; stop that one first"
+              .formatted(config.id(), running.get()));
+    }
+  }
+
+  /**
+   * An original that is paused, cut off or started later is as silent as a dead one. The others
+   * outvote a minority of those, but a majority would go on beside its copies. Release 0.1.0 did
+   * not log a voter's own address, so a log at level 1 may differ from it with no move.
+   */
+  void refuseMovedMajority() throws UnusableFolderException {
+    List<Peer> voters = Memberships.voterPeers(newest);
+    List<Peer> moved = voters.stream().filter(this::isConfiguredElsewhere).toList();
+    Optional<Peer> before = moved.stream().filter(was -> was.id().equals(config.id())).findAny();
+    if (before.isPresent()
+        && 2 * moved.size() > voters.size()
+        && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {
+      throw new UnusableFolderException(
+          ("%s last ran at %s, so this folder may be a copy. If the original ever runs again%s,"
+               + " both will acknowledge writes. Stop it and delete its data folder, or make sure"
+               + " that this is the only one. Then start this one once with --moved")
+              .formatted(
+                  config.id(),
+                  before.get().address(),
+                  voters.size() == 1 ? "" : " with the other voters that have moved"));
+    }
+  }
+
+  private boolean isConfiguredElsewhere(Peer logged) {
+    return Stream.concat(Stream.of(config.self()), config.voters().stream())
+        .filter(peer -> peer.id().equals(logged.id()))
+        .limit(1)
+        .anyMatch(peer -> !peer.address().equals(logged.address()));
+  }
+}

@@ -1,0 +1,16 @@
+package quarry.meta.server;
+
+/**
+ * What an operator vouches for at a voter's start, since the voter cannot tell.
+ *
+ * @param trustDisk the data folder is not an old copy
+ * @param moved the folder has moved to this address, and will never be started where it was
+ */
+public record Vouching(boolean trustDisk, boolean moved) {
+  static final Vouching NONE = new Vouching(false, false);
+
+  /** The operator vouched for the disk as it was, not as a later failure leaves it. */
+  Vouching afterFailure() {
+    return new Vouching(false, moved);
+  }
+}
