@@ -60,9 +60,12 @@ public final class DiskImage {
     segments.add(new LogPoint((segments.size() + 1L) << Integer.SIZE, salt));
   }
 
+  /** A disk that is never judged, as in the scale study, has begun none. */
   void extendSegment() {
-    LogPoint end = segments.removeLast();
-    segments.add(new LogPoint(end.counter() + 1, end.salt()));
+    if (!segments.isEmpty()) {
+      LogPoint end = segments.removeLast();
+      segments.add(new LogPoint(end.counter() + 1, end.salt()));
+    }
   }
 
   Evidence evidenceOf(LogPoint point) {
