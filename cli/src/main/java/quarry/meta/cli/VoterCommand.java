@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
@@ -54,6 +55,13 @@ final class VoterCommand {
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(2);
     private static final long LOOK_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    @Option(
+        names = "--no-old-images",
+        description =
+            "Needed to add to a sole voter. Vouch that no earlier image of its machine will ever be"
+                + " started.")
+    private boolean noOldImages;
+
     /** The wait ends when progress does, long before this. */
     @Override
     Duration usualTimeout() {
@@ -62,9 +70,11 @@ final class VoterCommand {
 
     final void add(QuarryClient client, String id, String address) {
       output.err().println("Waiting for " + id + " to catch up.");
+      ClusterAdmin admin = client.admin();
+      Runnable change =
+          noOldImages ? () -> admin.addSecondVoter(id, address) : () -> admin.addVoter(id, address);
       CompletableFuture<Void> added =
-          CompletableFuture.runAsync(
-              () -> client.admin().addVoter(id, address), Thread::startVirtualThread);
+          CompletableFuture.runAsync(change, Thread::startVirtualThread);
       Patience patience = new Patience(id, InstantSource.system(), output.err()::println);
       while (!isDone(added)) {
         look(client.withTimeout(LOOK_TIMEOUT).admin(), address, patience);

@@ -56,11 +56,26 @@ public final class ClusterAdmin {
                 (reply, from) -> Directory.parseFrom(reply.getBody())));
   }
 
-  /** Adds a running, empty voter, and waits until it has caught up and counts. */
+  /**
+   * Adds a running, empty voter, and waits until it has caught up and counts. A cluster of one
+   * voter refuses, and needs {@link #addSecondVoter}.
+   */
   public void addVoter(String id, String address) {
+    add(id, address, false);
+  }
+
+  /**
+   * As {@link #addVoter}, and vouches that no earlier image of the sole voter's machine, with its
+   * data folder and its configuration, will ever be started. It would serve as a second cluster.
+   */
+  public void addSecondVoter(String id, String address) {
+    add(id, address, true);
+  }
+
+  private void add(String id, String address, boolean noOldImages) {
     NodeAddress.Builder voter = NodeAddress.newBuilder().setId(id).setAddress(address);
     change(
-        Admin.newBuilder().setAddVoter(voter),
+        Admin.newBuilder().setAddVoter(voter).setNoOldImages(noOldImages),
         leader ->
             leader.getVotersList().stream().anyMatch(v -> v.getId().equals(id) && !v.getJoining()));
   }

@@ -76,6 +76,20 @@ class VoterChangesTest {
   }
 
   @Test
+  void aSoleVoterTakesASecondOnlyOnceItsOldImagesAreVouchedFor() {
+    admin.removeVoter("voter-2");
+    admin.removeVoter("voter-3");
+    Cli cli = new Cli(dir);
+
+    assertThat(cli.run("voter", "add", "voter-2", address("voter-2")).err())
+        .contains("voter-1 is the only voter", "--no-old-images");
+    assertThat(admin.status(address("voter-1")).getVotersList()).hasSize(1);
+
+    cli.ok("voter", "add", "voter-2", address("voter-2"), "--no-old-images");
+    assertThat(admin.status(address("voter-1")).getVotersList()).hasSize(2);
+  }
+
+  @Test
   void oneVoterGrowsToThreeOnlyOnceItsConfigurationCanRecordTheSecond() throws Exception {
     admin.removeVoter("voter-2");
     admin.removeVoter("voter-3");
@@ -83,7 +97,7 @@ class VoterChangesTest {
     await().atMost(PATIENCE).until(() -> NodeConfig.read(config("voter-1")).voters().size() == 1);
     // Permissions would not stop root from writing it.
     Path hidden = Files.move(config("voter-1"), dir.resolve("hidden.json"));
-    admin.addVoter("voter-2", address("voter-2"));
+    admin.addSecondVoter("voter-2", address("voter-2"));
 
     assertThatThrownBy(() -> admin.addVoter("voter-3", address("voter-3")))
         .hasMessageContaining("set \"votersAdded\": 1 in the read-only configuration of voter-1");

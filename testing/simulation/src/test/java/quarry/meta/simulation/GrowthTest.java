@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Configuration;
@@ -157,6 +158,45 @@ class GrowthTest {
     assertThat(story.cluster.voters()).containsExactlyInAnyOrder(leader, other);
     story.heal();
     story.removeVoter(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLeaderOfTwoGoesOnWhenTheVoterThatItWasRemovingIsEmptied(boolean rebooted) {
+    Story story = new Story(1, 2, 0);
+    Machine leader = story.leader();
+    Machine sick = story.followers().getFirst();
+    emptyDuringRemoval(story, sick, List.of(sick));
+    if (rebooted) {
+      leader.cutPower();
+      leader.start();
+    }
+
+    story.write();
+    story.removeVoter(sick);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/lost-disk-during-a-change-stops-the-cluster.md")
+  void fourGoOnWhenTwoAreEmptiedWhileOneOfThoseIsBeingRemoved() {
+    Story story = new Story(1, 4, 0);
+    List<Machine> sick = story.followers().subList(0, 2);
+    emptyDuringRemoval(story, sick.getFirst(), sick);
+
+    story.write();
+  }
+
+  private static void emptyDuringRemoval(Story story, Machine leaving, List<Machine> sick) {
+    Machine leader = story.leader();
+    sick.forEach(voter -> node(voter).stallDisk(10 * SECONDS));
+    story.ask(leader, voter -> voter.removeVoter(leaving.id()));
+    story.world.runFor(100 * MILLIS);
+    assertThat(status(leader).membership().getChangeAnnounced()).isTrue();
+    for (Machine voter : sick) {
+      voter.kill();
+      voter.disk().wipe();
+      voter.start();
+    }
   }
 
   @Test

@@ -140,6 +140,28 @@ class OldFoldersTest {
     assertThat(status(removed).obstacle()).contains("restore a backup");
   }
 
+  @Test
+  @ExpectedToFail("journal/bugs/founders-image-serves-a-second-cluster.md")
+  void aFoundersWholeImageDoesNotServe() {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    DiskImage image = founder.disk().copy();
+    Configuration configuration = founder.configuration();
+    story.addVoter(story.cluster.machine("v2"));
+    story.addVoter(story.cluster.machine("v3"));
+    story.write();
+
+    founder.cutPower();
+    founder.disk().restore(image);
+    founder.disk().loseWatermarkFile();
+    founder.configure(configuration);
+    story.isolate(List.of(founder));
+    founder.start();
+
+    story.world.runFor(3 * SECONDS);
+    assertThat(story.servesRead(founder)).isFalse();
+  }
+
   private static List<DiskImage> copies(List<Machine> voters) {
     return voters.stream().map(voter -> voter.disk().copy()).toList();
   }

@@ -65,7 +65,7 @@ final class Campaign {
   }
 
   RollCall takeRoll() {
-    return RollCall.take(membership(), this::granting);
+    return RollCall.take(membership(), this::granting).byLastLeader(voter.record().ledLastTerm());
   }
 
   boolean meets(RollCall rollCall) {
@@ -104,7 +104,10 @@ final class Campaign {
             .formatted(member.getId());
       }
     }
-    if (RollCall.haveTooManyLostData(membership(), this::answering)
+    Membership judged =
+        RollCall.withoutOwnAnnouncement(
+            membership(), voter.record().ledLastTerm(), this::answering);
+    if (RollCall.haveTooManyLostData(judged, this::answering)
         || RollCall.haveMostEarlierVotersLostData(
             voter.log().beforeOpenChange(), this::answering)) {
       return (RollCall.mayHaveChanged(membership(), this::answering)

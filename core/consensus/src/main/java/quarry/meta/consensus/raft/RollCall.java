@@ -20,12 +20,20 @@ import quarry.meta.consensus.wire.Membership;
  */
 final class RollCall {
   /** Of an election without a unanimous pre-vote. It is never met. */
-  static final RollCall NONE = new RollCall(Map.of());
+  static final RollCall NONE = new RollCall(Map.of(), false);
 
   private final Map<String, Incarnation> present;
 
-  private RollCall(Map<String, Incarnation> present) {
+  private final boolean ledLastTerm;
+
+  private RollCall(Map<String, Incarnation> present, boolean ledLastTerm) {
     this.present = present;
+    this.ledLastTerm = ledLastTerm;
+  }
+
+  /** This roll call, for a candidate that {@link #withoutOwnAnnouncement} may apply to. */
+  RollCall byLastLeader(boolean led) {
+    return new RollCall(present, led);
   }
 
   /** Notes who granted a pre-vote. Call it before any request for a real vote is sent. */
@@ -38,7 +46,7 @@ final class RollCall {
       }
       present.put(member.getId(), incarnation);
     }
-    return new RollCall(present);
+    return new RollCall(present, false);
   }
 
   /**
@@ -65,7 +73,29 @@ final class RollCall {
         return false;
       }
     }
-    return !haveTooManyLostData(membership, agreeing);
+    return !haveTooManyLostData(
+        withoutOwnAnnouncement(membership, ledLastTerm, agreeing), agreeing);
+  }
+
+  /**
+   * Drops an announcement that cannot have let the other of two voters go on without this one. To
+   * remove it, the other must first have led, and committed in its term on both disks. A promotion
+   * by this one could commit before its own sync, but the newcomer then has it, unless it is lost.
+   *
+   * @param ledLastTerm whether the candidate has its data, and led the term that its log ends in
+   */
+  static Membership withoutOwnAnnouncement(
+      Membership membership,
+      boolean ledLastTerm,
+      Function<String, @Nullable Incarnation> answering) {
+    boolean harmless =
+        ledLastTerm
+            && Memberships.voters(membership).size() == 2
+            && roll(membership).stream()
+                .filter(member -> !Memberships.isVoter(member))
+                .map(member -> answering.apply(member.getId()))
+                .noneMatch(newcomer -> newcomer != null && newcomer.getLost());
+    return harmless ? membership.toBuilder().clearChangeAnnounced().build() : membership;
   }
 
   /** Release 0.1.0 sends no run id, which leaves the start id to tell its processes apart. */

@@ -126,6 +126,21 @@ final class VoterRecord {
         && other.getLoggedHistory() != state.getHistory().getId();
   }
 
+  /**
+   * For a leader under an announcement. Nothing waits for the save: without it, less is allowed.
+   */
+  void noteLeading() {
+    if (state.getLedTerm() != state.getTerm()) {
+      state = state.toBuilder().setLedTerm(state.getTerm()).build();
+      store.save(state, () -> {});
+    }
+  }
+
+  /** Whether this voter is known to have made the last entry of its log, and has lost nothing. */
+  boolean ledLastTerm() {
+    return !state.getLost() && state.getLedTerm() == log.last().getTerm();
+  }
+
   boolean isSaved() {
     return unsavedPromises == 0;
   }

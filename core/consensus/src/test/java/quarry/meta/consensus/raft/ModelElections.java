@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import quarry.meta.consensus.raft.ModelNode.Role;
 import quarry.meta.consensus.raft.ModelState.Event;
+import quarry.meta.consensus.wire.Membership;
 
 /** Campaigns and votes in the model. */
 record ModelElections(
@@ -93,7 +94,10 @@ record ModelElections(
     // The worst case for safety: it knows of every commit.
     ModelLog change = node.log.upToLastChange();
     boolean isOpen = change != null && !state.committed.holds(change);
-    if (!rules.elects(node.log.membership, votes) || (isOpen && rules.failsBefore(change, votes))) {
+    Membership judged =
+        RollCall.withoutOwnAnnouncement(
+            node.log.membership, rules.ledLastTerm(node.log, c, node.start), votes);
+    if (!rules.elects(judged, votes) || (isOpen && rules.failsBefore(change, votes))) {
       if (!rules.isMajority(node.log.membership, votes)) {
         return false;
       }

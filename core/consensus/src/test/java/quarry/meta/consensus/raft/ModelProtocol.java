@@ -184,11 +184,15 @@ final class ModelProtocol {
   private boolean commit(ModelState state, int l) {
     ModelNode leader = state.nodes[l];
     ModelLog log = leader.log;
-    Membership called = log.upTo(log.barrierIndex - 1).membership;
+    ModelLog elected = log.upTo(log.barrierIndex - 1);
+    boolean led = rules.ledLastTerm(elected, l, leader.start);
     for (int index = log.length; index >= log.barrierIndex && index > leader.commit; index--) {
       ModelRules.Answers acks = answers(state, l, index);
       if (rules.isMajority(log.membership, acks)
-          || rules.commitsByRoll(called, log.membership, acks)) {
+          || rules.commitsByRoll(
+              elected.membership,
+              RollCall.withoutOwnAnnouncement(log.membership, led, acks),
+              acks)) {
         state.commitPoints = (state.commitPoints & ~(1 << leader.commit)) | 1 << index;
         leader.commit = index;
         if (log.upTo(index).holds(state.committed)) {

@@ -197,6 +197,13 @@ enum ModelRules {
     }
   },
 
+  EXCUSES_ANY_SURVIVOR_OF_TWO {
+    @Override
+    boolean ledLastTerm(ModelLog log, int node, ModelNode.Start start) {
+      return !start.lost();
+    }
+  },
+
   ALWAYS_REFUSES_HALF_LOST {
     @Override
     Membership called(Membership membership) {
@@ -284,6 +291,11 @@ enum ModelRules {
   /** As {@link quarry.meta.consensus.Watermark#isMissingFrom}, for logs that are never trimmed. */
   boolean isBehind(ModelLog log, @Nullable ModelLog watermark) {
     return watermark != null && !log.holds(watermark);
+  }
+
+  /** As {@link VoterRecord#ledLastTerm}. */
+  boolean ledLastTerm(ModelLog log, int node, ModelNode.Start start) {
+    return !start.lost() && log.author == node;
   }
 
   Answers heard(Answers answers) {

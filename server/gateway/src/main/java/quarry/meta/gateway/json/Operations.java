@@ -45,7 +45,8 @@ final class Operations {
         "add-voter",
         (in, out) ->
             out.setAddVoter(
-                NodeAddress.newBuilder().setId(in.text("id")).setAddress(in.text("address"))));
+                    NodeAddress.newBuilder().setId(in.text("id")).setAddress(in.text("address")))
+                .setNoOldImages(in.flag("noOldImages")));
     admin("add-storage-class", (in, out) -> out.setAddStorageClass(in.text("name")));
     admin("remove-storage-class", (in, out) -> out.setRemoveStorageClass(in.text("name")));
     admin("reset-time", (in, out) -> out.setResetTime(ResetTime.getDefaultInstance()));

@@ -9,6 +9,8 @@ import quarry.meta.consensus.ConfirmedRequest;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.consensus.raft.Memberships;
+import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.Admin;
@@ -154,8 +156,7 @@ public final class ControlRequests implements RequestHandler {
 
   private AdminResult administer(VoterReplica voter, Admin admin) {
     return switch (admin.getActionCase()) {
-      case ADD_VOTER ->
-          voter.addVoter(new Peer(admin.getAddVoter().getId(), admin.getAddVoter().getAddress()));
+      case ADD_VOTER -> add(voter, admin);
       case REMOVE_VOTER -> voter.removeVoter(admin.getRemoveVoter());
       case TRANSFER_LEADER ->
           voter.transferLeadership(
@@ -166,6 +167,30 @@ public final class ControlRequests implements RequestHandler {
       case ADD_STORAGE_CLASS, REMOVE_STORAGE_CLASS, RESET_TIME, ACTION_NOT_SET ->
           new AdminResult(AdminResult.Outcome.REFUSED, "no action was given");
     };
+  }
+
+  /**
+   * An image of a sole voter's machine is that voter after a power cut, in all that it can see. It
+   * must serve then, so it would also serve beside the cluster that has grown from it.
+   */
+  private static AdminResult add(VoterReplica voter, Admin admin) {
+    Peer newcomer = new Peer(admin.getAddVoter().getId(), admin.getAddVoter().getAddress());
+    RaftStatus raft = voter.raftStatus();
+    if (raft != null
+        && raft.role().equals("leader")
+        && !admin.getNoOldImages()
+        && Memberships.voters(raft.membership()).size() == 1
+        && raft.membership().getMembersList().stream()
+            .noneMatch(member -> member.getId().equals(newcomer.id()) && !member.getLeaving())) {
+      return new AdminResult(
+          AdminResult.Outcome.REFUSED,
+          ("%s is the only voter. An image of its machine from before this change would serve as a"
+                  + " second cluster, and lose writes. Delete every copy that has both its data"
+                  + " folder and its node.json, take none until the voter is added, and ask again"
+                  + " with --no-old-images (noOldImages). Or restore a backup into a new cluster")
+              .formatted(Memberships.voters(raft.membership()).getFirst().getId()));
+    }
+    return voter.addVoter(newcomer);
   }
 
   private Reply reply(AdminResult verdict) {

@@ -127,7 +127,8 @@ final class MembershipFaults {
         episode,
         id,
         member -> member.isPresent() && !member.get().getJoining(),
-        admin -> admin.addVoter(id, address));
+        // The cluster may be down to one voter, whose old disk never returns with its node.json.
+        admin -> admin.addSecondVoter(id, address));
   }
 
   /** Repeats a change until the leader's account of a voter is as wanted. */
