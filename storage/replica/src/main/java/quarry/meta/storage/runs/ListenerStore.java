@@ -109,6 +109,11 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
+  public void makeRoomFor(long bytes) {
+    runs.makeRoomFor(bytes);
+  }
+
+  @Override
   public StoreView view() {
     return runs.view();
   }
