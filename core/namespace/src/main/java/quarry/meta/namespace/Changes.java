@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
@@ -16,6 +17,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.Limits;
@@ -50,8 +52,9 @@ public final class Changes {
 
   /** Adds an entry to the page. A limited reader learns nothing of those that are not about it. */
   public void add(long index, long hash, ByteString encoded) {
-    Payload payload = Payload.decode(encoded);
-    boolean changes = fullEntries || payload.effects().stream().anyMatch(this::isVisible);
+    Payload payload = Payload.decode(encoded, (key, _, _) -> isVisible(key));
+    boolean changes =
+        fullEntries || payload.effects().stream().map(Effect::key).anyMatch(this::isVisible);
     if (changes || buckets.isEmpty()) {
       if (Payload.plainBytes(encoded) > LARGE_ENTRY_BYTES) {
         out.expect(Math.toIntExact(payload.weight()) + movedKeyBytes(payload));
@@ -66,6 +69,23 @@ public final class Changes {
       out.u8(HASH_TAG).fixed64(Long.reverseBytes(hash)); // Protobuf is little-endian.
       out.endMessage(start);
     }
+  }
+
+  /** Whether an entry has more than so many bytes for this reader. It keeps none of the records. */
+  public boolean isLargerThan(long bytes, ByteString encoded) {
+    if (Payload.plainBytes(encoded) <= bytes) {
+      return false;
+    } else if (buckets.isEmpty()) {
+      return true;
+    }
+    LongAdder visible = new LongAdder();
+    Payload.decode(
+        encoded,
+        (key, _, length) -> {
+          visible.add(isVisible(key) ? length : 0);
+          return false;
+        });
+    return visible.sum() > bytes;
   }
 
   public int bytes() {
@@ -97,7 +117,7 @@ public final class Changes {
       }
       boolean isMoved = move < moves.size() && moves.get(move) == i;
       move += isMoved ? 1 : 0;
-      if (!isVisible(effect)) {
+      if (!isVisible(effect.key())) {
         continue;
       }
       int start = out.beginMessage(ChangeEntry.CHANGES_FIELD_NUMBER);
@@ -145,11 +165,11 @@ public final class Changes {
     return rest.build();
   }
 
-  private boolean isVisible(Effect effect) {
+  private boolean isVisible(RowKey row) {
     if (buckets.isEmpty()) {
       return true;
     }
-    byte[] key = effect.key().bytes();
+    byte[] key = row.bytes();
     int end = key[0] == Keys.BUCKET ? key.length : Keys.nameOffset(key, key.length) - 1;
     return BucketPatterns.allow(buckets, new String(key, 1, end - 1, US_ASCII));
   }

@@ -276,15 +276,17 @@ public final class ChangeFeed {
 
   /** Stops early if entries grow into more than a page should hold. A heavy one goes alone. */
   private Reply page(List<Entry> entries, Poll poll, long applied) {
-    if (plainBytes(entries.getFirst()) > maxEntryBytes) {
-      return Replies.tooLarge();
-    }
     int loggedBytes = entries.stream().mapToInt(entry -> entry.getPayload().size()).sum();
     Changes changes =
         new Changes(
             Math.min(2 * loggedBytes, MAX_PAGE_BYTES),
             poll.buckets(),
             poll.request().getFullEntries());
+    Entry first = entries.getFirst();
+    if (first.getKind() == Entry.Kind.DATA
+        && changes.isLargerThan(maxEntryBytes, first.getPayload())) {
+      return Replies.tooLarge();
+    }
     long pageBytes = Math.min(MAX_PAGE_BYTES, maxEntryBytes / 2);
     Entry last;
     int next = 0;

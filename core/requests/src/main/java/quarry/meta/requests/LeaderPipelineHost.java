@@ -73,7 +73,12 @@ final class LeaderPipelineHost implements PipelineHost {
 
   @Override
   public void runScan(Runnable task) {
-    threads.read(task);
+    threads.search(task);
+  }
+
+  @Override
+  public void runSearch(Runnable task) {
+    reads.startSearch(task);
   }
 
   @Override

@@ -29,6 +29,10 @@ final class OldRecordReads {
     threads.readBulk(counted(read));
   }
 
+  void startSearch(Runnable read) {
+    threads.search(counted(read));
+  }
+
   boolean isBusy() {
     return unfinished.get() > 0;
   }

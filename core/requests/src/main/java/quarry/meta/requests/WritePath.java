@@ -35,6 +35,11 @@ public final class WritePath {
       read(task);
     }
 
+    /** As {@link #read}, for tasks that can take seconds, and so say nothing about the disk. */
+    default void search(Runnable task) {
+      read(task);
+    }
+
     /** Runs tasks in order. */
     void encode(Runnable task);
 

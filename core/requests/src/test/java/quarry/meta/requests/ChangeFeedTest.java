@@ -194,6 +194,19 @@ class ChangeFeedTest extends ReadFixture {
     assertThat(take(UNAVAILABLE)).isEqualTo(Replies.tooLarge());
   }
 
+  @Test
+  void suchAnEntryHoldsUpOnlyTheReadersThatMaySeeIt() throws InvalidProtocolBufferException {
+    addEntry(300, 4096, "");
+    Request.Builder read = Request.newBuilder().setMaxStalenessMs(60_000).setReadChanges(after(5));
+
+    read(read.clone().addCallerBuckets("other"));
+    ChangePage page = ChangePage.parseFrom(take(OK).getBody());
+    assertThat(page.getLastIndex()).isEqualTo(6);
+    assertThat(page.getEntriesList()).isEmpty();
+    read(read.addCallerBuckets("bucket"));
+    assertThat(take(UNAVAILABLE)).isEqualTo(Replies.tooLarge());
+  }
+
   /** Applies an entry of puts. */
   private void addEntry(int puts, int bodyBytes, String author) {
     ObjectRecord record =

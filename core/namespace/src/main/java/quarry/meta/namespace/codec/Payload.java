@@ -45,16 +45,25 @@ public record Payload(
     return Compression.pack(out);
   }
 
+  /** Chooses the values that a reader needs. Each of the others is decoded as an empty one. */
+  public interface Wanted {
+    boolean includes(RowKey key, boolean isOldValue, int length);
+  }
+
   public static Payload decode(ByteString encoded) {
-    return Compression.unpack(encoded, plain -> read(plain, true));
+    return decode(encoded, (_, _, _) -> true);
   }
 
-  /** The same, but an old value is empty. To apply an effect it is enough that there was one. */
+  public static Payload decode(ByteString encoded, Wanted wanted) {
+    return Compression.unpack(encoded, plain -> read(plain, wanted));
+  }
+
+  /** To apply an effect it is enough to know that there was an old value. */
   public static Payload decodeToApply(ByteString encoded) {
-    return Compression.unpack(encoded, plain -> read(plain, false));
+    return decode(encoded, (_, isOldValue, _) -> !isOldValue);
   }
 
-  private static Payload read(PlainBytes plain, boolean withOldValues) {
+  private static Payload read(PlainBytes plain, Wanted wanted) {
     int format = plain.reader().expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
     Totals totals = Totals.read(plain.reader());
     int count = plain.count();
@@ -69,8 +78,10 @@ public record Payload(
       }
       byte[] key = Arrays.copyOf(previous, (int) shared + rest);
       in.fill(key, (int) shared);
+      RowKey row = new RowKey(key);
       effects.add(
-          new Effect(new RowKey(key), readValue(plain, withOldValues), readValue(plain, true)));
+          new Effect(
+              row, readValue(plain, row, true, wanted), readValue(plain, row, false, wanted)));
       previous = key;
     }
     ByteReader in = plain.reader(Integer.MAX_VALUE);
@@ -128,11 +139,12 @@ public record Payload(
     }
   }
 
-  private static byte @Nullable [] readValue(PlainBytes plain, boolean isWanted) {
+  private static byte @Nullable [] readValue(
+      PlainBytes plain, RowKey key, boolean isOldValue, Wanted wanted) {
     int length = plain.count();
     if (length == 0) {
       return null;
-    } else if (isWanted) {
+    } else if (wanted.includes(key, isOldValue, length)) {
       return plain.reader(length).raw(length);
     }
     plain.reader(length).skip(length);

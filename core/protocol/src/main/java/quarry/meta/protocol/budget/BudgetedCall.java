@@ -44,7 +44,7 @@ public abstract class BudgetedCall implements Consumer<Reply> {
     current = condition;
   }
 
-  /** Whether the connection has closed, so that any work on the reply is wasted. */
+  /** Whether the connection has closed, so that any work on the reply is wasted. Any thread. */
   public final boolean isAbandoned() {
     return budget.isClosed();
   }

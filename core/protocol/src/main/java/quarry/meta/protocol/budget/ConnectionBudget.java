@@ -44,7 +44,7 @@ public final class ConnectionBudget {
   private boolean isClient;
   private volatile int clientTicks;
   private boolean ticking;
-  private boolean closed;
+  private volatile boolean closed;
 
   ConnectionBudget(Budget node, String address, Host host) {
     this.node = node;

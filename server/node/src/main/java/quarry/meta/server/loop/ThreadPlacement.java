@@ -43,7 +43,8 @@ public final class ThreadPlacement {
           // Merges can wait for seconds.
           new Priority(12, List.of("merge", "rocksdb:low")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
-          new Priority(7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan")),
+          new Priority(
+              7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 

@@ -28,11 +28,15 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   /** Most of a bulk load's reads end at a filter, and these leave most of a disk to the others. */
   private static final int BULK_READERS = 16;
 
+  /** Each may step over millions of deleted rows. */
+  private static final int SEARCHERS = 4;
+
   private final Executor core;
   private final Consumer<Throwable> onFailure;
   private final PolledLoop decider;
   private final ReaderPool readers = new ReaderPool("read-for-write", READERS);
   private final ReaderPool bulkReaders = new ReaderPool("read-for-bulk", BULK_READERS);
+  private final ReaderPool searchers = new ReaderPool("search", SEARCHERS);
   private final ExecutorService encoder =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("encode", true));
   private final OldRecordWaits reads = new OldRecordWaits();
@@ -79,6 +83,11 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   }
 
   @Override
+  public void search(Runnable task) {
+    runOn(searchers, task);
+  }
+
+  @Override
   public void encode(Runnable task) {
     runOn(encoder, task);
   }
@@ -94,6 +103,7 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
     decider.eventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     readers.close();
     bulkReaders.close();
+    searchers.close();
     encoder.shutdownNow();
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.VoterClocks;
+import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
@@ -79,6 +80,16 @@ class WriteThreadsTest {
     assertThat(sendBatches()).allMatch(reply -> reply.join().getError() == ErrorCode.OK);
 
     assertThat(state.namespace().totals().objects()).isEqualTo((long) BATCHES * KEYS);
+  }
+
+  @Test
+  void aSearchIsNotAmongTheReadsByWhichALeaderIsJudged() {
+    CompletableFuture<Long> nextRead = new CompletableFuture<>();
+    OldRecordWaits waits = threads.reads();
+
+    threads.search(() -> nextRead.complete(waits.ordinary().begin() + waits.bulk().begin()));
+
+    assertThat(nextRead.join()).as("each is the first of its pool").isEqualTo(2);
   }
 
   @Test
