@@ -17,8 +17,9 @@ names, which take twenty times their size when parsed. A node called a reply tha
 
 ## Fix
 
-- `Decision` refuses a write that weighs over `Limits.WRITE_WEIGHT`, 10 MiB, and logs the refusal, so that a late copy of the request gets
+- `Decision` refuses a write that weighs over `Limits.WRITE_WEIGHT`, 12 MiB, and logs the refusal, so that a late copy of the request gets
   the same answer. An entry ends at 1 MiB of weight. The limit holds 1,000 deletes of the largest records, and `Limits` checks that.
+  A first limit of 10 MiB refused the batches of `SmallNodeTest`, which overwrite 1,000 large records.
 - Those deletes alone have a million names, so a charge for each name would bound nothing. Readers avoid parsing them together instead.
   JSON translates one change at a time (`SplitMessage`), Ledgerview drops the fields that no view sees (`LeanPages`), and an archive's reader
   decodes a heavy page only when it is asked for. All of this holds for entries that are already logged.
@@ -36,7 +37,7 @@ names, which take twenty times their size when parsed. A node called a reply tha
 
 ## Cost
 
-A batch of more than 250 very large records can be refused, where it was atomic before. Its caller must split it. Listeners take entries of over
+A batch of more than 300 very large records can be refused, where it was atomic before. Its caller must split it. Listeners take entries of over
 2 MiB one after the other, and unpacking one briefly takes up to twice its size outside the heap.
 
 ## What remains

@@ -40,19 +40,19 @@ class WriteWeightTest {
   @Test
   void aBatchThatIsTooHeavyChangesNothingAndItsHalvesAreAccepted() {
     TestNode node = TestNode.with();
-    node.write(batch(0, 500, i -> put("a", i)));
+    node.write(batch(0, 600, i -> put("a", i)));
     long session = node.openSession();
-    Request renames = request(batch(0, 500, i -> rename("a", "b", i)), session, 1, 1);
+    Request renames = request(batch(0, 600, i -> rename("a", "b", i)), session, 1, 1);
 
     Reply refusal = node.write(renames);
 
     assertThat(refusal.getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
-    assertThat(refusal.getMessage()).contains("more than 10 MiB; split it up");
+    assertThat(refusal.getMessage()).contains("more than 12 MiB; split it up");
     assertThat(Payload.decode(node.log.getLast().bytes()).effects()).isEmpty();
-    assertOk(node.write(batch(0, 250, i -> rename("a", "b", i))));
-    assertOk(node.write(batch(250, 500, i -> rename("a", "b", i))));
+    assertOk(node.write(batch(0, 300, i -> rename("a", "b", i))));
+    assertOk(node.write(batch(300, 600, i -> rename("a", "b", i))));
     // A late copy of the refused attempt must not take effect once it would be light enough.
-    node.write(batch(0, 500, i -> small("a", i)));
+    node.write(batch(0, 600, i -> small("a", i)));
     assertThat(node.write(renames)).isEqualTo(refusal);
     assertThat(node.log).allMatch(e -> Payload.decode(e.bytes()).weight() <= Limits.ENTRY_WEIGHT);
   }

@@ -66,9 +66,9 @@ public final class Limits {
    * The most that one write's changes may weigh: their keys, their old and new records, and their
    * overhead. Every reader of the log holds them all at once.
    */
-  public static final int WRITE_WEIGHT = 10 << 20;
+  public static final int WRITE_WEIGHT = 12 << 20;
 
-  /** The same for a log entry. Releases up to 0.2.0 logged entries of up to three times this. */
+  /** The same for a log entry. Releases up to 0.2.0 logged entries of over twice this. */
   public static final int ENTRY_WEIGHT = WRITE_WEIGHT + (1 << 20);
 
   /** Into which a scan can be cut, to be read in parallel. */

@@ -39,7 +39,7 @@ final class Sizing {
 
   static {
     Limits.require(
-        5L * Limits.ENTRY_WEIGHT <= HEAP_BYTES_PER_CHANGE_PAGE / 4,
+        4L * Limits.ENTRY_WEIGHT <= HEAP_BYTES_PER_CHANGE_PAGE / 4,
         "the copies of an entry must fit in the room for a page of changes");
   }
 

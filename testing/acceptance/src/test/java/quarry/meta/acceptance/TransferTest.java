@@ -233,7 +233,7 @@ class TransferTest {
             .mapToObj(i -> PutOp.of(folder + i, 4096, "e").modified(in2020))
             .map(put -> put.body(ByteString.copyFrom(new byte[4096])))
             .map(put -> put.location(ByteString.copyFrom(new byte[1024])))
-            .map(put -> put.metadata("note", "n".repeat(2000)))
+            .map(TransferTest::withManyNames)
             .toList());
     client.admin().addStorageClass("WITHDRAWN");
     client.put(bucket, PutOp.of("old", 4096, "e").storageClass("WITHDRAWN").modified(in2020));
@@ -252,6 +252,14 @@ class TransferTest {
     assertThat(run.code()).isEqualTo(2);
     assertThat(run.out()).contains("\"written\":999", "\"bad\":1");
     cli.ok("rm", "-r", bucket);
+  }
+
+  private static PutOp withManyNames(PutOp put) {
+    PutOp named = put.contentType("t".repeat(500));
+    for (int i = 0; i < 100; i++) {
+      named = named.metadata(Integer.toString(i), "n".repeat(18));
+    }
+    return named;
   }
 
   /** The export without other tests' buckets, which are not this test's to bring back. */
