@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.routing.ClusterIdentity;
 import quarry.meta.client.routing.RoutingOptions;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.protocol.Addresses;
@@ -92,6 +93,7 @@ public final class QuarryClient extends Session implements AutoCloseable {
     private static final int MAX_IN_FLIGHT_LIMIT = 1 << 21;
 
     private final List<String> seeds;
+    private String clusterId = "";
     private List<String> readNodes = List.of();
     private Duration timeout = Duration.ofSeconds(10);
     private int ioThreads = 1;
@@ -103,6 +105,15 @@ public final class QuarryClient extends Session implements AutoCloseable {
 
     private Builder(List<String> seeds) {
       this.seeds = addresses("seed", seeds);
+    }
+
+    /** Sends nothing to a node of any other cluster. The default is the first that answers. */
+    public Builder clusterId(String id) {
+      if (id.isEmpty()) {
+        throw new IllegalArgumentException("A cluster id cannot be empty");
+      }
+      clusterId = id;
+      return this;
     }
 
     /** How long a call may take, retries included. The default is 10 seconds. */
@@ -168,7 +179,9 @@ public final class QuarryClient extends Session implements AutoCloseable {
           new RoutingOptions(seeds, readNodes, maxListeners, perThread, hedging);
       Scope.positiveNanos(timeout);
       return new QuarryClient(
-          new Scope(new IoThreads(options, ioThreads, maxInFlight, tls), timeout));
+          new Scope(
+              new IoThreads(options, new ClusterIdentity(clusterId), ioThreads, maxInFlight, tls),
+              timeout));
     }
 
     private static List<String> addresses(String what, List<String> addresses) {

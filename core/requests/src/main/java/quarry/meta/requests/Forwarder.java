@@ -3,8 +3,10 @@ package quarry.meta.requests;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -25,20 +27,29 @@ public final class Forwarder implements RequestHandler {
 
   private static final Reply NO_TIME_LEFT = Replies.unavailable("the request has run out of time");
 
+  private static final Reply LEFT_BEHIND =
+      Replies.unavailable("this node belongs to another history than the leader does");
+
   /** Sends a request through the client library. */
   public interface Client {
     void send(Request request, Duration timeout, Consumer<Reply> done);
   }
 
   private final RequestHandler local;
+  private final LongSupplier historyId;
   private final Client client;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  /** Once a write has succeeded, the client has a session that means nothing in another history. */
+  private volatile long writtenHistoryId;
 
   // Guarded by this.
   private int unanswered;
   private boolean stopping;
 
-  public Forwarder(RequestHandler local, Client client) {
+  /** Takes the id of the history that this node holds, which is 0 while it has none. */
+  public Forwarder(RequestHandler local, LongSupplier historyId, Client client) {
+    this.historyId = historyId;
     this.local = local;
     this.client = client;
   }
@@ -46,13 +57,13 @@ public final class Forwarder implements RequestHandler {
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (request.hasAdmin()) {
-      client.send(request, TIMEOUT, done);
+      send(request, TIMEOUT, done);
     } else if (!request.hasWrite()) {
       local.handle(request, done);
     } else if (spentNanos(request) >= TIMEOUT.toNanos()) {
       done.accept(NO_TIME_LEFT);
     } else if (admit()) {
-      client.send(
+      send(
           request.toBuilder().setDecideBy(LeaderTime.getDefaultInstance()).build(),
           TIMEOUT.minusNanos(spentNanos(request)),
           reply -> {
@@ -75,6 +86,28 @@ public final class Forwarder implements RequestHandler {
     stopping = true;
     completeIfStopped();
     return stopped;
+  }
+
+  /** A request that names no history is meant for this node's. */
+  private void send(Request request, Duration timeout, Consumer<Reply> done) {
+    long own = writtenHistoryId != 0 ? writtenHistoryId : historyId.getAsLong();
+    if (own == 0 || request.getHistoryId() != 0) {
+      client.send(request, timeout, done);
+      return;
+    }
+    client.send(
+        request.toBuilder().setHistoryId(own).build(),
+        timeout,
+        reply -> {
+          if (reply.getError() == ErrorCode.OK) {
+            writtenHistoryId = own;
+            done.accept(reply.toBuilder().setHistoryId(own).build());
+          } else {
+            boolean isLeftBehind =
+                reply.getError() == ErrorCode.WRONG_CLUSTER && request.getClusterId().isEmpty();
+            done.accept(isLeftBehind ? LEFT_BEHIND : reply);
+          }
+        });
   }
 
   /** A caller that writes in several rounds says so in a {@code decide_by} that names no clock. */

@@ -25,6 +25,13 @@ public final class HistoryGuard {
 
   private HistoryGuard() {}
 
+  /** The refusal of a request that names another cluster, or null. */
+  public static @Nullable Reply objectionToCluster(Request request, String clusterId) {
+    return request.getClusterId().isEmpty() || request.getClusterId().equals(clusterId)
+        ? null
+        : Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId);
+  }
+
   /** The refusal of a write or admin change that is meant for another history, or null. */
   public static @Nullable Reply objectionToWrite(Request request, ReadGate gate) {
     if (!differ(request, gate)) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
@@ -21,10 +22,14 @@ class ForwarderTest {
   private final List<Consumer<Reply>> forwarded = new ArrayList<>();
   private final List<Duration> timeouts = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
+  private final List<Long> histories = new ArrayList<>();
+  private long historyId;
   private final Forwarder forwarder =
       new Forwarder(
           (_, _) -> {},
-          (_, timeout, done) -> {
+          () -> historyId,
+          (request, timeout, done) -> {
+            histories.add(request.getHistoryId());
             timeouts.add(timeout);
             forwarded.add(done);
           });
@@ -53,5 +58,31 @@ class ForwarderTest {
     assertThat(replies)
         .extracting(Reply::getError)
         .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.OK);
+  }
+
+  @Test
+  void aChangeThatNamesNoHistoryIsMeantForTheNodes() {
+    historyId = 7;
+    forwarder.handle(WRITE, replies::add);
+    forwarder.handle(
+        Request.newBuilder().setAdmin(Admin.getDefaultInstance()).build(), replies::add);
+    forwarder.handle(WRITE.toBuilder().setHistoryId(8).build(), replies::add);
+    forwarded.forEach(done -> done.accept(HistoryGuard.OTHER));
+
+    assertThat(histories).containsExactly(7L, 7L, 8L);
+    assertThat(replies)
+        .extracting(Reply::getError)
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE, ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
+  void itFollowsTheNodeToAnotherHistoryOnlyUntilAWriteHasSucceeded() {
+    for (Reply reply : List.of(HistoryGuard.OTHER, Replies.ok(1), HistoryGuard.OTHER)) {
+      historyId++;
+      forwarder.handle(WRITE, replies::add);
+      forwarded.getLast().accept(reply);
+    }
+
+    assertThat(histories).containsExactly(1L, 2L, 2L);
   }
 }

@@ -115,10 +115,12 @@ final class FrontEnds {
   void start(Access access) throws IOException {
     QuarryClient cluster = openParts.keep(clientOfLeader(access));
     RequestHandler requests =
-        access.attach(new HostedClusterState(host, discovery, cluster), dispatcher);
+        access.attach(
+            new HostedClusterState(config.clusterId(), host, discovery, cluster), dispatcher);
     Forwarder forwarder =
         new Forwarder(
             new LeadersView(requests, cluster),
+            host.replica.gate()::historyId,
             (request, timeout, done) ->
                 cluster.withTimeout(timeout).async().send(request).thenAccept(done));
     openParts.keep(() -> forwarder.stop().join());
@@ -177,6 +179,9 @@ final class FrontEnds {
         Stream.concat(Stream.of(config.self()), config.voters().stream())
             .map(Peer::address)
             .toList();
-    return access.identify(QuarryClient.builder(seeds)).timeout(Forwarder.TIMEOUT).build();
+    return access
+        .identify(QuarryClient.builder(seeds).clusterId(config.clusterId()))
+        .timeout(Forwarder.TIMEOUT)
+        .build();
   }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.consensus.Peer;
@@ -15,6 +16,8 @@ import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.HistoryGuard;
 import quarry.meta.server.access.ClusterState;
 import quarry.meta.server.status.DiscoveryReplies;
 
@@ -23,7 +26,8 @@ import quarry.meta.server.status.DiscoveryReplies;
  *
  * @param client calls other nodes under this node's credential
  */
-record HostedClusterState(ReplicaHost host, DiscoveryReplies discovery, QuarryClient client)
+record HostedClusterState(
+    String clusterId, ReplicaHost host, DiscoveryReplies discovery, QuarryClient client)
     implements ClusterState {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
@@ -68,6 +72,12 @@ record HostedClusterState(ReplicaHost host, DiscoveryReplies discovery, QuarryCl
   @Override
   public int requiredLevel() {
     return host.peers.requiredLevel();
+  }
+
+  @Override
+  public @Nullable Reply objectionTo(Request change) {
+    Reply other = HistoryGuard.objectionToCluster(change, clusterId);
+    return other != null ? other : HistoryGuard.objectionToWrite(change, host.replica.gate());
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Revocations;
 
 /**
@@ -84,7 +85,7 @@ public final class Authority {
   public Authority(Path root) throws IOException {
     this.root = root;
     this.own = new CredentialFolder(root.resolve(FOLDER));
-    if (!Files.isDirectory(own.path())) {
+    if (!Presence.isDirectory(own.path())) {
       throw new IOException(root + " was not made by 'quarry-meta init'");
     }
 
@@ -106,8 +107,8 @@ public final class Authority {
   }
 
   /** Whether the cluster is known to be past format level 1. */
-  public boolean issuesLongKeys() {
-    return Files.exists(own.path().resolve(LONG_KEYS_FILE));
+  public boolean issuesLongKeys() throws IOException {
+    return Presence.exists(own.path().resolve(LONG_KEYS_FILE));
   }
 
   /** From now on access keys carry their holders' names. Release 0.1.0 would refuse them. */
@@ -160,7 +161,7 @@ public final class Authority {
     Path folder = root.resolve(holder.name());
     if (holder.role().isNode()) {
       Files.deleteIfExists(folder.resolve(KEYS_FILE));
-    } else if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
+    } else if (Presence.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
       Path replaced = own.path().resolve("replaced");
       PrivateFiles.createFolder(replaced);
       Files.move(folder, replaced.resolve(holder.name() + "." + Certificates.randomHex(4)));
@@ -289,7 +290,7 @@ public final class Authority {
     Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
     for (Path folder : list(root)) {
-      if (Files.exists(folder.resolve(Revocations.FILE))
+      if (Presence.exists(folder.resolve(Revocations.FILE))
           && Files.notExists(folder.resolve(KEYS_FILE))
           && !folder.equals(own.path())) {
         PrivateFiles.write(folder, Revocations.FILE, list.text());
@@ -302,7 +303,7 @@ public final class Authority {
   public void tellClients(Revocations confirmed) throws IOException {
     PrivateFiles.write(own.path(), CLIENTS_LIST_FILE, confirmed.text());
     for (Path folder : list(root)) {
-      if (Files.exists(folder.resolve(KEYS_FILE))) {
+      if (Presence.exists(folder.resolve(KEYS_FILE))) {
         copyClientsList(folder);
       }
     }
@@ -310,7 +311,7 @@ public final class Authority {
 
   private void copyClientsList(Path folder) throws IOException {
     Path list = own.path().resolve(CLIENTS_LIST_FILE);
-    if (Files.exists(list)) {
+    if (Presence.exists(list)) {
       PrivateFiles.write(folder, Revocations.FILE, Files.readString(list));
     }
   }
@@ -375,7 +376,7 @@ public final class Authority {
   }
 
   private void copyIfPresent(String name, Path folder) throws IOException {
-    if (Files.exists(own.path().resolve(name))) {
+    if (Presence.exists(own.path().resolve(name))) {
       copy(name, folder);
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Revocations;
 
 /**
@@ -38,7 +39,7 @@ public final class AuthorityChange {
 
   /** The first step: everyone is to trust a newly made authority as well. */
   public void trustNew() throws IOException {
-    trust(Files.exists(next) ? Signer.read(next) : Signer.generate(authority.clusterId()));
+    trust(Presence.exists(next) ? Signer.read(next) : Signer.generate(authority.clusterId()));
   }
 
   /** The first step, with a company's own authority. */
@@ -63,16 +64,17 @@ public final class AuthorityChange {
   /** The second step: the new authority signs every valid credential, and the revocations. */
   public void issue(Duration lifetime) throws IOException {
     if (own.authorities().size() < 2
-        || (Files.exists(next) && !own.authorities().contains(Signer.read(next).certificate()))) {
+        || (Presence.exists(next)
+            && !own.authorities().contains(Signer.read(next).certificate()))) {
       throw new IllegalArgumentException("no new authority is trusted yet; run the 'trust' step");
     }
-    if (Files.exists(next)) {
+    if (Presence.exists(next)) {
       new DurableFiles().rename(next, own.path().resolve(Signer.FILE));
     }
     Revocations list = Revocations.sign(authority.revocations().keyIds(), Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
     Path forClients = own.path().resolve(Authority.CLIENTS_LIST_FILE);
-    if (Files.exists(forClients)) {
+    if (Presence.exists(forClients)) {
       Set<String> confirmed = idsIn(forClients);
       authority.tellClients(Revocations.sign(confirmed, Signer.of(own).key()));
     }
@@ -93,7 +95,7 @@ public final class AuthorityChange {
   /** The last step: the old authority is no longer trusted, and its key is deleted. */
   public void retire() throws IOException {
     List<X509Certificate> only = List.of(Signer.of(own).certificate());
-    boolean isIssued = Files.exists(own.path().resolve(Signer.FILE)) && Files.notExists(next);
+    boolean isIssued = Presence.exists(own.path().resolve(Signer.FILE)) && Files.notExists(next);
     for (Holder holder : valid()) {
       isIssued &= CredentialFolder.isSignedBy(only, authority.record(holder.keyId()).certificate());
     }

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.files.Presence;
 import quarry.meta.protocol.Revocations;
 
 /**
@@ -29,7 +30,7 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
 
   static Signer of(CredentialFolder authority) throws IOException {
     Path file = authority.path().resolve(FILE);
-    return Files.exists(file)
+    return Presence.exists(file)
         ? read(file)
         : new Signer(authority.key(), List.of(authority.authority()));
   }

@@ -88,8 +88,7 @@ class ArchitectureTest {
   void noFileIsTakenForAbsentBecauseALookAtItFailed() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(
-            "quarry.meta.bench..", "quarry.meta.faults..", "quarry.meta.security..")
+        .resideOutsideOfPackages("quarry.meta.bench..", "quarry.meta.faults..")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe(

@@ -92,6 +92,10 @@ class TwoHistoriesTest {
       assertThat(left.getHistoryId()).isEqualTo(page.path("historyId").asText());
       JsonNode stale = ReadSite.post(listener, "read-index", Map.of("maxStalenessMs", 3_600_000));
       assertThat(stale.path("error").asText()).isEqualTo("Unavailable");
+      JsonNode delete =
+          ReadSite.post(listener, "delete", Map.of("bucket", bucket, "key", "second"));
+      assertThat(delete.path("message").asText()).contains("another history");
+      assertThat(fresh.at(voter.address()).stat(bucket, "second").exists()).isTrue();
     } finally {
       cluster.discard();
     }

@@ -62,6 +62,10 @@ public class ClusterOptions {
 
   public final QuarryClient.Builder builder() throws IOException {
     QuarryClient.Builder builder = QuarryClient.builder(seeds());
+    if (dir != null) {
+      // A cluster that crashed leaves its addresses behind, and another may have taken them.
+      builder.clusterId(ClusterShape.clusterIdIn(dir));
+    }
     Path folder = credentials();
     return folder == null ? builder : builder.credentials(folder);
   }

@@ -41,6 +41,10 @@ record ClusterShape(
     return Presence.exists(file(dir));
   }
 
+  static String clusterIdIn(Path dir) throws IOException {
+    return JsonFiles.read(file(dir), ClusterShape.class).clusterId;
+  }
+
   static ClusterShape create(ClusterSpec spec) throws IOException {
     int voters = requireNonNullElse(spec.voters, 5);
     int listeners = requireNonNullElse(spec.listeners, 3);

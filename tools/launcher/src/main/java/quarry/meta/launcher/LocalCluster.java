@@ -44,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(ClusterFolder folder, ClusterSpec spec) {
     this.folder = folder;
     shape = folder.shape;
-    readiness = new Readiness(addresses(shape.nodes()), spec.progress);
+    readiness = new Readiness(shape.clusterId(), addresses(shape.nodes()), spec.progress);
   }
 
   /** Creates a cluster in a folder that has none, without starting it. */

@@ -33,9 +33,9 @@ final class Readiness implements AutoCloseable {
   private final QuarryClient client;
   private final Consumer<String> show;
 
-  Readiness(List<String> addresses, Consumer<String> show) {
+  Readiness(String clusterId, List<String> addresses, Consumer<String> show) {
     this.show = show;
-    client = QuarryClient.builder(addresses).timeout(STATUS_TIMEOUT).build();
+    client = QuarryClient.builder(addresses).clusterId(clusterId).timeout(STATUS_TIMEOUT).build();
   }
 
   @Nullable NodeStatus status(String address) {

@@ -4,14 +4,24 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The one cluster that a client talks to: the first it meets. An address that another cluster takes
- * over later is treated as dead, since indexes and sessions mean nothing there. Thread-safe.
+ * The one cluster that a client talks to: the one it was given, or else the first it meets. An
+ * address that another cluster takes over later is treated as dead, since indexes and sessions mean
+ * nothing there. Thread-safe.
  */
 public final class ClusterIdentity {
-  private final AtomicReference<String> id = new AtomicReference<>("");
+  private final AtomicReference<String> id;
   private final AtomicLong historyId = new AtomicLong();
 
-  /** Returns the id, which is empty until a node has been reached. */
+  public ClusterIdentity() {
+    this("");
+  }
+
+  /** An empty id stands for the first cluster that is met. */
+  public ClusterIdentity(String id) {
+    this.id = new AtomicReference<>(id);
+  }
+
+  /** Returns the id, which is empty until one is given or a node has been reached. */
   @SuppressWarnings("NullAway") // Never set to null.
   public String id() {
     return id.get();

@@ -73,6 +73,12 @@ final class Discovery {
     return voters;
   }
 
+  Set<String> seedsAndVoters() {
+    Set<String> addresses = new LinkedHashSet<>(seeds);
+    addresses.addAll(voters);
+    return addresses;
+  }
+
   List<String> listeners() {
     return listeners;
   }
@@ -116,8 +122,7 @@ final class Discovery {
       searchingSince = now;
     }
     askedAt = now;
-    Set<String> targets = new LinkedHashSet<>(seeds);
-    targets.addAll(voters);
+    Set<String> targets = seedsAndVoters();
     if (!listeners.isEmpty()) {
       targets.add(anyOf(listeners));
     }

@@ -3,6 +3,7 @@ package quarry.meta.client.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import quarry.meta.protocol.Replies;
@@ -31,6 +32,7 @@ public final class Dispatcher {
   private final LongSupplier nanoClock;
   private final ClusterIdentity identity;
   private final InFlight inFlight = new InFlight();
+  private final ForeignNodes foreign = new ForeignNodes();
   private final Remotes remotes;
   private final Hedging hedging;
   private final Router router;
@@ -134,11 +136,31 @@ public final class Dispatcher {
       timeOut(attempt.call, attempt.link.remote.address + " has not answered");
       settle(attempt);
     }
-    router.removeWaiting(this::isLate).forEach(call -> timeOut(call, router.problem(call)));
+    router
+        .removeWaiting(this::isLate)
+        .forEach(call -> timeOut(call, foreign.explain(router.problem(call), call)));
   }
 
   private boolean isLate(Call call) {
     return router.deadlines.isLate(call, now);
+  }
+
+  /**
+   * One reused address says nothing of a cluster that is down, and a consumer that hears {@code
+   * WRONG_CLUSTER} discards its copy. So it takes every address at which the cluster could be.
+   */
+  private void onForeign(String address, String clusterId) {
+    foreign.add(address, clusterId, now);
+    Set<String> known = router.discovery.seedsAndVoters();
+    Reply replaced =
+        Replies.error(
+            ErrorCode.WRONG_CLUSTER,
+            "Cluster %s is at none of its addresses; %s belongs to cluster %s"
+                .formatted(identity.id(), address, clusterId));
+    router
+        .removeWaiting(
+            call -> call.node == null && !call.mayHappen() && foreign.areAll(known, call))
+        .forEach(call -> call.finish(replaced, address));
   }
 
   /** Acts on news: takes writes away from a former leader, and sends what was waiting. */
@@ -287,8 +309,10 @@ public final class Dispatcher {
       readClock();
       if (!identity.admit(clusterId)) {
         link.close("it belongs to cluster " + clusterId + ", not " + identity.id());
+        onForeign(link.remote.address, clusterId);
         return;
       }
+      foreign.remove(link.remote.address);
       link.heard(now);
       link.remote.onOpen(now);
       link.remote.expect(router.discovery.nodeAt(link.remote.address), now);

@@ -28,7 +28,7 @@ public final class IoThreads implements AutoCloseable {
 
   private static final ThreadLocal<int[]> READS_SENT = ThreadLocal.withInitial(() -> new int[1]);
 
-  private final ClusterIdentity identity = new ClusterIdentity();
+  private final ClusterIdentity identity;
   private final IoThread[] lanes;
   private final Watchdog watchdog;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -39,7 +39,12 @@ public final class IoThreads implements AutoCloseable {
    * @param options the settings of each lane
    */
   public IoThreads(
-      RoutingOptions options, int threads, int maxInFlight, @Nullable Supplier<SslContext> tls) {
+      RoutingOptions options,
+      ClusterIdentity identity,
+      int threads,
+      int maxInFlight,
+      @Nullable Supplier<SslContext> tls) {
+    this.identity = identity;
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("quarry-client", true), NioIoHandler.newFactory());

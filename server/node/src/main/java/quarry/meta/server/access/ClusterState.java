@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** What access control needs of the node's replica. Every method is safe on any thread. */
 public interface ClusterState {
@@ -34,6 +36,9 @@ public interface ClusterState {
 
   /** The level that the cluster has or is about to have, even before this node has applied it. */
   int requiredLevel();
+
+  /** The refusal of a change that is meant for another cluster or history, or null. */
+  @Nullable Reply objectionTo(Request change);
 
   /** Whether this node decides writes. */
   boolean isLeading();

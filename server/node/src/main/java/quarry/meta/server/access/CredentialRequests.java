@@ -63,6 +63,9 @@ final class CredentialRequests implements RequestHandler {
 
   private void administer(Request request, Consumer<Reply> done) {
     Reply invalid = Validation.check(request);
+    if (invalid == null) {
+      invalid = cluster.objectionTo(request);
+    }
     if (invalid != null) {
       done.accept(invalid);
     } else if (request.getAdmin().hasRotateSecret()) {

@@ -9,10 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.listenerstore.page.PagePool;
-import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Validation;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
@@ -85,10 +83,11 @@ public final class RequestDispatcher implements RequestHandler {
     if (invalid == null) {
       invalid = parts.level().refusalOf(request);
     }
+    if (invalid == null) {
+      invalid = HistoryGuard.objectionToCluster(request, clusterId);
+    }
     if (invalid != null) {
       done.accept(invalid);
-    } else if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
-      done.accept(Replies.error(ErrorCode.WRONG_CLUSTER, "this is cluster " + clusterId));
     } else {
       parts.buckets().count(request, NodeUsage::bucketOf);
       switch (request.getOperationCase()) {

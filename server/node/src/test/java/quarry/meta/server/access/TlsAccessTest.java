@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,7 @@ class TlsAccessTest {
     volatile boolean caughtUp = true;
     volatile boolean cutOff;
     volatile boolean leading;
+    volatile @Nullable Reply objection;
     volatile int level = FormatLevel.SECOND;
     volatile List<NodeStatus> otherVoters = List.of();
 
@@ -121,6 +123,11 @@ class TlsAccessTest {
     @Override
     public int requiredLevel() {
       return level;
+    }
+
+    @Override
+    public @Nullable Reply objectionTo(Request change) {
+      return objection;
     }
 
     @Override
@@ -212,6 +219,15 @@ class TlsAccessTest {
     assertThat(call(connect("writer"), STAT).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
     cluster.caughtUp = true;
     assertThat(http("writer", WRITE)).isEqualTo(200);
+  }
+
+  @Test
+  void aRevocationThatIsMeantForAnotherHistoryIsNotLogged() throws IOException {
+    cluster.leading = true;
+    cluster.objection = Replies.error(ErrorCode.WRONG_CLUSTER, "");
+
+    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+    assertThat(logged().revokedKeyIds()).isEmpty();
   }
 
   @Test

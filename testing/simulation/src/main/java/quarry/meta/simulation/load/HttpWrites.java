@@ -43,6 +43,8 @@ public final class HttpWrites {
     SimClient client = new SimClient(cluster, node);
     client.setHoldChance(holdChance);
     return new Forwarder(
-        node::handle, (request, _, done) -> client.send(request, timeoutNanos, done));
+        node::handle,
+        node.replica().gate()::historyId,
+        (request, _, done) -> client.send(request, timeoutNanos, done));
   }
 }

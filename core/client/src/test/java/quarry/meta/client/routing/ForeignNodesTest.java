@@ -1,0 +1,74 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.OUTCOME_UNKNOWN;
+import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
+import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quarry.meta.client.routing.ScriptedCluster.Result;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/** Another cluster takes addresses that a client's own cluster had. */
+class ForeignNodesTest {
+  private static final Request READ =
+      Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("l1")));
+
+  @BeforeEach
+  void meetTheCluster() {
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @Test
+  void atEveryAddressItEndsCallsUntilTheRightOneReturns() {
+    replaceWith("two", "l1", "v1", "v2", "v3");
+    assertThat(cluster.call(READ).code()).isEqualTo(WRONG_CLUSTER);
+    assertThat(cluster.call(WRITE).code()).isEqualTo(WRONG_CLUSTER);
+
+    replaceWith("one", "v1", "v2");
+    cluster.node("l1").dead = false;
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @Test
+  void whileOneVoterIsSilentTheClusterMayOnlyBeDown() {
+    replaceWith("two", "l1", "v1", "v2");
+
+    Result read = cluster.call(READ);
+
+    assertThat(read.code()).isEqualTo(UNAVAILABLE);
+    assertThat(Objects.requireNonNull(read.reply).getMessage()).contains("two");
+  }
+
+  @Test
+  void aWriteThatMayHaveHappenedStaysUnknown() {
+    cluster.node("v1").script = request -> null;
+    Result write = cluster.start(WRITE);
+    cluster.run(10);
+
+    replaceWith("two", "l1", "v1", "v2", "v3");
+
+    assertThat(cluster.finish(write).code()).isEqualTo(OUTCOME_UNKNOWN);
+  }
+
+  /** Kills every node, and starts the named ones in a cluster. */
+  private void replaceWith(String clusterId, String... names) {
+    cluster.nodes.values().forEach(ScriptedCluster.Node::kill);
+    cluster.run(10);
+    for (String name : names) {
+      cluster.node(name).clusterId = clusterId;
+      cluster.node(name).dead = false;
+    }
+  }
+}
