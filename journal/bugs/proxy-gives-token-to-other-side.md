@@ -1,7 +1,7 @@
 # The proxy gives a listing's token to the other side
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** fixed; a rare refusal remains
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** clients/proxy-listing-skips-keys-when-listeners-go-unready
 
@@ -19,13 +19,21 @@ ListBuckets on a listener likewise read any token as a bucket's name.
 The proxy routes a page with a token by the token's shape. ListBuckets' tokens end in a checksum, and any other is refused.
 
 A new fixed prefix was the first idea. During a rolling upgrade, the proxy would then have sent the old listeners' tokens to the store, which is this bug
-again. So objects' tokens are unchanged, and are known by their first byte. Buckets' tokens are made so that an old listener reads them rightly.
+again. So objects' tokens are unchanged, and are known by what they decode to. Buckets' tokens are made so that an old listener reads them rightly.
+
+The first version looked only at the first byte and the alphabet. Independent model-run testing of the fix showed that this took the store's token
+`Accounts_2026_part_009` for ours, so that listing failed during an outage. The proxy now also requires that the name in the token is UTF-8.
 
 ## Tests
 
-`ProxyTest.aListingStaysWithTheSideOnWhichItBegan`, and `S3ReadTest.aTokenOfAnotherServiceIsNotTakenForABucketsName`.
+`ProxyTest.aListingStaysWithTheSideOnWhichItBegan`, `aListenersTokenIsKnownWhateverNameItHolds`, and `S3ReadTest.aTokenOfAnotherServiceIsNotTakenForABucketsName`.
 
 ## Cost
 
-A listing that began on a listener gets 503 while none is ready. A token of the store that has the shape of ours goes to a listener, whose checksum
-refuses it. A paged ListBuckets that began on a listener of 0.2.0 is refused by a newer one, and must begin again.
+A listing that began on a listener gets 503 while none is ready. A paged ListBuckets that began on a listener of 0.2.0 is refused by a newer one,
+and must begin again. The new `haproxy.cfg` sends its token to the store, so it is installed after the listeners are upgraded.
+
+## What remains
+
+A token of the store that happens to decode as one of ours gets 503 or 400, never a wrong page. It must be 14 or more letters, digits, `-` and `_`, and begin
+with `A`. An unmistakable mark would end that, but a listener of 0.2.0 would refuse it, so it needs a format level.

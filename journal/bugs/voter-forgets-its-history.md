@@ -41,4 +41,5 @@ One small sync in a voter's life. About ten bytes in each Raft message. The two 
 ## What remains
 
 A disk on which 0.2.0 was killed before its first flush has kept no history. Voters that have kept one refuse it, though its higher term costs one election, and its
-log is then replaced. Voters that have just been restored cannot tell it from a first election that was cut short, and would follow it.
+log is then replaced. Voters that have just been restored cannot tell it from a first election that was cut short, and would follow it. A voter that still
+runs 0.2.0 lacks all three rules. Writes that commit in the same step as `upgrade`'s entry are protected only as those of format level 1 are.

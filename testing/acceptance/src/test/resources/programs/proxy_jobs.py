@@ -164,6 +164,12 @@ def head_many_entries():
     print(len(client().head_object(Bucket=BUCKET, Key="entries")["Metadata"]), "entries")
 
 
+def list_one_by_one():
+    pages = client().get_paginator("list_objects_v2").paginate(
+        Bucket=BUCKET, Prefix="~", PaginationConfig={"PageSize": 1})
+    print(sum(answerer(headers(page)) != "store" for page in pages), "pages from listeners")
+
+
 def list_across_an_outage(voter):
     """Begins listings on each side, and goes on with them once new ones go to the other."""
     s3 = client(retries={"total_max_attempts": 1})
@@ -189,6 +195,7 @@ def list_across_an_outage(voter):
         stores = await_answerers({"store"}, objects)["NextContinuationToken"]
         show("a listener's objects, with none ready", objects, ours)
         show("a listener's buckets, with none ready", buckets, our_buckets)
+        show("a key that begins as a listener's token does", objects, "Accounts_2026_part_009")
     finally:
         os.kill(int(voter), signal.SIGCONT)
     await_answerers({"listener-1", "listener-2"}, objects)

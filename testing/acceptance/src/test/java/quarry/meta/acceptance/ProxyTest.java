@@ -107,6 +107,20 @@ class ProxyTest {
   }
 
   @Test
+  @Order(1)
+  void aListenersTokenIsKnownWhateverNameItHolds(@TempDir Path dir) throws IOException {
+    StringBuilder inventory = new StringBuilder("key,size,etag\n");
+    for (String character : List.of("a", "é", "€", "😀")) {
+      for (int count : List.of(1, 2, 3, 14, 15, 16, 255)) {
+        inventory.append('~').append(character.repeat(count)).append(",1,e\n");
+      }
+    }
+    Path file = Files.writeString(dir.resolve("names.csv"), inventory);
+    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+    assertThat(site.python("list_one_by_one")).isEqualTo("28 pages from listeners\n");
+  }
+
+  @Test
   @Order(2)
   void aListingStaysWithTheSideOnWhichItBegan() throws IOException {
     site.admin("mb", ProxySite.BUCKET + "-2");
@@ -115,6 +129,7 @@ class ProxyTest {
             """
             a listener's objects, with none ready: 503
             a listener's buckets, with none ready: 503
+            a key that begins as a listener's token does: store
             a listener's objects: listener
             a listener's buckets: listener
             the store's objects: store
