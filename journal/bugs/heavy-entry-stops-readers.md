@@ -25,13 +25,14 @@ names, which take twenty times their size when parsed. A node called a reply tha
   decodes a heavy page only when it is asked for. All of this holds for entries that are already logged.
 - `ChangeFeed` gives a heavy entry a page of its own, and does not decode one that is too large for the node. Such a reply says so, and the client asks a larger node.
   At first it weighed the whole entry, so one tenant's batch stopped every tenant on a 64 MiB listener. A later tester found that. Only what a reader may see counts.
+  The same tester ended that listener with entries that fitted its budget for replies, but not six times in its heap. `Sizing.changeEntryBytes` leaves room for applying.
 - A 64 MiB listener needed more. `Applier` holds one heavy entry at a time, and `RelayAppender` takes no more while one is about to be applied.
   The entry is unpacked and framed for the log outside the heap, hashed in parts, and applied without its old records. The store flushes its
   buffers first, and the collector may take idle ones. With the limit alone, one such batch passed, and ten in a row did not.
 
 ## Tests
 
-`SmallestListenerTest`, `WriteWeightTest`, `LargePayloadTest`,
+`SmallestListenerTest`, `WriteWeightTest`, `LargePayloadTest`, `ReadRoutingTest.aReplyThatIsTooLargeForEveryListenerComesFromAVoterAndOtherReadsStay`,
 `HeavyInputTest`, `HttpBudgetTest.anEntryWithAMillionMetadataNamesIsTranslatedAChangeAtATime`,
 `ChangeFeedTest.anEntryThatIsTooLargeForThisNodeEndsThePageBeforeItAndIsLeftToAnother`, `ClientConnectionTest.aReplyThatCouldNeverFitIsNotCalledAnOverload`.
 
@@ -43,5 +44,5 @@ A batch of more than 300 very large records can be refused, where it was atomic 
 ## What remains
 
 A page is one reply, of at most a tenth of the node's heap. So a node with less than 512 MiB cannot give the heaviest entries that 0.2.0
-logged, and one of 64 MiB none of over 6 MiB. A JSON reader must itself turn to a larger node. A 64 MiB listener applies an entry of 17 MB
+logged, and one of 64 MiB none of over 2 MiB. A JSON reader must itself turn to a larger node. A 64 MiB listener applies an entry of 17 MB
 from 0.2.0, but not its heaviest, of 29 MB: give it a larger heap once, or empty its folder.

@@ -33,6 +33,9 @@ public final class Replies {
   /** For a read whose reply even an idle node of this size has no room for. */
   public static Reply tooLarge() {
     return unavailable(
-        "the reply is too large for this node's heap; ask for less, or ask a node with more");
+            "the reply is too large for this node's heap; ask for less, or ask a node with more")
+        .toBuilder()
+        .setCause(Cause.TOO_LARGE)
+        .build();
   }
 }

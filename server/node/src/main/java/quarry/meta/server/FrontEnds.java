@@ -80,7 +80,7 @@ final class FrontEnds {
             host.storage.log(),
             replica.gate(),
             new Sizing(config).changePages(),
-            budget.limits().replyBytes());
+            new Sizing(config).changeEntryBytes());
     loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
     BusiestNames buckets = new BusiestNames(System::nanoTime);

@@ -34,6 +34,9 @@ final class Sizing {
   /** So is a page of changes, which takes up to 64 MiB to build. */
   private static final long HEAP_BYTES_PER_CHANGE_PAGE = 256 << 20;
 
+  /** What the smallest listener holds while it applies one heavy entry and receives the next. */
+  private static final long APPLYING_BYTES = 48 << 20;
+
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
 
@@ -143,6 +146,11 @@ final class Sizing {
 
   int changePages() {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_CHANGE_PAGE, 1, 16);
+  }
+
+  /** The largest entry of which a page of changes is built. That takes up to six copies of it. */
+  long changeEntryBytes() {
+    return Math.max(1 << 20, Math.min(budget().replyBytes(), (heapBytes - APPLYING_BYTES) / 6));
   }
 
   int requestLoops() {

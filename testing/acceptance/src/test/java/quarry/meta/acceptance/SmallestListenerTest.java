@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +35,7 @@ import quarry.meta.protocol.wire.NodeStatus;
 class SmallestListenerTest {
   private static final String BUCKET = "heavy";
   private static final int BATCHES = 6;
+  private static final int HALF_BATCH = Limits.BATCH_KEYS / 2;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -57,6 +59,7 @@ class SmallestListenerTest {
       long start = client.createBucket(BUCKET).index();
 
       awaitApplied(cluster, listener, write(client, "live"));
+      assertLeavesToOthers(cluster, listener, client);
       listener.stop().join();
       long end = write(client, "missed");
       listener.restart();
@@ -67,9 +70,22 @@ class SmallestListenerTest {
       while (stream.cursor().index() < end) {
         changes += stream.next(Duration.ZERO).stream().mapToInt(ChangeEntry::getChangesCount).sum();
       }
-      assertThat(changes).isEqualTo(2 * BATCHES * Limits.BATCH_KEYS);
+      assertThat(changes).isEqualTo(2 * BATCHES * Limits.BATCH_KEYS + HALF_BATCH);
       assertThat(listener.isAlive()).as(Files.readString(listener.log())).isTrue();
     }
+  }
+
+  /** Its budget for replies has room for this entry, but its heap has none for the copies. */
+  private void assertLeavesToOthers(
+      LocalCluster cluster, ChildProcess listener, QuarryClient client) throws IOException {
+    long index = client.batch(BUCKET, batch("half/").subList(0, HALF_BATCH)).index();
+    awaitApplied(cluster, listener, index);
+    ChangeStream stream =
+        client
+            .at(cluster.describe().nodes().getLast().address())
+            .changesAfter(new Cursor(client.clusterId(), index - 1));
+    assertThatThrownBy(() -> stream.next(Duration.ZERO))
+        .hasMessageContaining("too large for this node's heap");
   }
 
   private static void awaitApplied(LocalCluster cluster, ChildProcess listener, long index)

@@ -85,6 +85,19 @@ final class Balancer {
     return link;
   }
 
+  /** For a read that these nodes can never answer: another listener, or else a voter. */
+  @Nullable Link pickBeyond(List<String> addresses, long now) {
+    List<Remote> nodes = new ArrayList<>(subset);
+    nodes.removeIf(node -> addresses.contains(node.address));
+    if (options.readNodes().isEmpty() && !isWorthWaitingFor(nodes, now)) {
+      discovery.voters().stream()
+          .filter(voter -> !addresses.contains(voter))
+          .forEach(voter -> nodes.add(remotes.get(voter, now)));
+    }
+    Remote best = bestOf(nodes, null, options.connectionsPerNode(), now);
+    return best == null ? null : best.nextLink();
+  }
+
   /** Returns a node other than the slow one that is making progress, if there is one. */
   @Nullable Link pickInsteadOf(Remote slow, long now) {
     Remote remote = choose(slow, now);

@@ -1,5 +1,6 @@
 package quarry.meta.client.routing;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -43,6 +44,9 @@ public abstract class Call {
 
   /** Whether the write id in {@link #request} was given by the dispatcher's own session. */
   boolean stamped;
+
+  /** The addresses of the nodes whose heaps are too small for its reply. */
+  List<String> tooSmall = List.of();
 
   boolean done;
   @Nullable String lastProblem;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -246,6 +247,10 @@ public final class Dispatcher {
         call.finish(reply, remote.address);
       }
       case REFUSED -> onRefused(call, remote, reply);
+      case TOO_LARGE -> {
+        call.tooSmall = Stream.concat(call.tooSmall.stream(), Stream.of(remote.address)).toList();
+        retry(call, describe(remote, reply));
+      }
       case DOUBTFUL -> {
         call.inDoubt = true;
         onRefused(call, remote, reply);

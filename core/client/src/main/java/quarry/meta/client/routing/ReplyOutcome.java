@@ -13,6 +13,8 @@ enum ReplyOutcome {
   ANSWER,
   /** The attempt did nothing; another may succeed. */
   REFUSED,
+  /** The node is sound, but only a larger one can answer this read. */
+  TOO_LARGE,
   /** The attempt may have happened; another under the same id will tell. */
   DOUBTFUL,
   /** The attempt came after its {@code decide_by}, which was based on an old reading. */
@@ -33,6 +35,7 @@ enum ReplyOutcome {
       case UNAVAILABLE, NOT_LEADER ->
           switch (reply.getCause()) {
             case TOO_LATE -> TOO_LATE;
+            case TOO_LARGE -> call.node == null ? TOO_LARGE : ANSWER;
             case NO_SPACE -> unlessInDoubt(call, ANSWER);
             default -> REFUSED;
           };

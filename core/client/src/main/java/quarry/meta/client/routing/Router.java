@@ -170,7 +170,7 @@ final class Router {
 
   private ArrayDeque<Call> queueFor(Call call) {
     if (call.isRead()) {
-      return call.node == null ? reads : others;
+      return call.node == null && call.tooSmall.isEmpty() ? reads : others;
     }
     return call.stamped || WriteSession.needsId(call) ? writes : others;
   }
@@ -185,7 +185,7 @@ final class Router {
       Remote remote = remotes.get(call.node, now);
       link = linkTo(remote, call.retry && remote.isBackingOff(now));
     } else if (call.isRead()) {
-      link = balancer.pick(now);
+      link = call.tooSmall.isEmpty() ? balancer.pick(now) : balancer.pickBeyond(call.tooSmall, now);
     } else {
       Remote leader = leader();
       link = leader == null ? null : linkTo(leader, leader.isRefusing(now));

@@ -233,6 +233,22 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aReplyThatIsTooLargeForEveryListenerComesFromAVoterAndOtherReadsStay() {
+    Request changes = Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+    for (String small : List.of("l1", "l2", "l3", "v1", "v2")) {
+      cluster.node(small).script =
+          request -> request.hasReadChanges() ? Replies.tooLarge() : Replies.ok(1);
+    }
+    cluster.stream(STAT, 100, 1);
+
+    assertThat(cluster.call(changes).from).isEqualTo("v3");
+
+    assertThat(cluster.nodes.values())
+        .allMatch(node -> node.reads.stream().filter(Request::hasReadChanges).count() <= 1);
+    assertThat(cluster.call(STAT).from).startsWith("l");
+  }
+
+  @Test
   void leaderServesWhenNobodyElseCan() {
     ScriptedCluster alone = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
     alone.node("v2").kill();
