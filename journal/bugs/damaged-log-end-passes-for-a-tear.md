@@ -16,10 +16,13 @@ A bad record was damage only if a later one said that it had been synced. Nothin
 
 ## Fix
 
-A segment's bytes are written once, over zeros or past the file's end. So a torn record has a gap: the file ends within it, or it is zeros up to the end of one of its
-sectors. `SegmentScan` calls any other bad record damage, at a start and in a rescue. A start also logs each tear that it cuts off.
+A segment's bytes are written once, over zeros or past the file's end. So a torn record has a gap: the file ends within it, one of its sectors is zeros, or its
+end and all after are. `SegmentScan` calls any other bad record damage, at a start and in a rescue. A start also logs each tear that it cuts off.
 
 The rule as first suggested knew only zero-filled segments. The first segment after a start is bare, and so are those of a busy log, so a short file must count as a gap too.
+
+The first fix took 16 zeros at any sector's end for a gap, and an independent model-run test supplied them in an object's body (protocol2/flipped-bit-in-record-with-zeros-passes-for-tear).
+A gap is now a whole sector, or the end. And a record with a gap is still damage if the checksum points at one bit outside it, and flipping that gives the next entry of the hash chain.
 
 A damaged log is set aside whole, and a sole voter can copy no other. So `backup --data-dir` now reads `damaged/log` when the live log adds nothing, and warns.
 
@@ -34,6 +37,6 @@ The rule assumes that a disk writes a sector whole or not at all, and that a fil
 
 ## What remains
 
-A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage to a last record that itself ends a sector with zeros. The start mark notices
+A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage of several bits to a last record whose own data has a sector of zeros, or ends in them. The start mark notices
 both after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a sole voter, or on a majority.
 Noticing it always would take a second sync, in another block, before each acknowledgement. That was not built.

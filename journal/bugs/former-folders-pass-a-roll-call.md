@@ -24,6 +24,9 @@ The start mark spoke only of the latest start. Any other start replaced it, and 
 The watermark alone, as first suggested, misses the second case: the copies hold the naming entry, and a follower may not know that its last entry is committed. The mark
 alone misses the first after a reboot. A watermark says nothing of another history, or a mistaken `--create` would condemn the real folders.
 
+An independent model-run test found three outages in the first version (protocol2/stale-watermark-condemns-sound-cluster, protocol2/unreadable-watermark-keeps-voter-down, also with `--hang`). A watermark is now dropped
+when the mark shows that an earlier release has run verified since. One that cannot be read is passed over, and verification waits at most 5 s for its save.
+
 ## Tests
 
 `QuorumModelTest` has the event `RETURN`. With `KEEPS_NO_WATERMARK` it finds the fork, and with the rule none in 473,651 states. `OldFoldersTest` and `ReplicaStorageTest` have both cases.
@@ -37,3 +40,5 @@ make a backup from one with `backup --data-dir`, and restore it.
 ## What remains
 
 Where the folder of `node.json` is read-only, a machine restart loses the watermark. Nothing on that machine then differs from a power cut.
+
+If all voters are put back on old copies to run 0.2.0 again, and are later upgraded together *across a reboot*, their old watermarks condemn them. They look like old copies, which they once were. Delete the watermarks when going back.

@@ -20,6 +20,7 @@ import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.storage.format.Mark;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
 
@@ -181,6 +182,38 @@ class ReplicaStorageTest {
       try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
         assertThat(storage.voterStore().watermarks()).hasSize(found).allMatch(watermark::equals);
         save(storage, "emptied", 1);
+      }
+    }
+  }
+
+  @Test
+  void aWatermarkThatCannotBeReadIsPassedOver() throws IOException {
+    StorageOptions options = options("c", "v1").withWatermarkBeside(temp.resolve("node.json"));
+    Files.createDirectory(temp.resolve("c.v1.watermark"));
+
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+    }
+  }
+
+  @Test
+  void aWatermarkIsDroppedOnceAnEarlierReleaseHasRunVerified() throws IOException {
+    StorageOptions options = options("c", "v1").withWatermarkBeside(temp.resolve("node.json"));
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      Calls.finish(done -> storage.voterStore().save(VERIFIED, done));
+      Calls.finish(done -> storage.voterStore().keep(new Watermark(1, 999, 1), done));
+    }
+    ByteBuffer earlier =
+        new StoredFile<>("QMRK", Mark.parser())
+            .encode(Mark.newBuilder().setStartId(VERIFIED.getStartId()).build());
+    Files.write(
+        temp.resolve("marks").resolve(StorageOptions.markName("c", "v1")),
+        ByteBuffer.allocate(128).put((byte) earlier.limit()).put(earlier).array());
+
+    for (int start = 0; start < 2; start++) {
+      try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+        assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
+        assertThat(storage.voterStore().watermarks()).isEmpty();
       }
     }
   }

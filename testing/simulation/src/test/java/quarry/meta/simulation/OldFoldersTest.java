@@ -162,6 +162,20 @@ class OldFoldersTest {
     assertThat(story.servesRead(founder)).isFalse();
   }
 
+  @Test
+  void aWatermarkThatHangsOnlyDelaysAVerification() {
+    Story story = new Story(1, 3, 0);
+    Machine voter = story.followers().getFirst();
+    voter.cutPower();
+    voter.start();
+    node(voter).stallWatermark(3600 * SECONDS);
+
+    story.world.runFor(3 * SECONDS);
+    assertThat(node(voter).isVerified()).isFalse();
+    story.world.runFor(3 * SECONDS);
+    assertThat(node(voter).isVerified()).isTrue();
+  }
+
   private static List<DiskImage> copies(List<Machine> voters) {
     return voters.stream().map(voter -> voter.disk().copy()).toList();
   }

@@ -177,7 +177,7 @@ final class VoterRecord {
     } else if ((!state.getVerified() || state.getFormerStartIdsCount() > 0)
         && namesThisStart(newest)
         && namesThisStart(settled)
-        && watermarks.covers(state.getStartId())) {
+        && watermarks.covers(state.getStartId(), now)) {
       verify();
     } else if (state.getVerified()) {
       watermarks.refresh(now);

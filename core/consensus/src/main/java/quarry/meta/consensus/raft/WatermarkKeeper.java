@@ -17,12 +17,17 @@ final class WatermarkKeeper {
   /** A copy that is older than this is noticed even after a power cut. Each costs a small sync. */
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** The configuration's disk may hang, and must not keep a sound voter from counting. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final VoterStore store;
   private final RaftLog log;
   private boolean foundBehind;
   private long index;
   private long dueAt = Long.MIN_VALUE;
-  private boolean saving;
+  private int saving;
+  private ByteString askedStartId = ByteString.EMPTY;
+  private long giveUpAt;
   private ByteString coveredStartId = ByteString.EMPTY;
 
   WatermarkKeeper(VoterStore store, RaftLog log) {
@@ -72,9 +77,15 @@ final class WatermarkKeeper {
    * Whether a watermark is kept that covers a start's naming, which must be settled. Otherwise it
    * sees to that. So a folder that a voter has left is known to be old before the new one counts.
    */
-  boolean covers(ByteString startId) {
-    if (!saving && !coveredStartId.equals(startId)) {
-      save(() -> coveredStartId = startId);
+  boolean covers(ByteString startId, long now) {
+    if (!askedStartId.equals(startId)) {
+      if (save(() -> coveredStartId = startId)) {
+        askedStartId = startId;
+        giveUpAt = now + PATIENCE_NANOS;
+      }
+    } else if (!coveredStartId.equals(startId) && now >= giveUpAt) {
+      LOG.warn("Saving the watermark beside the configuration hangs; going on without it");
+      coveredStartId = startId;
     }
     return coveredStartId.equals(startId);
   }
@@ -82,23 +93,24 @@ final class WatermarkKeeper {
   /** For a verified voter only: a start on a wrong folder must say nothing against the real one. */
   void refresh(long now) {
     boolean due = now >= dueAt || log.settledMembership().getIndex() > index;
-    if (!saving && due && log.settledIndex() > index) {
+    if (saving == 0 && due && log.settledIndex() > index) {
       dueAt = now + INTERVAL_NANOS;
       save(() -> {});
     }
   }
 
-  private void save(Runnable done) {
+  private boolean save(Runnable done) {
     if (log.settledIndex() < log.entries().base().getIndex()) {
-      return;
+      return false;
     }
-    saving = true;
+    saving++;
     index = log.settledIndex();
     store.keep(
         Watermark.at(log.entries().positionAt(index), log.settledMembership()),
         () -> {
-          saving = false;
+          saving--;
           done.run();
         });
+    return true;
   }
 }

@@ -110,6 +110,11 @@ record SegmentFormat(long salt) {
     return valid ? in.getInt(at) : -1;
   }
 
+  /** The body's checksum, from a valid frame. */
+  static int bodyChecksum(ByteBuffer in, int at) {
+    return in.getInt(at + 8);
+  }
+
   private int frameChecksum(ByteBuffer bytes, int at, int fileOffset) {
     ByteBuffer covered = ByteBuffer.allocate(24);
     covered

@@ -1,10 +1,15 @@
 package quarry.meta.storage.log;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.SegmentStart;
 import quarry.meta.storage.log.SegmentFormat.Frame;
 
@@ -13,13 +18,14 @@ final class SegmentScan {
   /** The least that a disk writes whole. */
   private static final int SECTOR_BYTES = 512;
 
-  /** So many zeros at a sector's end are taken for a write that stopped there, and not for data. */
+  /** So many zeros at a record's end, with nothing after, are taken for a write that stopped. */
   private static final int CUT_BYTES = 16;
 
   private final SegmentFile file;
   private final ByteBuffer bytes;
   private final SegmentFormat format;
   private int end = SegmentFormat.HEADER_BYTES;
+  private Position last = Position.getDefaultInstance();
 
   SegmentScan(SegmentFile file, ByteBuffer bytes) throws IOException {
     this.file = file;
@@ -44,7 +50,9 @@ final class SegmentScan {
       return null;
     }
     end += frame.bytes();
-    return frame.parse(SegmentStart.parser(), file.path());
+    SegmentStart start = frame.parse(SegmentStart.parser(), file.path());
+    last = Segment.position(start.getIndex(), start.getTerm(), start.getHash());
+    return start;
   }
 
   /** Passes on each entry, with its record's size, up to the first that is not whole. */
@@ -64,6 +72,7 @@ final class SegmentScan {
         throw file.damagedAt(end);
       }
       each.accept(entry, frame.bytes());
+      last = HashChain.positionOf(entry);
       end += frame.bytes();
     }
   }
@@ -81,21 +90,52 @@ final class SegmentScan {
     int body = format.bodyLength(bytes, end, end);
     int from = body < 0 ? end : end + SegmentFormat.FRAME_BYTES;
     long to = (long) end + SegmentFormat.FRAME_BYTES + Math.max(body, 0);
-    if (to <= bytes.limit() && !hasGap(from, (int) to)) {
+    if (to <= bytes.limit()
+        && !isUnwritten()
+        && (!hasGap(from, (int) to) || (body > 0 && hasOneFlippedBit(from, (int) to)))) {
       throw file.damagedAt(end);
     }
     requireNothingDurableIsLost();
   }
 
+  /** A frame has many bits set. One stray bit in space that was never written costs nothing. */
+  private boolean isUnwritten() {
+    return Long.bitCount(bytes.getLong(end)) + Long.bitCount(bytes.getLong(end + Long.BYTES)) <= 1;
+  }
+
   private boolean hasGap(int from, int to) {
-    for (int sector = from - from % SECTOR_BYTES; sector < to; sector += SECTOR_BYTES) {
-      int sectorEnd = Math.min(sector + SECTOR_BYTES, bytes.limit());
-      int zeros = zerosBefore(sectorEnd);
-      if (zeros <= Math.max(sector, end) || Math.min(sectorEnd, to) - zeros >= CUT_BYTES) {
-        return true;
-      }
+    return IntStream.rangeClosed(from / SECTOR_BYTES, (to - 1) / SECTOR_BYTES)
+        .anyMatch(sector -> isInGap(Math.min((sector + 1) * SECTOR_BYTES, to) - 1, to));
+  }
+
+  /** Whether a byte of the bad record, which ends at an offset, may never have reached the disk. */
+  private boolean isInGap(int at, int to) {
+    int sector = at - at % SECTOR_BYTES;
+    if (zerosBefore(Math.min(sector + SECTOR_BYTES, bytes.limit())) <= Math.max(sector, end)) {
+      return true;
     }
-    return false;
+    return at >= to - SECTOR_BYTES && zerosBefore(bytes.limit()) <= Math.min(at, to - CUT_BYTES);
+  }
+
+  /**
+   * Callers' data can be zeros too. The record was whole if flipping one bit outside the gaps makes
+   * it the next entry of the hash chain.
+   */
+  private boolean hasOneFlippedBit(int from, int to) {
+    ByteBuffer body = bytes.slice(from, to - from);
+    int difference = SegmentFormat.bodyChecksum(bytes, end) ^ StoredFile.checksum(body.duplicate());
+    long bit = FlippedBit.find(difference, to - from);
+    if (bit < 0 || isInGap(from + (int) (bit / 8), to)) {
+      return false;
+    }
+    byte[] mended = new byte[to - from];
+    body.get(mended);
+    mended[(int) (bit / 8)] ^= (byte) (1 << (bit % 8));
+    try {
+      return HashChain.follows(last, Entry.parseFrom(mended));
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
   }
 
   /** Where the run of zeros that ends at an offset begins, but not before the last good record. */

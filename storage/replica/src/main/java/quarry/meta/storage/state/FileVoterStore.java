@@ -40,11 +40,11 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   private final Executor core;
   private final DiskWorker worker;
   private final WatermarkFile watermarkFile;
-  private final List<Watermark> watermarks;
 
   /** Apart from the other, so that no vote waits for the configuration's disk. */
   private final DiskWorker watermarkWorker;
 
+  private List<Watermark> watermarks;
   private VoterState initial;
   private Disk verdict = Disk.UNPROVEN;
 
@@ -107,6 +107,11 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
           "This data folder lacks what this voter wrote before: all or part of it is a copy. It"
               + " counts as lost until it has caught up");
     }
+    if (verdict == Disk.CURRENT && initial.getVerified() && mark.isOfEarlierRelease()) {
+      // That release has run since any watermark was kept, perhaps on copies from before it.
+      watermarks = List.of();
+      watermarkFile.delete();
+    }
     mark.logIsDurable(log.end());
     if (verdict == Disk.CURRENT) {
       // The process may have died between a save's rename and its sync.
@@ -157,9 +162,9 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
             .setIndex(watermark.index())
             .setHash(watermark.hash())
             .build();
+    mark.keep(next);
     watermarkWorker.submit(
         () -> {
-          mark.keep(next);
           watermarkFile.write(next);
           core.execute(done);
         });

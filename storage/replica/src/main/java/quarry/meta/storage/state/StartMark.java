@@ -131,6 +131,11 @@ public final class StartMark implements AutoCloseable {
     return existed;
   }
 
+  /** Whether the one found was written by a release that keeps no watermark. */
+  boolean isOfEarlierRelease() {
+    return found != null && found.latest().log().salt() == Recovery.UNKNOWN_SALT;
+  }
+
   /** Judges what this process found in its data folder by what an earlier one left here. */
   VoterStore.Disk judge(ByteString startId, long counter, FoundLog foundLog) {
     var folder = new Recovery.Stamp(place, startId, counter, foundLog.end());

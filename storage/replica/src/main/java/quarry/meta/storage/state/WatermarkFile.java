@@ -1,7 +1,9 @@
 package quarry.meta.storage.state;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +32,25 @@ public final class WatermarkFile {
     this.file = file;
   }
 
-  /** Null if it is missing or damaged, since the next one replaces it anyway. */
-  @Nullable StoredWatermark read() throws IOException {
+  /** Null if it is missing, damaged or unreadable, since the next one replaces it anyway. */
+  @Nullable StoredWatermark read() {
     try {
       return file == null ? null : FORMAT.read(file);
     } catch (DamagedDataException e) {
       return null;
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}, and goes on without it: {}", file, e.toString());
+      return null;
+    }
+  }
+
+  void delete() {
+    try {
+      if (file != null && Files.deleteIfExists(file)) {
+        disk.syncFolder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}, which is out of date. Delete it by hand: {}", file, e.toString());
     }
   }
 

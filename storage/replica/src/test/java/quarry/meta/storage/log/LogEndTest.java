@@ -3,6 +3,7 @@ package quarry.meta.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.DamagedDataException;
@@ -102,6 +105,52 @@ class LogEndTest {
         assertThat(scan(bytes)).isPositive();
       }
     }
+  }
+
+  @Test
+  void aFlippedBitBesideACallersZerosIsDamage() throws IOException {
+    int synced = writeSynced(3);
+    byte[] payload = new byte[3 * SECTOR];
+    payload[payload.length - 1] = 'z';
+    put(HashChain.next(last, 9, Entry.Kind.DATA, ByteString.copyFrom(payload)), synced);
+    for (int bit = 8 * synced; bit < 8 * segment.position(); bit++) {
+      byte[] bytes = file(true);
+      bytes[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThatThrownBy(() -> scan(bytes), "bit %d", bit).isInstanceOf(DamagedDataException.class);
+    }
+  }
+
+  @Test
+  void aLostSectorThatHeldOneBitIsStillATear() throws IOException {
+    int synced = writeSynced(3);
+    byte[] payload = new byte[3 * SECTOR];
+    payload[SECTOR + SECTOR / 2] = 1;
+    payload[payload.length - 1] = 'z';
+    put(HashChain.next(last, 9, Entry.Kind.DATA, ByteString.copyFrom(payload)), synced);
+    byte[] bytes = file(true);
+    bytes[segment.position() - SECTOR - SECTOR / 2] = 0;
+
+    assertThat(scan(bytes)).isEqualTo(3);
+  }
+
+  @Test
+  void aStrayBitAfterTheLastRecordCostsNothing() throws IOException {
+    int synced = writeSynced(3);
+    for (int at = synced; at < synced + SECTOR; at++) {
+      byte[] bytes = file(true);
+      bytes[at] = 4;
+      assertThat(scan(bytes)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/damaged-log-end-passes-for-a-tear.md")
+  void aLastBlockThatReadsAsZerosIsDamage() throws IOException {
+    writeSynced(45);
+    byte[] bytes = file(true);
+    Arrays.fill(bytes, 4096, bytes.length, (byte) 0);
+
+    assertThatThrownBy(() -> scan(bytes)).isInstanceOf(DamagedDataException.class);
   }
 
   @Test

@@ -195,6 +195,11 @@ public final class Node {
     voterStore.stall(nanos);
   }
 
+  /** Stalls the disk that holds the configuration. */
+  public void stallWatermark(long nanos) {
+    voterStore.stallWatermark(nanos);
+  }
+
   /** Stalls the reads on which writes are decided. */
   public void stallReads(long nanos) {
     writes.stallReads(nanos);

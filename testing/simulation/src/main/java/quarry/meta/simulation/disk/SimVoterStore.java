@@ -39,6 +39,10 @@ public final class SimVoterStore implements VoterStore {
     writer.stall(nanos);
   }
 
+  public void stallWatermark(long nanos) {
+    watermarkWriter.stall(nanos);
+  }
+
   @Override
   public VoterStore.Disk disk() {
     return found;
