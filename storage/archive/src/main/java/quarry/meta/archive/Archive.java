@@ -206,21 +206,33 @@ public final class Archive {
             .filter(candidate -> candidate.getStart().getTimeMs() <= timeMs)
             .findFirst()
             .orElseThrow(() -> notHeld(asked, "it starts at " + start()));
+    // A log has no time until its first write. If it holds anything by then, it was restored.
+    boolean isKnown = file.getStart().getTimeMs() != 0 || isEmptyAt(file.getStart().getIndex());
     try (BlockReader blocks = new BlockReader(folder, file)) {
       for (Block block; (block = blocks.next()) != null; ) {
-        if (block.timeMs() > timeMs) {
-          // Every entry with a time is archived, so those before the first later one are not later.
-          return blocks.read(block).get().getEntriesList().stream()
-                  .filter(entry -> entry.getTimeMs() > timeMs)
-                  .mapToLong(ChangeEntry::getIndex)
-                  .findFirst()
-                  .orElseThrow()
-              - 1;
+        if (block.timeMs() <= timeMs) {
+          isKnown |= block.timeMs() != 0;
+          continue;
+        }
+        for (ChangeEntry entry : blocks.read(block).get().getEntriesList()) {
+          if (entry.getTimeMs() <= timeMs) {
+            isKnown |= entry.getTimeMs() != 0;
+          } else if (isKnown) {
+            // Every entry with a time is archived, so none before the first later one is later.
+            return entry.getIndex() - 1;
+          } else {
+            throw notHeld(asked, "its first time is " + Instant.ofEpochMilli(entry.getTimeMs()));
+          }
         }
       }
     }
     // Only a later entry shows that no more of this time are to come.
     throw notHeld(asked, whyEndsAt(file.getEnd().getIndex()));
+  }
+
+  private boolean isEmptyAt(long index) {
+    return manifest.getBasesList().stream()
+        .anyMatch(base -> base.getAt().getIndex() == index && base.getDigest() == 0);
   }
 
   private String whyEndsAt(long index) {

@@ -59,6 +59,25 @@ class ReplayTest extends ArchiveFixture {
   }
 
   @Test
+  void aRestoredLogHoldsNoTimeBeforeItsFirstWrite() throws IOException {
+    cluster.churn(4);
+    long restoredAtMs = cluster.logTimeMs;
+    // The entry that begins a restored log has no time.
+    cluster.logTimeMs = -100;
+    cluster.commit();
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.logTimeMs = restoredAtMs;
+      Archive archive = churn(archiver, 3);
+
+      assertThat(archive.start().timeMs()).isZero();
+      assertThatThrownBy(() -> archive.indexAt(restoredAtMs))
+          .hasMessageContaining("its first time is");
+      assertThat(archive.indexAt(restoredAtMs + 100)).isEqualTo(archive.start().index() + 1);
+    }
+  }
+
+  @Test
   void timesAfterAResetOfTheLogsTimeAreFound() throws IOException {
     cluster.logTimeMs += 1_000_000;
     cluster.commit();
