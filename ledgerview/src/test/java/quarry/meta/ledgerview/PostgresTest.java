@@ -103,6 +103,26 @@ class PostgresTest {
   }
 
   @Test
+  void bytesAreStoredAsTheyAreWhereStringsAreNotStandard() throws Exception {
+    run(direct, "ALTER DATABASE " + name + " SET standard_conforming_strings = off");
+    for (int start = 0; start < 2; start++) {
+      try (MirrorProcess mirror =
+          new MirrorProcess(direct, cluster, Rig.VIEWS).withMeter(null, null)) {
+        cluster.writeRandom(30);
+        for (int step = 0; step < 100; step++) {
+          nowMs += 20;
+          mirror.poll(nowMs);
+        }
+        assertThat(mirror.failures).isEmpty();
+        assertThat(mirror.warnings).isEmpty();
+      }
+      assertThat(run(direct, "SELECT applied_index FROM view_progress"))
+          .hasSize(Rig.VIEWS.size() + 1)
+          .containsOnly(Long.toString(cluster.head()));
+    }
+  }
+
+  @Test
   void twoSetsOfTablesOnTheSearchPathAreRefused() throws Exception {
     mirrorInto(direct);
     run(direct, "CREATE SCHEMA AUTHORIZATION CURRENT_USER");

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseLink;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
@@ -51,6 +54,60 @@ class SqliteFileTest {
             .hasMessageContaining(name + " was deleted or replaced");
       }
       assertThat(folder.resolve(name)).doesNotExist();
+    }
+  }
+
+  @Test
+  void aFileThatIsMovedWhileWritesFailIsNotMadeAgain() throws IOException {
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      mirror.hook =
+          (_, _) -> {
+            throw new SQLException("the disk is full");
+          };
+      run(mirror);
+      Files.move(file, folder.resolve("moved.db"));
+      mirror.hook = (_, _) -> {};
+
+      assertThatThrownBy(() -> run(mirror))
+          .hasMessageContaining("views.db was deleted or replaced");
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void theMainFileIsLeftAloneWhileCommitsFail() throws IOException {
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      long size = Files.size(file);
+      mirror.hook =
+          (step, _) -> {
+            if (step.equals("commit")) {
+              throw new SQLException("the sync failed");
+            }
+          };
+      run(mirror);
+      run(mirror);
+
+      assertThat(mirror.failures).hasSizeGreaterThan(1);
+      assertThat(file).hasSize(size);
+      assertThat(Path.of(file + "-wal")).isNotEmptyFile();
+    }
+  }
+
+  @Test
+  void aWriterWritesTheLogThatItFindsAgainBeforeItBuildsOnIt() throws Exception {
+    Path wal = Path.of(file + "-wal");
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      byte[] found = Files.readAllBytes(wal);
+      FileTime longAgo = FileTime.fromMillis(0);
+      Files.setLastModifiedTime(wal, longAgo);
+
+      try (DatabaseLink _ = Dialect.of(file.toString()).connectWriter()) {
+        assertThat(Files.getLastModifiedTime(wal)).isGreaterThan(longAgo);
+        assertThat(Files.readAllBytes(wal)).isNotEmpty().isEqualTo(found);
+      }
     }
   }
 

@@ -16,6 +16,9 @@ final class Csv {
           "true|false|(?=.*\\d)(?:\\d|%1$s)(?:[\\d.e-]|[ap]m?|%1$s)*".formatted(MONTH),
           Pattern.CASE_INSENSITIVE);
 
+  /** A storage class may hold other signs too, as in 1/2, 50%, $5 and #N/A. */
+  private static final Pattern VALUE_WITH_SIGNS = Pattern.compile("#.*|(?=.*\\d).*[^\\w.-].*");
+
   private Csv() {}
 
   /** Text that a spreadsheet would run as a formula gets a leading apostrophe. */
@@ -25,7 +28,8 @@ final class Csv {
 
   /** So does a name that it would turn into something else, as 007 into 7. */
   static String name(String name) {
-    return VALUE.matcher(name).matches() ? quote(name, true) : text(name);
+    boolean isValue = VALUE.matcher(name).matches() || VALUE_WITH_SIGNS.matcher(name).matches();
+    return isValue ? quote(name, true) : text(name);
   }
 
   private static String quote(String text, boolean guarded) {

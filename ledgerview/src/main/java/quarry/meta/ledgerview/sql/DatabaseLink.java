@@ -11,6 +11,17 @@ public interface DatabaseLink extends AutoCloseable {
   /** Must come before a transaction's first statement. */
   void begin() throws SQLException;
 
+  /** After a failure: rolls back. Only {@link #checkStillThere} and a way of closing may follow. */
+  default void abandon() throws SQLException {
+    close();
+  }
+
+  /** Throws if a new link would no longer reach the same database. */
+  default void checkStillThere() throws SQLException {}
+
+  /** Closes an abandoned link, now that another is open in its place. */
+  default void closeReplaced() throws SQLException {}
+
   default void afterCommit() throws SQLException {}
 
   /** Rolls back what is not committed. */

@@ -22,7 +22,8 @@ final class PostgresLink implements DatabaseLink {
      * it sends and while it receives. The first runs only while the server waits for a new query.
      * In the simple protocol that is every wait; in the extended one, not those inside a batch.
      *
-     * <p>Every statement goes by primary key, whatever the table's statistics say.
+     * <p>Every statement goes by primary key, whatever the table's statistics say. The driver
+     * writes bytes into statements in a form that needs standard strings.
      */
     WRITE(
         PreferQueryMode.SIMPLE,
@@ -34,6 +35,7 @@ final class PostgresLink implements DatabaseLink {
         SET LOCAL enable_seqscan = off;
         SET LOCAL enable_bitmapscan = off;
         SET LOCAL jit = off;
+        SET LOCAL standard_conforming_strings = on;
         """),
 
     /** Only the extended protocol streams rows. The time-out ends an abandoned snapshot. */

@@ -71,14 +71,16 @@ final class SqliteDialect implements Dialect {
       sql.query("PRAGMA journal_mode = WAL", _ -> true);
       sql.query("PRAGMA wal_autocheckpoint = 0", _ -> true);
       sql.tables();
+      WalRepair.run(connection, file);
       // The file's own page size, which is that of whoever created it.
       long size = sql.query("PRAGMA page_size", row -> row.getLong(1)).getFirst();
       Function.create(connection, "big_sum", new BigSum(), 2, Function.FLAG_DETERMINISTIC);
       connection.setAutoCommit(false);
       return new SqliteWriter(
-          file, connection, new WalCheckpointer(connectExisting(), size, WAL_RESTART_BYTES));
+          file, connection, new WalCheckpointer(file, connectToLog(), size, WAL_RESTART_BYTES));
     } catch (SQLException e) {
       connection.close();
+      WalRepair.forgetFailedCheckpoint(file);
       throw e;
     }
   }
@@ -86,6 +88,18 @@ final class SqliteDialect implements Dialect {
   @Override
   public DatabaseLink connectReader() throws SQLException {
     return new Reader(connectExisting());
+  }
+
+  /** A connection counts as a user of the write-ahead log once it has read. */
+  private Connection connectToLog() throws SQLException {
+    Connection connection = connectExisting();
+    try {
+      new Sql(connection, this).tables();
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   private Connection connectExisting() throws SQLException {

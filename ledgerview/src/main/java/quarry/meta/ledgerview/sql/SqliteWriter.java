@@ -38,12 +38,31 @@ final class SqliteWriter implements DatabaseLink {
 
   @Override
   public void begin() throws SQLException {
+    checkStillThere();
+  }
+
+  @Override
+  public void checkStillThere() throws SQLException {
     for (var part : fileKeys.entrySet()) {
       if (!Objects.equals(fileKey(part.getKey()), part.getValue())) {
         throw new WrongDatabaseException(
             part.getKey() + " was deleted or replaced while in use; start the mirror again");
       }
     }
+  }
+
+  /**
+   * The checkpointer's connection stays open. SQLite would take the closing of the last one for the
+   * time to copy its log into the file and delete it, on a disk that may just be failing.
+   */
+  @Override
+  public void abandon() throws SQLException {
+    connection.close();
+  }
+
+  @Override
+  public void closeReplaced() throws SQLException {
+    checkpointer.closeWithoutCheckpoint();
   }
 
   @Override

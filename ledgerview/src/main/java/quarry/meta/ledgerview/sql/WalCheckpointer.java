@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -21,6 +22,7 @@ final class WalCheckpointer implements AutoCloseable {
 
   private record Log(long bytes, long uncopiedBytes) {}
 
+  private final Path file;
   private final Connection connection;
 
   private final long pageBytes;
@@ -40,7 +42,8 @@ final class WalCheckpointer implements AutoCloseable {
   /**
    * Takes over a connection of its own. Past {@code restartBytes}, the log is made to start over.
    */
-  WalCheckpointer(Connection connection, long pageBytes, long restartBytes) {
+  WalCheckpointer(Path file, Connection connection, long pageBytes, long restartBytes) {
+    this.file = file;
     this.connection = connection;
     this.pageBytes = pageBytes;
     this.restartBytes = restartBytes;
@@ -71,6 +74,9 @@ final class WalCheckpointer implements AutoCloseable {
       row.next();
       long pages = row.getLong("log");
       return new Log(pages * pageBytes, (pages - row.getLong("checkpointed")) * pageBytes);
+    } catch (SQLException e) {
+      WalRepair.forgetFailedCheckpoint(file);
+      throw e;
     }
   }
 
@@ -84,7 +90,16 @@ final class WalCheckpointer implements AutoCloseable {
     try (connection;
         Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA busy_timeout = 0");
-      statement.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+      checkpoint("TRUNCATE");
+    } finally {
+      // Closing the last connection makes a checkpoint too, and does not say if that fails.
+      WalRepair.forgetFailedCheckpoint(file);
     }
+  }
+
+  /** Another connection must be open, or SQLite makes one all the same. */
+  void closeWithoutCheckpoint() throws SQLException {
+    thread.close();
+    connection.close();
   }
 }

@@ -31,6 +31,9 @@ final class WriterConnection implements AutoCloseable {
 
   private @Nullable DatabaseLink link;
 
+  /** The link that failed, until another is open. It knows which file this was. */
+  private @Nullable DatabaseLink abandoned;
+
   /** Kept, so that the next thread does not create a file again that has just been deleted. */
   private @Nullable WrongDatabaseException refusal;
 
@@ -86,7 +89,11 @@ final class WriterConnection implements AutoCloseable {
         throw refusal;
       }
       if (link == null) {
+        if (abandoned != null) {
+          abandoned.checkStillThere();
+        }
         link = dialect.connectWriter();
+        closeReplaced();
       }
       link.begin();
       T result = work.run(new Sql(link.jdbc(), dialect));
@@ -101,8 +108,10 @@ final class WriterConnection implements AutoCloseable {
       throw new DatabaseException(dialect, e);
     } finally {
       try {
-        if (!committed) {
+        if (refusal != null) {
           close();
+        } else if (!committed) {
+          abandon();
         }
       } finally {
         turn.unlock();
@@ -110,11 +119,34 @@ final class WriterConnection implements AutoCloseable {
     }
   }
 
+  private void abandon() {
+    DatabaseLink failed = link;
+    if (failed != null) {
+      link = null;
+      abandoned = failed;
+      try {
+        failed.abandon();
+      } catch (SQLException e) {
+        throw new DatabaseException(dialect, e);
+      }
+    }
+  }
+
+  private void closeReplaced() throws SQLException {
+    DatabaseLink replaced = abandoned;
+    abandoned = null;
+    if (replaced != null) {
+      replaced.closeReplaced();
+    }
+  }
+
   @Override
   public void close() {
     turn.lock();
-    try (DatabaseLink _ = link) {
+    try (DatabaseLink _ = link;
+        DatabaseLink _ = abandoned) {
       link = null;
+      abandoned = null;
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     } finally {

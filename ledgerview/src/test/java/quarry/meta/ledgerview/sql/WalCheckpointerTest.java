@@ -19,7 +19,8 @@ class WalCheckpointerTest {
     String url = "jdbc:sqlite:" + dir.resolve("a.db");
     try (Connection writer = DriverManager.getConnection(url);
         WalCheckpointer checkpointer =
-            new WalCheckpointer(DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
+            new WalCheckpointer(
+                dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
       Sql sql = new Sql(writer, Dialect.of(url));
       sql.update("PRAGMA page_size = 1024");
       sql.query("PRAGMA journal_mode = WAL", _ -> true);

@@ -1,0 +1,89 @@
+package quarry.meta.ledgerview.sql;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Makes SQLite's write-ahead log durable as it reads now. After a failed sync Linux keeps the pages
+ * in memory and calls them clean, so SQLite would build on commits that are not on the disk. They
+ * must be dropped before they are written again: otherwise ext4 still does not store those of
+ * blocks that were new.
+ */
+final class WalRepair {
+  /** A multiple of the largest piece that the kernel caches, which it drops only as a whole. */
+  private static final int BLOCK_BYTES = 4 << 20;
+
+  /** By file key. They are never closed, since that would drop SQLite's locks. */
+  private static final Map<Object, PageCache> MAIN_FILES = new HashMap<>();
+
+  private WalRepair() {}
+
+  /** The connection must be in auto-commit mode. Its write lock keeps the log from changing. */
+  static void run(Connection connection, Path file) throws SQLException {
+    Path wal = Path.of(file + "-wal");
+    try (Statement statement = connection.createStatement()) {
+      if (Files.size(wal) > 0) {
+        statement.execute("BEGIN IMMEDIATE");
+        forgetFailedCheckpoint(file);
+        rewrite(wal);
+        statement.execute("ROLLBACK");
+      }
+    } catch (IOException e) {
+      throw new SQLException("cannot sync " + wal + ": " + e, e);
+    }
+  }
+
+  /**
+   * Must come between a checkpoint that may have failed and the next. What that left in memory is
+   * still in the log, and is copied again.
+   */
+  static void forgetFailedCheckpoint(Path file) throws SQLException {
+    try {
+      if (Files.size(Path.of(file + "-wal")) > 0) {
+        mainFile(file).drop(0, 0);
+      }
+    } catch (NoSuchFileException e) {
+      // Then no checkpoint is to come.
+    } catch (IOException e) {
+      throw new SQLException(e);
+    }
+  }
+
+  private static synchronized PageCache mainFile(Path file) throws IOException {
+    Object key = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    PageCache cache = MAIN_FILES.get(key);
+    if (cache == null) {
+      cache = new PageCache(file);
+      MAIN_FILES.put(key, cache);
+    }
+    return cache;
+  }
+
+  /** SQLite holds no lock on this file, so closing it drops none. */
+  private static void rewrite(Path wal) throws IOException {
+    try (FileChannel channel = FileChannel.open(wal, READ, WRITE);
+        PageCache cache = new PageCache(wal)) {
+      ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+      for (long at = 0; channel.read(block.clear(), at) > 0; ) {
+        cache.drop(at, at + block.position() < channel.size() ? block.position() : 0);
+        for (block.flip(); block.hasRemaining(); ) {
+          at += channel.write(block, at);
+        }
+      }
+      channel.force(false);
+    }
+  }
+}
