@@ -18,7 +18,7 @@ class NewcomersTest {
     Machine newcomer = story.cluster.machine("v4");
     newcomer.start();
     story.world.runFor(SECONDS);
-    node(newcomer).stallDisk(20 * SECONDS);
+    node(newcomer).stallLog(20 * SECONDS);
     story.ask(story.leader(), voter -> voter.addVoter(newcomer.peer()));
     story.world.runFor(3 * SECONDS);
     newcomer.cutPower();

@@ -195,6 +195,11 @@ public final class Node {
     voterStore.stall(nanos);
   }
 
+  /** Stalls the log alone, so that a voter still answers. */
+  public void stallLog(long nanos) {
+    log.stall(nanos);
+  }
+
   /** Stalls the disk that holds the configuration. */
   public void stallWatermark(long nanos) {
     voterStore.stallWatermark(nanos);
