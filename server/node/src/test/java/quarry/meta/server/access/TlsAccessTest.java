@@ -244,7 +244,7 @@ class TlsAccessTest {
     cluster.level = level;
     cluster.leading = true;
     cluster.otherVoters = List.of(storing(0), NodeStatus.getDefaultInstance());
-    assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(administer(revocationOf("writer")).getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
 
     cluster.otherVoters = List.of(storing(1), NodeStatus.getDefaultInstance());
     assertThat(revoke("writer").getError()).isEqualTo(ErrorCode.OK);
@@ -523,8 +523,12 @@ class TlsAccessTest {
     return security.accessKeys().fingerprints().getFirst();
   }
 
+  /** Asks again while the list is being stored, as the client does. */
   private Reply revoke(String name) throws IOException {
-    return administer(revocationOf(name));
+    Admin.Builder revocation = revocationOf(name);
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> administer(revocation), r -> r.getError() != ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private Admin.Builder revocationOf(String name) throws IOException {
