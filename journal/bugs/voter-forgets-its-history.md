@@ -21,7 +21,7 @@ admitted all. A voter that has just been restored has none either, and counted a
    nothing and a leader commits nothing. A write's `Append` carries that commit, so a majority have kept the history of every write. A listener takes it from its log.
 2. Every Raft message says which history its sender's log holds, committed or not. A voter that has kept another gives it no vote, takes no entries from it, and
    ignores the term of its requests. Such a log lacks a committed entry, so this refuses only what Raft would within one history.
-3. A founding commit needs every voter, so a voter with no membership at all has lost that history's data. A candidate that has kept a history counts it as lost.
+3. A voter with no membership at all, whose disk never ran under the start id that the log names for it, was created again. A candidate that has kept a history counts it as lost.
    One such voter is healed; a majority stops the cluster, and `status` names the voter that was left out.
 
 ## Wrong guesses
@@ -29,6 +29,8 @@ admitted all. A voter that has just been restored has none either, and counted a
 - Taking the history from the log's newest membership. An uncommitted id would bind its holder, though the next leader may draw another.
 - Flushing the store when the history is applied. A damaged store would still forget it, and acknowledgements would wait for a flush.
 - Having a newly created voter ignore every history. An image of a disk from just before the first election would then never be healed, against P6.
+- Counting every voter without a membership as lost, since a first commit needs all voters. With `--trust-disk` it does not. Seed 34424, one in 200,000, then stopped
+  for good: two founders had not stored the first entry yet, and a third lost its disk.
 
 ## Tests
 

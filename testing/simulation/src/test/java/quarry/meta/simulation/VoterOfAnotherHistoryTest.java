@@ -8,7 +8,10 @@ import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
@@ -79,6 +82,27 @@ class VoterOfAnotherHistoryTest {
     assertThat(cluster.voters())
         .allSatisfy(
             voter -> assertThat(status(voter).obstacle()).contains("created or restored again"));
+  }
+
+  /** With --trust-disk, a first commit does not wait for every founder to store it. */
+  @ParameterizedTest
+  @CsvSource({"'', true", "' created again', false"})
+  void aBlankVoterCountsAsLostOnlyIfItIsNotTheDiskThatWasNamed(String suffix, boolean elected) {
+    LoneVoter voter = new LoneVoter();
+    voter.append(1, voter.log.last(), 1, founding(voter, HISTORY));
+    voter.runFor(400);
+    for (int round = 0; round < 2; round++) {
+      for (String id : List.of("v2", "v3")) {
+        RaftMessage.Builder grant = voter.grant(id + " restarted");
+        grant
+            .getSenderBuilder()
+            .setVerified(false)
+            .addBlankStartIds(ByteString.copyFromUtf8(id + suffix));
+        voter.receive(id, grant);
+      }
+    }
+
+    assertThat(voter.raft.isLeader()).isEqualTo(elected);
   }
 
   @Test

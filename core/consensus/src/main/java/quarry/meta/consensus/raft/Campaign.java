@@ -140,7 +140,7 @@ final class Campaign {
       Incarnation incarnation = heard(member.getId());
       if (incarnation != null && incarnation.getLoggedHistory() != 0) {
         withHistory.add(member.getId());
-      } else if (incarnation != null && incarnation.getBlank() && !incarnation.getLost()) {
+      } else if (incarnation != null && isBlank(incarnation) && !incarnation.getLost()) {
         created++;
       }
     }
@@ -176,14 +176,23 @@ final class Campaign {
   }
 
   /**
-   * Every voter of a committed history has stored a membership. One that has none has lost that
-   * history's data, though its folder, which was created or restored again, is whole.
+   * A blank disk that never ran under the start id that a committed history names has been created
+   * or restored again. It has lost that history's data, though its folder is whole.
    */
   private @Nullable Incarnation answering(String id) {
     Incarnation heard = heard(id);
-    return heard != null && heard.getBlank() && voter.record().history() != null
-        ? heard.toBuilder().setLost(true).build()
-        : heard;
+    Member member = Memberships.find(membership(), id);
+    if (heard == null || member == null || !isBlank(heard) || voter.record().history() == null) {
+      return heard;
+    }
+    boolean replaced =
+        !member.getStartId().isEmpty()
+            && !heard.getBlankStartIdsList().contains(member.getStartId());
+    return replaced ? heard.toBuilder().setLost(true).build() : heard;
+  }
+
+  private static boolean isBlank(Incarnation incarnation) {
+    return incarnation.getBlankStartIdsCount() > 0;
   }
 
   private @Nullable Incarnation heard(String id) {

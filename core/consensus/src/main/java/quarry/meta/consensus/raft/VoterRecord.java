@@ -96,8 +96,13 @@ final class VoterRecord {
     boolean blank = loggedHistory == 0 && log.isBlank();
     if (!incarnation.hasLoggedHistory()
         || incarnation.getLoggedHistory() != loggedHistory
-        || incarnation.getBlank() != blank) {
-      incarnation = incarnation.toBuilder().setLoggedHistory(loggedHistory).setBlank(blank).build();
+        || (incarnation.getBlankStartIdsCount() > 0) != blank) {
+      Incarnation.Builder next =
+          incarnation.toBuilder().setLoggedHistory(loggedHistory).clearBlankStartIds();
+      if (blank) {
+        next.addAllBlankStartIds(state.getFormerStartIdsList()).addBlankStartIds(startId());
+      }
+      incarnation = next.build();
     }
     return incarnation;
   }
