@@ -1,0 +1,54 @@
+# Leads
+
+What independent model-run testing suspected from the code and did not show. They are as written then, and some may have been mended since.
+
+## The core
+
+- A restored sole voter whose store is damaged before its first start has an empty log at base 0, so it may serve an empty namespace.
+- EIO while listing a folder is an `UncheckedIOException` (`Disk.list`), which `Node.live` does not catch: the process should exit.
+- Power cuts in the second half of a large conversion, at its switch, and in the conversion of a 0.1.0 listener's own store.
+- A bad sector under a compaction, and under the source of a voter's checkpoint.
+
+## Clients and connectors
+
+- Reads whose replies fill the link should jam as in 1.
+- A bad page in `ledgerview_meter_pages` should stop billing for good: only a wrong checksum counts as damage.
+- A zeroed last page of `ledgerview_periods` should make `discardStaged` delete the surviving rows of closed periods.
+- `rebuild` prints "Rebuilt" whenever no build is stored, so also if a failover lost its request.
+- The example's `Collector`, started before the blobs' volume is mounted, should pass its cursor over deletes that did nothing.
+- Read, not run: the examples. Not tried: PostgreSQL over TLS, failed syncs (EIO) under it, and delay or loss (this kernel has no netem).
+
+## The operator's tools
+
+- A backup whose link was cut after 30 of about 42 MB left no `.partial`, and started again at a new index (seen once; O3). Probably no range was whole yet.
+- 0.1.0's `export` of a level 2 cluster drops `contentType`, with exit 0 (seen once).
+- `voter replace` should exit 5 ("nothing happened") if its removal is unavailable after the add, and that half ignores `--timeout` (read).
+- `voter replace OLD NEW` with a NEW that already votes should shrink the cluster and say "Replaced" (read).
+- `NodeConfig.replaceVoters` replaces a symbolic link, and the file's mode (read).
+- A second restore with `init` files whose `votersAdded` has since grown, restarted before the first election (read: `RollCall.isOutdated`).
+- Not run: any of this under TLS, power cuts with lost unsynced data, `reset-time` with an archive, moving addresses, and voters restored from different backups with one started late (two of three did not serve alone).
+
+## Watermarks, histories and progress
+
+- `Leader.poll` can commit the history's entry and a later write in one step, before any voter has saved the history (at `upgrade` under load).
+- A left-out voter that runs 0.2.0 lacks the rule for blank voters, so should still undo a second restore.
+- A flipped bit in never-written space, in the sector after the last record or in the spare's first, now sets the whole log aside (`requireTear`).
+- The copy of the newest segment needs room: a second full disk, once the ballast is gone and with no spare.
+- Bulk reads starved of processor time pass for hung after 2 s, and may move the lead about.
+- Not run: packet loss (tc reported an unknown qdisc kind here), five voters, listeners' parent rule, ConfirmedRequest, the history fence.
+
+## Memory bounds and revocation
+
+- The stale-read change was only read. The shared case's run gave no verdict (it printed none within its 90 s limit, on busy cores). ad900b45 and a1601f08 landed late and were not tested.
+- `credentials adopt` of an unchanged export after `revoke --rotate` would revive every leaked key under the next id, with no warning.
+- A 0.2.0 listener's ListBuckets token has no shape, so the new proxy sends page 2 to the store.
+- Emoji take 3 times their size in JSON; a batch with emoji in keys too should pass the 256 MiB listener's limit.
+- `adopted-N` names no cluster, and the data folder's list is trusted by signature alone: try two clusters under one company authority.
+
+## Ledgerview and files
+
+- Periods that 0.2.0 failed to mark at a reset stay exact after the migration. A jump read by 0.2.0, and then an outage as long as the reset, marks only from the outage.
+- A reset of a mere 6 s after a drift marks all history since the previous reset, for good. It is documented, but `reset-time` does not warn.
+- A reset of a far jump that a mirror of 0.2.0 read is not in `ledgerview_time_resets`, so a later gap takes it for missed, and marks every period since.
+- A standby mirror's `FirstCheck.soundAt` is old, so it would not see a restore of data alone as going back.
+- Not run: real late mounts, failed syncs on ext4, PgBouncer, custom views.
