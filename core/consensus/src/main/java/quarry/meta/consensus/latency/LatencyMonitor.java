@@ -41,6 +41,11 @@ public final class LatencyMonitor {
   /** A voter that has been silent this long is down, or runs a release that answers no pings. */
   private static final int SILENCE = 40;
 
+  /**
+   * An offer that has not been renewed for this long may be from before its voter fell sick too.
+   */
+  private static final int STALE = 2;
+
   /** What only a leader does has nothing to be compared with, and counts only beyond this. */
   private static final int LEADERS_SLACK = 2;
 
@@ -66,7 +71,11 @@ public final class LatencyMonitor {
   }
 
   private record Rival(
-      FollowerStatus follower, long cost, boolean shortOfSpace, boolean cpuContended) {
+      FollowerStatus follower,
+      long cost,
+      boolean shortOfSpace,
+      boolean cpuContended,
+      boolean stale) {
     long weighedCost() {
       return cpuContended ? CONTENDED_WEIGHT * cost : cost;
     }
@@ -251,6 +260,7 @@ public final class LatencyMonitor {
             .min(
                 Comparator.comparing((Rival rival) -> rival.follower().failedToTakeOver())
                     .thenComparing(Rival::shortOfSpace)
+                    .thenComparing(Rival::stale)
                     .thenComparingLong(Rival::weighedCost))
             .orElse(null);
     if (best == null) {
@@ -275,12 +285,14 @@ public final class LatencyMonitor {
               follower,
               other.report.getOfferNanos(),
               other.report.getShortOfSpace(),
-              other.report.getCpuContended()));
+              other.report.getCpuContended(),
+              clock.nanos() - other.heardNanos > STALE * heartbeatNanos));
     }
     return transport.requiredLevel() < FormatLevel.SECOND
             && follower.durableIndex() >= unsyncedIndex
         ? Optional.of(
-            new Rival(follower, PRESUMED_COST * heartbeatNanos, false, report.getCpuContended()))
+            new Rival(
+                follower, PRESUMED_COST * heartbeatNanos, false, report.getCpuContended(), false))
         : Optional.empty();
   }
 
