@@ -26,6 +26,10 @@ the documented `complete` column nor a checksum.
 - `complete` in the three SQL views is 0 for a marked period. `marks_checksum` covers `closed_early` and `repeated`.
 - `bill --allow-incomplete` takes an incomplete repeat before a period that closed early.
 
+Independent model-run testing of this fix found two faults in the migration from format 2, which recorded no jumps. No jump explained the first reset, real or
+imagined after a restart, so every period ever closed was marked. The migration now stands in for an earlier reset, which bounds the doubt to 31 days. And a dump of
+format 2 that was put back left the new tables behind, which hid the missing columns. The column is now what counts. `BillingFixtureTest` has both.
+
 ## Tests
 
 `WrongClocksTest`, `BillTest`, `BillingFixtureTest` for the migration, and `WritePipelineTest.everyResetIsKeptAmongTheSettingsThatAPinGives`.
@@ -43,3 +47,4 @@ before it, and after a drift back to the previous reset. Their amounts stay, and
 - Clocks that were wrong for over 31 days, or in several steps, with an outage at least as long as their error since: the periods before that outage stay unmarked.
   To cover that too, every reset would have to mark all of history.
 - A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.
+- Clocks that jumped under 0.2.0 mark only the periods that end after the true time, and at most those of the 31 days before the migration.

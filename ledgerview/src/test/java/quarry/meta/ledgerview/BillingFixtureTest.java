@@ -83,6 +83,51 @@ class BillingFixtureTest {
     assertThatThrownBy(() -> bill(url)).hasMessageContaining("checksum");
   }
 
+  /** Format 2 recorded no jumps, so none explains the reset. */
+  @Test
+  void aResetAfterTheMigrationLeavesItsOldPeriodsExact(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    cluster.historyId = 7;
+    onDay(29, Op.put("a", Long.MAX_VALUE), Op.put("b", 1), new Op("zoo", "k", 5, "GLACIER"));
+    onDay(30, Op.delete("b"), new Op("zoo", "k", 7, ""));
+    onDay(30.5, Op.put("c", 2), new Op("zoo", "k", -1, ""));
+    String earlier = "start_ms = start_ms - %1$d, end_ms = end_ms - %1$d".formatted(40 * DAY_MS);
+    Engine.execute(url, Files.readString(FIXTURE), "UPDATE ledgerview_periods SET " + earlier);
+    onDay(30.25);
+
+    try (MirrorProcess mirror = new MirrorProcess(url, cluster, List.of()).withMeter(null, null)) {
+      LongStream.range(0, 100).forEach(step -> mirror.poll(50 * step));
+      assertThat(mirror.failures).isEmpty();
+    }
+
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT count(*), sum(closed_early), (SELECT max(to_ms) FROM"
+                    + " ledgerview_time_resets) FROM ledgerview_periods")) {
+      assertThat(List.of(row.getLong(1), row.getLong(2), row.getLong(3)))
+          .containsExactly(1L, 0L, FakeCluster.START_MS + (long) (30.25 * DAY_MS));
+    }
+  }
+
+  @Test
+  void itOpensBesideTablesThatALaterFormatLeftBehind(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    Engine.execute(url, Files.readString(FIXTURE));
+    Bill before = bill(url);
+    Engine.execute(
+        url,
+        "CREATE TABLE ledgerview_time_jumps (period PRIMARY KEY, from_ms, to_ms)",
+        "CREATE TABLE ledgerview_time_resets (period, from_ms, to_ms PRIMARY KEY)");
+
+    assertThat(bill(url)).isEqualTo(before);
+    try (Database database = new Database(Dialect.of(url))) {
+      database.periods().progress(cluster.clusterId());
+    }
+    assertThat(bill(url)).isEqualTo(before);
+  }
+
   private static Bill bill(String url) {
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(url))) {
       return Bill.read(snapshot, MonthCoverage.read(snapshot, YearMonth.of(2027, 1)));

@@ -15,7 +15,7 @@ public record TimeStep(long position, long fromMs, long toMs) {
   public static final long TOLERANCE_MS = 5000;
 
   /** How long before a reset an outage is taken to have perhaps hidden the clocks' own jump. */
-  private static final long DOUBT_MS = Duration.ofDays(31).toMillis();
+  public static final long DOUBT_MS = Duration.ofDays(31).toMillis();
 
   public boolean isReset() {
     return toMs < fromMs;

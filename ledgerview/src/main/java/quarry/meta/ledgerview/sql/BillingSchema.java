@@ -75,6 +75,9 @@ final class BillingSchema {
   /** What format 3 adds. */
   static final List<String> ADDITIONS =
       List.of(
+          // A dump of an earlier format that is put back leaves these behind.
+          "DROP TABLE IF EXISTS ledgerview_time_jumps",
+          "DROP TABLE IF EXISTS ledgerview_time_resets",
           "ALTER TABLE ledgerview_periods ADD marks_checksum {number}",
           "ALTER TABLE ledgerview_meter ADD closed_periods {number} NOT NULL DEFAULT 0",
           """

@@ -123,6 +123,7 @@ final class Schema {
     }
     if (!hasTimeTables()) {
       create(BillingSchema.ADDITIONS);
+      new TimeTables(sql).boundDoubtOfUnrecordedJumps();
       create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
       for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
         create(
@@ -163,7 +164,8 @@ final class Schema {
   }
 
   boolean hasTimeTables() throws SQLException {
-    return sql.tables().contains(BillingSchema.RESETS);
+    return sql.tables().containsAll(List.of(BillingSchema.RESETS, "ledgerview_periods"))
+        && sql.columns("ledgerview_periods").contains("marks_checksum");
   }
 
   boolean hasBilling() throws SQLException {

@@ -44,6 +44,17 @@ record Sql(Connection connection, Dialect dialect) {
     return query(dialect.tablesQuery(), row -> row.getString(1));
   }
 
+  List<String> columns(String table) throws SQLException {
+    try (var statement = connection().createStatement();
+        var none = statement.executeQuery("SELECT * FROM " + table + " WHERE 1 = 0")) {
+      List<String> names = new ArrayList<>();
+      for (int column = 1; column <= none.getMetaData().getColumnCount(); column++) {
+        names.add(none.getMetaData().getColumnName(column));
+      }
+      return names;
+    }
+  }
+
   long nowMs() throws SQLException {
     return query(dialect.nowQuery(), row -> row.getLong(1)).getFirst();
   }

@@ -20,6 +20,23 @@ final class TimeTables {
     return Set.copyOf(sql.query("SELECT to_ms FROM ledgerview_time_resets", row -> row.getLong(1)));
   }
 
+  /**
+   * For a database of format 2, which recorded no jumps, so that none could explain a reset. It
+   * stands in for an earlier reset that has judged all but the last 31 days. If the open period is
+   * incomplete it has judged all: that period may have been reset, which its meter cannot tell from
+   * a new reset.
+   */
+  void boundDoubtOfUnrecordedJumps() throws SQLException {
+    sql.update(
+        """
+        INSERT INTO ledgerview_time_resets
+        SELECT (SELECT coalesce(max(period), 0) + 1 FROM ledgerview_periods p
+                WHERE closed = 1 AND (m.complete = 0 OR p.end_ms <= m.time_ms - ?)), m.time_ms, 0
+        FROM ledgerview_meter m WHERE m.time_ms IS NOT NULL
+        """,
+        TimeStep.DOUBT_MS);
+  }
+
   /** Steps must come in the log's order. */
   void add(TimeStep step) throws SQLException {
     if (step.isReset()) {
