@@ -67,6 +67,7 @@ public final class PartialBackup implements AutoCloseable {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
     requireOwn(folder);
+    dropFinished(folder);
     this.channel = FileChannel.open(folder.resolve("backup"), CREATE, WRITE);
     try {
       if (channel.tryLock() == null) {
@@ -154,6 +155,15 @@ public final class PartialBackup implements AutoCloseable {
         }
         Files.delete(folder);
       }
+    }
+  }
+
+  /** A crash in {@link #finish} leaves a second name of the finished backup, wherever it is now. */
+  private static void dropFinished(Path folder) throws IOException {
+    Path backup = folder.resolve("backup");
+    if (Presence.exists(backup) && (int) Files.getAttribute(backup, "unix:nlink") > 1) {
+      Files.deleteIfExists(folder.resolve("checkpoint"));
+      Files.delete(backup);
     }
   }
 

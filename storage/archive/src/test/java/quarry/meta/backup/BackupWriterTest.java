@@ -100,6 +100,19 @@ class BackupWriterTest {
     assertThat(elsewhere).isEmptyDirectory();
   }
 
+  @Test
+  void aFinishedBackupThatACrashLeftLinkedIsNotWrittenAgain(@TempDir Path elsewhere)
+      throws IOException {
+    Path finished = Files.writeString(elsewhere.resolve("monday.qmb"), "finished");
+    Files.createLink(
+        Files.createDirectory(temp.resolve("b.qmb.partial")).resolve("backup"), finished);
+
+    backUp("pin", _ -> {});
+
+    assertWhole();
+    assertThat(finished).hasContent("finished");
+  }
+
   private void cutShortAt(int failing) {
     IntConsumer cut =
         range -> {
