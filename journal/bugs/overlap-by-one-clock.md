@@ -18,9 +18,12 @@ The leader set the end, and logged the retirement, by its own wall clock. Each n
 The leader uses the time on which the voters agree, as the log does. Until the retirement is logged, a node refuses the old keys only if both its own clock and the log's time have passed the end.
 The log's time alone was rejected: it can be stuck far ahead until `reset-time`, and would then end every overlap at once.
 
+Independent model-run testing of this fix broke it: of two clocks that disagree the log takes the earlier, so a follower whose clock had stood still put the end in
+the past. An overlap now begins only while a majority agrees on the time.
+
 ## Tests
 
-`TlsAccessTest.theLeadersOwnClockNeitherStretchesNorEndsAnOverlap`.
+`TlsAccessTest.theLeadersOwnClockNeitherStretchesNorEndsAnOverlap`, and `noOverlapBeginsWhileTheVotersClocksDisagree`.
 
 ## Cost
 

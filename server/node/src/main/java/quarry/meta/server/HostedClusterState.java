@@ -65,6 +65,11 @@ record HostedClusterState(
   }
 
   @Override
+  public boolean isTimeAgreed() {
+    return host.voter != null && host.voter.clocks().majorityMillis().isPresent();
+  }
+
+  @Override
   public int formatLevel() {
     return host.replica.formatLevel();
   }

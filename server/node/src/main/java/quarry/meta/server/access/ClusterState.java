@@ -31,6 +31,9 @@ public interface ClusterState {
   /** On the leader: the time by the voters' clocks, which no one wrong clock decides. */
   long votersMillis();
 
+  /** On the leader: whether a majority of all voters agrees on the time. */
+  boolean isTimeAgreed();
+
   /** As applied. */
   int formatLevel();
 

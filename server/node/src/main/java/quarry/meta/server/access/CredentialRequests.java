@@ -109,6 +109,10 @@ final class CredentialRequests implements RequestHandler {
       done.accept(invalid("a fingerprint is 16 upper-case hex digits"));
     } else if (overlapMs < 0 || overlapMs > MAX_OVERLAP.toMillis()) {
       done.accept(invalid("an overlap is limited to " + MAX_OVERLAP.toDays() + " days"));
+    } else if (overlapMs > 0 && cluster.isLeading() && !cluster.isTimeAgreed()) {
+      done.accept(
+          Replies.unavailable(
+              "no majority of the voters agrees on the time, so an overlap's end cannot be set"));
     } else {
       long overlapEnd =
           overlapMs == 0 ? LoggedCredentials.RETIRED : cluster.votersMillis() + overlapMs;

@@ -80,6 +80,7 @@ class TlsAccessTest {
     volatile Settings settings = Settings.none();
     volatile boolean caughtUp = true;
     volatile boolean cutOff;
+    volatile boolean clocksDisagree;
     volatile boolean leading;
     volatile @Nullable Reply objection;
     volatile int level = FormatLevel.SECOND;
@@ -113,6 +114,11 @@ class TlsAccessTest {
     @Override
     public long votersMillis() {
       return now.toEpochMilli();
+    }
+
+    @Override
+    public boolean isTimeAgreed() {
+      return !clocksDisagree;
     }
 
     @Override
@@ -412,6 +418,15 @@ class TlsAccessTest {
     ownClockError = Duration.ofHours(-2);
     now = now.plusSeconds(60);
     await().until(() -> status(oldToken, WRITE) == 401);
+  }
+
+  @Test
+  void noOverlapBeginsWhileTheVotersClocksDisagree() throws IOException {
+    cluster.leading = true;
+    cluster.clocksDisagree = true;
+
+    assertThat(rotate("00000000000000AA", 60_000)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rotate("00000000000000AA", 0)).isEqualTo(ErrorCode.OK);
   }
 
   @Test
