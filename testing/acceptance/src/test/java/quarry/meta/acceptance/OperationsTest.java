@@ -107,6 +107,8 @@ class OperationsTest {
       Path table =
           files
               .filter(file -> file.toString().endsWith(".sst"))
+              // A checkpoint can keep a table that the store no longer has, and nobody reads.
+              .filter(file -> file.toString().contains("/state/rocksdb-"))
               .max(Comparator.comparingLong(file -> file.toFile().length()))
               .orElseThrow();
       byte[] bytes = Files.readAllBytes(table);
