@@ -52,3 +52,11 @@ What independent model-run testing suspected from the code and did not show. The
 - A reset of a far jump that a mirror of 0.2.0 read is not in `ledgerview_time_resets`, so a later gap takes it for missed, and marks every period since.
 - A standby mirror's `FirstCheck.soundAt` is old, so it would not see a restore of data alone as going back.
 - Not run: real late mounts, failed syncs on ext4, PgBouncer, custom views.
+
+## Quorum rules
+
+- `CheckpointReceiver.hasHung` may blame the source when the receiver's own disk stalls for 20 s with a full window, and start again elsewhere.
+- `noteLeading` overwrites `led_term` independently of the barrier's sync. A crash between them takes away the leader of two's exception.
+- Level 1: `mayHaveChanged` fires on an emptied voter whose `voters` omits itself, which stops two or four voters.
+- An OpenPin whose answer `BudgetedCall.judge` replaces keeps its pin until the lease ends.
+- With no clock readings `votersMillis` is the log's time. If that is stuck ahead, it ends every overlap.

@@ -1,7 +1,7 @@
 # Bugs
 
-One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. The cases are model-written; those of `links`, `tools` and `sectors`
-are in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tried.
+One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. The cases are model-written; those that are still open
+are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tried.
 
 ## Lost data
 
@@ -33,6 +33,7 @@ are in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tr
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
+| fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
 
 ## Wrong answer
 
@@ -63,9 +64,9 @@ are in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tr
 
 | State | Bug |
 |---|---|
+| narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
 | narrowed | [One credential took every connection, or every pin](one-credential-takes-every-place.md) |
 | fixed | [A restored cluster accepted the old cluster's adopted S3 keys](adopted-keys-of-another-cluster.md) |
-| fixed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
 | fixed | [Certificates of a retired authority were still served](retired-authority-still-served.md) |
 | fixed | [Credential commands hit the wrong cluster, each other, or the quorum](credential-commands-trust-their-surroundings.md) |
 | fixed | [Old keys wrote after `rotate` had returned](change-judged-on-applied-settings.md) |
@@ -108,6 +109,8 @@ are in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tr
 | open | [A restore cannot be run again](restore-cannot-be-run-again.md) |
 | open | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
+| fixed | [A leader hands over on a stale offer](leader-trusts-stale-offer.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
+| fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |
 | fixed | [`import` stopped for good on a batch that was refused](import-aborts-on-refused-batch.md) |

@@ -32,3 +32,6 @@ One flag when a sole voter, or a majority together, changes both address and mac
 
 A copy that advertises the original's address, such as a name that was repointed, is the original after a reboot in everything that it can see. So is any copy at level 1, where 0.1.0 may have logged
 another address than the voter's own. And the flag can be passed wrongly.
+
+The guard also counts moves only in its own `node.json`. Copies of a majority whose `voters` were not corrected each see a minority, and start without the flag
+(`rules/copied-majority-starts-without-moved` in `testing/cases`). Asking for it at every move of an unmarked folder has not been tried.

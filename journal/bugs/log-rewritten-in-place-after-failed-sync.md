@@ -1,7 +1,7 @@
 # A voter counts entries whose sync failed, which ext4 has not stored
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** fixed, but the fix can keep a node with a full disk down
 - **Found by:** the fix of review/copy-is-installed-after-its-sync-failed, whose first attempt copied the log's method and failed
 - **Cases:** none
 
@@ -25,3 +25,8 @@ ext4 marks new blocks as written only when their first write succeeds. A segment
 ## Cost
 
 Each start copies up to one segment, and needs room for it. The spare segment is deleted first.
+
+## What remains
+
+A listener with less room than its newest segment, and no ballast, cannot start until room is made, where 0.2.0 served (`stores/full-disk-keeps-node-down` in `testing/cases`).
+The fix stays, since the old bug lost data. Skipping the copy after a clean stop would mend most of this, and has not been tried.

@@ -1,7 +1,7 @@
 # A revoked node's folder still made valid tokens
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the known bugs
 - **Cases:** known/revoked-listeners-folder-still-writes
 
@@ -31,3 +31,6 @@ Scripts that revoke a node need one more option.
 ## What remains
 
 Nodes of release 0.2.0 do not end adopted keys this way. The leader cannot tell that a forwarded write came with an adopted key, so a node that has not had the list yet still forwards it.
+
+Independent model-run testing of the fix showed both (`keys/adopted-key-outlives-revoke-rotate-on-old-node` and `keys/adopted-key-writes-after-revoke-rotate` in `testing/cases`), and also
+that a put whose body arrives after the command is stored. The set's id is checked only at a request's head. It must travel with the grant and the forwarded write. That has not been tried.

@@ -79,7 +79,8 @@ final class RevokeCommand extends CredentialsCommand.Action {
     String adopted =
         authority.adoptedKeyCount() == 0
             ? ""
-            : " The adopted keys have ended too: change them in Quarry, and adopt the new ones.";
+            : " Nodes of this release now refuse the adopted keys too. On any of 0.2.0, delete"
+                + " adopted-keys.secret. Change those keys in Quarry, and adopt the new ones.";
     return ", and rotated. From %s, copy each node its access-keys.secret, then each client its keys.env.%s"
         .formatted(folder, adopted);
   }
