@@ -60,3 +60,10 @@ What independent model-run testing suspected from the code and did not show. The
 - Level 1: `mayHaveChanged` fires on an emptied voter whose `voters` omits itself, which stops two or four voters.
 - An OpenPin whose answer `BudgetedCall.judge` replaces keeps its pin until the lease ends.
 - With no clock readings `votersMillis` is the log's time. If that is stuck ahead, it ends every overlap.
+
+## Tests and fixes that nobody has checked
+
+- `ArchiveFolder.createManifest` does not unlink `manifest.next` first, so after a crash in it, it could rewrite a manifest that was moved away.
+- `TlsAccessTest.revoke` repeats an unconfirmed revocation, so a first attempt that never confirms would pass.
+- `SlowReadTest.aSlowDeletionOfABucketHoldsUpThatBucketAlone` may no longer set up its race, since the search now reads one key first.
+- The cases in `testing/cases/adapted` for a founder's image and for `--trust-disk` are weaker than their originals.

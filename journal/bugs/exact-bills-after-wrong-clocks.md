@@ -48,3 +48,4 @@ before it, and after a drift back to the previous reset. Their amounts stay, and
   To cover that too, every reset would have to mark all of history.
 - A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.
 - Clocks that jumped under 0.2.0 mark only the periods that end after the true time, and at most those of the 31 days before the migration.
+- Those 31 days may be marked though they were right. A mirror that restarts before the log has caught up with a reset logs that reset again, and marks nothing more.

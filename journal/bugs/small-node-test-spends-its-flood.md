@@ -21,8 +21,9 @@ connection's reads wait their turn in a `FairQueue`, so the flood lasts.
 
 ## Fix
 
-The test floods again every ten seconds until the node has run short. The minute, the first flood and the checks afterwards are unchanged. With the same stop of
-the voter it passes.
+The test floods again after ten seconds without a shortage, if the node has refused the flood's reads. The minute, the first flood and the checks afterwards are unchanged.
+
+The first version flooded again in any case, and passed with the same stop of the voter. One model-labelled review found it as strict, and a second did not, so the condition was added.
 
 ## Tests
 

@@ -79,8 +79,9 @@ final class RevokeCommand extends CredentialsCommand.Action {
     String adopted =
         authority.adoptedKeyCount() == 0
             ? ""
-            : " Nodes of this release now refuse the adopted keys too. On any of 0.2.0, delete"
-                + " adopted-keys.secret. Change those keys in Quarry, and adopt the new ones.";
+            : " The adopted keys may still work, on nodes that are behind or run 0.2.0. To be sure,"
+                + " delete adopted-keys.secret on every node, and restart it."
+                + " Change those keys in Quarry, and adopt the new ones.";
     return ", and rotated. From %s, copy each node its access-keys.secret, then each client its keys.env.%s"
         .formatted(folder, adopted);
   }

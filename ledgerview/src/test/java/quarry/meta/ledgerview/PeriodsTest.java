@@ -163,6 +163,21 @@ class PeriodsTest extends OnEachEngine {
         .containsExactly("1|10000|10000", "2|6000|6000", "3|4000|4000", "4|4000|4000");
   }
 
+  /** A jump that the step back may have undone puts the period before it in doubt. */
+  @Test
+  void aStepBackAfterAJumpCountsNoTimeTwice() throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    at(18);
+    at(12, Op.put("a", 2));
+    at(30);
+    rig.settlePeriods(meter(TEN, null));
+
+    assertThat(rig.query(CLOSED))
+        .containsExactly(
+            "0|logs|STANDARD|10000|0", "10|logs|STANDARD|12000|0", "20|logs|STANDARD|20000|1");
+  }
+
   @Test
   void aStepBackInsideTheOpenPeriodCountsNoTimeTwice() throws Exception {
     rig.stopCheckingPeriods();
@@ -189,7 +204,9 @@ class PeriodsTest extends OnEachEngine {
     at(45);
     MirrorProcess mirror = meter(TEN, null);
     rig.settlePeriods(mirror);
-    String amounts = "SELECT period, start_ms, bucket, byte_ms FROM usage_periods";
+    String amounts =
+        "SELECT period, start_ms, end_ms, bucket, storage_class, byte_ms, missing_ms, first_index,"
+            + " last_index, cluster_id FROM usage_periods";
     List<String> closed = rig.query(amounts);
     at(24, Op.put("a", 2));
     at(50);

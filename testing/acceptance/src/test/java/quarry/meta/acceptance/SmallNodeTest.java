@@ -130,12 +130,15 @@ class SmallNodeTest {
       throws IOException, InterruptedException {
     for (ClusterFile.Node node : nodes) {
       double refusals = shortages(node);
+      double refusedReads = metric(node, "refused_reads_total");
       long floodedAt = flood(node, reads);
       long giveUpAt = floodedAt + MINUTES.toNanos(1);
       while (shortages(node) == refusals) {
         assertThat(System.nanoTime()).as("%s ran short in time", node.id()).isLessThan(giveUpAt);
         // A node that passes its lag limit for a moment refuses the whole flood, and needs no room.
-        if (System.nanoTime() - floodedAt > SECONDS.toNanos(10)) {
+        if (System.nanoTime() - floodedAt > SECONDS.toNanos(10)
+            && metric(node, "refused_reads_total") >= refusedReads + GREEDY_CONNECTIONS) {
+          refusedReads = metric(node, "refused_reads_total");
           floodedAt = flood(node, reads);
         }
         Thread.sleep(100);
