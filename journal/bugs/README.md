@@ -113,4 +113,5 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |
+| fixed | [`UpgradeRefusalTest` races its own deadline](upgrade-test-races-its-deadline.md) |
 | fixed | [`import` stopped for good on a batch that was refused](import-aborts-on-refused-batch.md) |

@@ -28,9 +28,15 @@ class UpgradeRefusalTest {
       Thread.sleep(Duration.ofSeconds(3));
       cluster.stop("voter-3");
 
-      assertThatThrownBy(() -> cluster.client.withTimeout(Duration.ofSeconds(5)).admin().upgrade())
-          .isInstanceOf(UnavailableException.class)
-          .hasMessageContaining("voter-3 is not answering");
+      // Each try is judged by itself. A client that retries may reach its deadline during one.
+      var admin = cluster.client.withoutRetries().admin();
+      long end = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+      do {
+        assertThatThrownBy(admin::upgrade)
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining("voter-3 is not answering");
+        Thread.sleep(100);
+      } while (System.nanoTime() - end < 0);
       assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(1);
     }
   }
