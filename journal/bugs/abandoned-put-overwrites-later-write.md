@@ -1,7 +1,7 @@
 # An abandoned HTTP put overwrites a later write
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** clients/abandoned-put-overwrites-later-write
 
@@ -11,12 +11,26 @@ A put lay in the socket of a paused node. It replaced a write that was acknowled
 
 ## Cause
 
-`Forwarder.handle` starts the write's 5 s when the node reads it.
+`Forwarder.handle` started the write's 5 s when the node read it.
 
 ## Fix
 
-None has been tried. Refusing writes after a stall is not enough, since a proxy can hold a request as long. It needs a deadline from the caller.
+`WriteAge` counts the 5 s from when the request's last byte reached the machine, which the kernel keeps (`TCP_INFO`). That covers a pause, a full accept queue and a pipelined request alike,
+and the rounds of S3's `If-Match` lost their own timer to it. JSON's changes of voters go the same way.
+
+Two other ways were dropped on paper. Refusing writes for a while after a stall of the event loop refuses fresh ones too, and has no right length. Looking only for the caller's close misses a caller whose machine died.
+The kernel's time alone is not enough either: the end of a long body waits in the buffer of a caller that has closed, and arrives fresh. The close comes with it, so a write whose caller has closed is not begun.
+
+A request that is held on the way looks the same as a fresh one. For that a caller can send `x-quarry-deadline`. S3's `x-amz-date` cannot serve, since it may be 15 minutes off.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`AbandonedWriteTest`, with a closed connection, an open one and a long body.
+
+## Cost
+
+One system call for each HTTP write. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
+
+## What remains
+
+Without a deadline, a request held by a proxy or the network can take effect late. A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.

@@ -2,32 +2,51 @@ package quarry.meta.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ListBuckets;
 
-/** Gathers the pages of a bucket listing. */
+/** Lists buckets at one index. */
 final class Buckets {
   private Buckets() {}
 
-  /** Lists at the given pin, or at no pin for 0. The index is that of the first, oldest page. */
-  static Indexed<List<BucketInfo>> list(Scope scope, String prefix, long pinId) {
+  /** Takes one page if one can hold them all. Pins are few, so a snapshot is the last resort. */
+  static Indexed<List<BucketInfo>> list(Scope scope, String prefix) {
+    for (int most : List.of(Limits.PAGE_BUCKETS, Limits.LONG_PAGE_BUCKETS)) {
+      Indexed<BucketPage> page =
+          fetch(scope, ListBuckets.newBuilder().setPrefix(prefix).setMaxBuckets(most));
+      if (!page.value().getTruncated()) {
+        return new Indexed<>(page.index(), infosOf(page.value()));
+      }
+    }
+    try (Snapshot snapshot = new Session(scope).snapshot()) {
+      return new Indexed<>(snapshot.index(), snapshot.listBuckets(prefix));
+    }
+  }
+
+  static List<BucketInfo> listPinned(Scope scope, String prefix, long pinId) {
     ListBuckets.Builder query = ListBuckets.newBuilder().setPrefix(prefix).setPinId(pinId);
     List<BucketInfo> buckets = new ArrayList<>();
-    long index = Long.MAX_VALUE;
     while (true) {
-      Indexed<BucketPage> page =
-          scope.await(
-              () ->
-                  scope.read(
-                      scope.newRead().setListBuckets(query),
-                      (reply, from) ->
-                          new Indexed<>(reply.getIndex(), BucketPage.parseFrom(reply.getBody()))));
-      index = Math.min(index, page.index());
-      page.value().getBucketsList().forEach(bucket -> buckets.add(BucketInfo.of(bucket)));
-      if (!page.value().getTruncated()) {
-        return new Indexed<>(index, List.copyOf(buckets));
+      BucketPage page = fetch(scope, query).value();
+      buckets.addAll(infosOf(page));
+      if (!page.getTruncated()) {
+        return List.copyOf(buckets);
       }
       query.setStartAfter(buckets.get(buckets.size() - 1).name());
     }
+  }
+
+  private static Indexed<BucketPage> fetch(Scope scope, ListBuckets.Builder query) {
+    return scope.await(
+        () ->
+            scope.read(
+                scope.newRead().setListBuckets(query),
+                (reply, from) ->
+                    new Indexed<>(reply.getIndex(), BucketPage.parseFrom(reply.getBody()))));
+  }
+
+  private static List<BucketInfo> infosOf(BucketPage page) {
+    return page.getBucketsList().stream().map(BucketInfo::of).toList();
   }
 }

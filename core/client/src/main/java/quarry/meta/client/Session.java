@@ -97,9 +97,9 @@ public sealed class Session permits QuarryClient {
     return listBucketsWithIndex(prefix).value();
   }
 
-  /** As {@link #listBuckets}, with an index that the whole list reflects at least. */
+  /** As {@link #listBuckets}, with the index that the list reflects. */
   public Indexed<List<BucketInfo>> listBucketsWithIndex(String prefix) {
-    return Buckets.list(scope, prefix, 0);
+    return Buckets.list(scope, prefix);
   }
 
   /** Returns the index that a read would reflect now. */

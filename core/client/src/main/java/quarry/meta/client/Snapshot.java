@@ -125,7 +125,7 @@ public final class Snapshot implements AutoCloseable {
   }
 
   public List<BucketInfo> listBuckets(String prefix) {
-    return Buckets.list(scope, prefix, pin.getPinId()).value();
+    return Buckets.listPinned(scope, prefix, pin.getPinId());
   }
 
   /** Ranges of similar size that cover every object once, in order. */

@@ -10,15 +10,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -53,6 +61,37 @@ class QuarryClientTest {
     assertThat(
             lookups.stream().map(each -> (int) each.join().object().orElseThrow().size()).toList())
         .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+  }
+
+  /** With over 100,000 the node cannot give them in one page, nor can 0.2.0 with over 10,000. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "40000, false", "100001, true"})
+  void bucketsAreListedAtOneIndex(int count, boolean needsPin) {
+    AtomicLong index = new AtomicLong();
+    AtomicBoolean pinned = new AtomicBoolean();
+    node.script =
+        request -> {
+          if (!request.hasListBuckets()) {
+            pinned.set(true);
+            return Replies.ok(index.incrementAndGet(), Pin.newBuilder().setPinId(7).build());
+          }
+          ListBuckets list = request.getListBuckets();
+          long at = list.getPinId() == 7 ? index.get() : index.incrementAndGet();
+          int from = list.getStartAfter().isEmpty() ? 0 : Integer.parseInt(list.getStartAfter());
+          int to = Math.min(count, from + Limits.pageBuckets(list.getMaxBuckets()));
+          BucketPage.Builder page = BucketPage.newBuilder().setTruncated(to < count);
+          IntStream.rangeClosed(from + 1, to)
+              .forEach(name -> page.addBucketsBuilder().setName("" + name).setCreatedMs(at));
+          return Replies.ok(at, page.build());
+        };
+
+    Indexed<List<BucketInfo>> listed = client.listBucketsWithIndex("");
+
+    assertThat(listed.value()).hasSize(count);
+    assertThat(listed.value().stream().map(each -> each.created().toEpochMilli()).distinct())
+        .as("the indexes of the pages")
+        .containsExactly(listed.index());
+    assertThat(pinned.get()).isEqualTo(needsPin);
   }
 
   /** The node is slow enough for writes to wait for others, and the last of each round has none. */

@@ -172,6 +172,22 @@ class ListingTest {
   }
 
   @Test
+  void oneLongPageHoldsMoreBucketsThanTheUsualOne() {
+    TestNode node = TestNode.with();
+    List<String> names = IntStream.range(10_000, 20_300).mapToObj(i -> "many-" + i).toList();
+    names.forEach(name -> node.write(Requests.createBucket().setBucket(name)));
+    ListBuckets.Builder query = ListBuckets.newBuilder().setPrefix("many-");
+
+    BucketPage usual = buckets(node, query);
+    BucketPage whole = buckets(node, query.setMaxBuckets(100_000));
+
+    assertThat(usual.getBucketsCount()).isEqualTo(10_000);
+    assertThat(usual.getTruncated()).isTrue();
+    assertThat(whole.getBucketsList()).extracting(BucketRecord::getName).isEqualTo(names);
+    assertThat(whole.getTruncated()).isFalse();
+  }
+
+  @Test
   void bucketsAreListedInPages() {
     TestNode node = TestNode.with();
     Stream.of("aaa", "aab", "aac", "abc")

@@ -1,5 +1,7 @@
 package quarry.meta.protocol;
 
+import java.time.Duration;
+
 /** The limits that callers can see. A request past one is refused and changes nothing. */
 public final class Limits {
   /** As in S3. */
@@ -52,6 +54,12 @@ public final class Limits {
   public static final int FULL_PAGE_BYTES = 1 << 20;
 
   public static final int PAGE_BUCKETS = 10_000;
+
+  /** The page that a caller may ask for to have every bucket at one index: under 8 MB. */
+  public static final int LONG_PAGE_BUCKETS = 100_000;
+
+  /** How long after its request arrived a JSON or S3 write is answered, a failover included. */
+  public static final Duration HTTP_WRITE_TIME = Duration.ofSeconds(5);
 
   /** Holds a full batch of the largest records. */
   public static final int REQUEST_BYTES = 16 << 20;
@@ -119,5 +127,11 @@ public final class Limits {
     return asked == 0
         ? DEFAULT_SCAN_PAGE_BYTES
         : (int) Math.min(Integer.toUnsignedLong(asked), MAX_SCAN_PAGE_BYTES);
+  }
+
+  public static int pageBuckets(int asked) {
+    return asked == 0
+        ? PAGE_BUCKETS
+        : (int) Math.min(Integer.toUnsignedLong(asked), LONG_PAGE_BUCKETS);
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -21,7 +22,7 @@ import quarry.meta.protocol.wire.Request;
  */
 public final class Forwarder implements RequestHandler {
   /** How long a forwarded write may take, a failover included. */
-  public static final Duration TIMEOUT = Duration.ofSeconds(5);
+  public static final Duration TIMEOUT = Limits.HTTP_WRITE_TIME;
 
   private static final Reply STOPPING = Replies.unavailable("this node is stopping");
 
@@ -56,12 +57,15 @@ public final class Forwarder implements RequestHandler {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (request.hasAdmin()) {
-      send(request, TIMEOUT, done);
-    } else if (!request.hasWrite()) {
+    if (!request.hasAdmin() && !request.hasWrite()) {
       local.handle(request, done);
     } else if (spentNanos(request) >= TIMEOUT.toNanos()) {
       done.accept(NO_TIME_LEFT);
+    } else if (request.hasAdmin()) {
+      send(
+          request.toBuilder().clearDecideBy().build(),
+          TIMEOUT.minusNanos(spentNanos(request)),
+          done);
     } else if (admit()) {
       send(
           request.toBuilder().setDecideBy(LeaderTime.getDefaultInstance()).build(),
@@ -110,7 +114,7 @@ public final class Forwarder implements RequestHandler {
         });
   }
 
-  /** A caller that writes in several rounds says so in a {@code decide_by} that names no clock. */
+  /** A front end says how old the request is in a {@code decide_by} that names no clock. */
   private static long spentNanos(Request request) {
     return request.getDecideBy().getNanos();
   }

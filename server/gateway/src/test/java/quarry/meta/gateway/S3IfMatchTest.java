@@ -7,7 +7,6 @@ import static quarry.meta.gateway.ScriptedNode.request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,10 +43,6 @@ class S3IfMatchTest extends S3Fixture {
     s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(ifMatch));
   }
 
-  private Stream<Request> untimed() {
-    return node.requests.stream().map(request -> request.toBuilder().clearDecideBy().build());
-  }
-
   private static Request deleteOf(String etag) {
     return request("write {bucket:'logs' delete {key:'k' if_match:'" + etag + "'}}");
   }
@@ -57,10 +52,10 @@ class S3IfMatchTest extends S3Fixture {
   void aConditionThatHoldsThroughoutSurvivesARace(String ifMatch) {
     changesThrough("a", "b");
     delete(ifMatch);
-    assertThat(untimed()).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
-    assertThat(
-            node.requests.stream().filter(Request::hasWrite).map(r -> r.getDecideBy().getNanos()))
+    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
+    assertThat(node.ageNanos)
         .as("the time that the rounds have used up")
+        .hasSize(2)
         .isSorted()
         .doesNotHaveDuplicates()
         .allMatch(nanos -> nanos > 0);
@@ -70,7 +65,7 @@ class S3IfMatchTest extends S3Fixture {
   void aConditionThatStopsHoldingFails() {
     changesThrough("a", "c");
     assertError(() -> delete("\"a\", \"b\""), 412, "PreconditionFailed");
-    assertThat(untimed()).containsExactly(STAT, deleteOf("a"), STAT);
+    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT);
   }
 
   @Test

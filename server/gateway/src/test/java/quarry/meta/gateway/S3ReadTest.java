@@ -291,6 +291,9 @@ class S3ReadTest extends S3Fixture {
           return Replies.ok(1, page.build());
         });
     assertThat(s3.listBuckets().buckets().stream().map(Bucket::name).toList()).isEqualTo(names);
+    assertThat(node.requests)
+        .as("a list that goes on after another page is of another moment")
+        .allMatch(request -> request.getListBuckets().getStartAfter().isEmpty());
     assertThat(
             s3.listBucketsPaginator(r -> r.maxBuckets(7000)).buckets().stream()
                 .map(Bucket::name)

@@ -39,6 +39,9 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
 
+  /** Taken out of {@link #requests}: the time that each change had used up. */
+  final List<Long> ageNanos = new CopyOnWriteArrayList<>();
+
   /** That of a small node. */
   final Budget budget = new Budget(BudgetLimits.of(256 << 20, 4096));
 
@@ -100,7 +103,10 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
   /** Like a real node, answers some requests at once and others from another thread. */
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    requests.add(request);
+    if (request.hasDecideBy()) {
+      ageNanos.add(request.getDecideBy().getNanos());
+    }
+    requests.add(request.toBuilder().clearDecideBy().build());
     Reply reply = script.apply(request);
     if (requests.size() % 2 == 0) {
       done.accept(reply);

@@ -67,7 +67,7 @@ public final class Reads {
           ReadReplies.bucket(index, request.getStatBucket().getBucketBytes(), cached(view));
       case LIST_OBJECTS -> list(view, request);
       case LIST_BUCKETS ->
-          Replies.ok(
+          ReadReplies.ok(
               index,
               Scans.buckets(view.rows(), request.getListBuckets(), request.getCallerBucketsList()));
       case SCAN ->

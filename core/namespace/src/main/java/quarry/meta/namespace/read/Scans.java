@@ -25,25 +25,33 @@ final class Scans {
   /** Room for the record that takes a page over its size. */
   private static final int PAGE_SLACK_BYTES = 4 << 10;
 
+  /** As objects, buckets take three times the memory. */
+  private static final int BUCKETS_ENCODED_AT_ONCE = 256;
+
   private Scans() {}
 
-  static BucketPage buckets(StoreView rows, ListBuckets request, List<String> patterns) {
-    int asked = request.getMaxBuckets();
-    int limit = asked <= 0 ? Limits.PAGE_BUCKETS : Math.min(asked, Limits.PAGE_BUCKETS);
+  /** Returns an encoded {@link BucketPage}, which is what its parts make when they are joined. */
+  static ByteString buckets(StoreView rows, ListBuckets request, List<String> patterns) {
+    int left = Limits.pageBuckets(request.getMaxBuckets());
     byte[] prefix = Keys.bucket(request.getPrefixBytes());
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
+    ByteString encoded = ByteString.EMPTY;
     BucketPage.Builder page = BucketPage.newBuilder();
     byte[] to = Keys.afterPrefix(prefix, prefix.length);
     try (StoreCursor cursor = LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns)) {
       while (cursor.next()) {
-        if (page.getBucketsCount() == limit) {
-          return page.setTruncated(true).build();
+        if (left-- == 0) {
+          page.setTruncated(true);
+          break;
+        } else if (page.getBucketsCount() == BUCKETS_ENCODED_AT_ONCE) {
+          encoded = encoded.concat(page.build().toByteString());
+          page.clear();
         }
         ByteString name = ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1);
         page.addBuckets(Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()));
       }
     }
-    return page.build();
+    return encoded.concat(page.build().toByteString());
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */

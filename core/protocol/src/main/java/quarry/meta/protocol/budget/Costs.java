@@ -24,7 +24,8 @@ public final class Costs {
   private static final int STAT_PARTS = 3;
   private static final int SINGLE_WRITE_PARTS = 10;
 
-  private static final int BUCKET_RECORD_BYTES = 256;
+  /** Encoded, with the longest name. */
+  private static final int BUCKET_RECORD_BYTES = 80;
 
   /** A reply is built in an array that doubles. */
   private static final int GROWTH = 2;
@@ -85,7 +86,9 @@ public final class Costs {
         switch (request.getOperationCase()) {
           case STAT_MANY -> (long) request.getStatMany().getKeysCount() * STAT_BYTES;
           case LIST_OBJECTS -> ofPage(request.getListObjects());
-          case LIST_BUCKETS -> (long) Limits.PAGE_BUCKETS * BUCKET_RECORD_BYTES;
+          case LIST_BUCKETS ->
+              (long) Limits.pageBuckets(request.getListBuckets().getMaxBuckets())
+                  * BUCKET_RECORD_BYTES;
           case SCAN ->
               Limits.scanPageBytes(request.getScan().getMaxBytes()) + Limits.FULL_RECORD_BYTES;
           default -> 0;

@@ -21,6 +21,7 @@ import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.budget.Costs;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -53,6 +54,7 @@ public final class Exchange {
   private boolean isAnonymous = true;
   private boolean mayHaveWritten;
   private long charged;
+  private long readAtNanos;
 
   Exchange(HttpConnection connection, HttpRequest head) {
     this.connection = connection;
@@ -87,9 +89,10 @@ public final class Exchange {
 
   /** The same, but a failed precondition goes on with {@code ifChanged}, unless that is null. */
   public void call(Request request, Continuation then, @Nullable Runnable ifChanged) {
-    Request admitted = rights.admit(request);
+    boolean isChange = request.hasWrite() || request.hasAdmin();
+    Request admitted = rights.admit(isChange ? withAge(request) : request);
     Call call = new Call(request, then, ifChanged);
-    if (request.hasWrite() || request.hasAdmin()) {
+    if (isChange) {
       mayHaveWritten = true;
     } else {
       call.requireAuthorized(rights::objectionToAnswer);
@@ -149,6 +152,7 @@ public final class Exchange {
       body.add(piece.content());
       if (piece instanceof LastHttpContent) {
         upload = null;
+        readAtNanos = System.nanoTime();
         body.serve(connection.frontEnd);
       }
     } catch (RuntimeException e) {
@@ -182,6 +186,11 @@ public final class Exchange {
       LOG.error("An HTTP request failed", cause);
       fail(new Refusal(500, "InternalError", "the node failed; its log says why"));
     }
+  }
+
+  private Request withAge(Request change) {
+    long nanos = WriteAge.nanos(channel, head, readAtNanos);
+    return change.toBuilder().setDecideBy(LeaderTime.newBuilder().setNanos(nanos)).build();
   }
 
   private Account account() {

@@ -3,6 +3,7 @@ package quarry.meta.gateway.json;
 import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.CursorTokens;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.LogCursor;
@@ -48,7 +49,7 @@ final class ReadRequests {
     return ListBuckets.newBuilder()
         .setPrefix(in.textOrEmpty("prefix"))
         .setStartAfter(in.textOrEmpty("startAfter"))
-        .setMaxBuckets(in.boundOrZero("maxBuckets"))
+        .setMaxBuckets(Math.min(in.boundOrZero("maxBuckets"), Limits.PAGE_BUCKETS))
         .setPinId(pinOrZero(in))
         .build();
   }

@@ -1,6 +1,10 @@
 package quarry.meta.gateway.s3;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketPage;
@@ -10,17 +14,12 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * One ListBuckets. A client that sends no page size may not know about tokens, and would take one
- * page for the whole list. So it gets every bucket, or an error.
+ * page for the whole list. So it gets every bucket, at one index, or an error.
  */
 final class BucketListing {
-  /** About 14 MB of XML. */
-  private static final int MAX_UNPAGED_BUCKETS = 100_000;
-
   private final S3Call call;
   private final S3Request request;
   private final int pageSize;
-  private final Xml xml = Xml.result("ListAllMyBucketsResult", 0);
-  private int listed;
 
   BucketListing(S3Call call) {
     this.call = call;
@@ -33,39 +32,51 @@ final class BucketListing {
   }
 
   void start() {
-    xml.markup(Xml.OWNER).markup("<Buckets>");
-    fetchAfter(BucketTokens.startAfter(request.getOrEmpty(RequestField.CONTINUATION_TOKEN)));
+    fetch(pageSize);
   }
 
-  private void fetchAfter(String bucket) {
+  private void fetch(int most) {
     ListBuckets.Builder list =
         ListBuckets.newBuilder()
             .setPrefix(request.getOrEmpty(RequestField.PREFIX))
-            .setStartAfter(bucket)
-            .setMaxBuckets(pageSize);
-    call.ask(
-        Request.newBuilder().setListBuckets(list).setMinIndex(call.index()),
-        body -> append(BucketPage.parseFrom(body)));
+            .setStartAfter(
+                BucketTokens.startAfter(request.getOrEmpty(RequestField.CONTINUATION_TOKEN)))
+            .setMaxBuckets(most);
+    call.ask(Request.newBuilder().setListBuckets(list), page -> answer(page, most));
   }
 
-  private void append(BucketPage page) {
-    for (BucketRecord bucket : page.getBucketsList()) {
-      xml.markup("<Bucket>").element("Name", bucket.getName());
-      xml.markup("<CreationDate>").time(bucket.getCreatedMs()).markup("</CreationDate>");
-      xml.markup("<BucketRegion>" + BucketReads.REGION + "</BucketRegion></Bucket>");
+  /** Parses one bucket at a time, since a long page is many objects. */
+  private void answer(ByteString page, int most) throws IOException {
+    Xml xml = Xml.result("ListAllMyBucketsResult", 0).markup(Xml.OWNER).markup("<Buckets>");
+    String last = "";
+    boolean isTruncated = false;
+    CodedInputStream in = page.newCodedInput();
+    for (int tag; (tag = in.readTag()) != 0; ) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case BucketPage.BUCKETS_FIELD_NUMBER ->
+            last = append(xml, BucketRecord.parseFrom(in.readBytes()));
+        case BucketPage.TRUNCATED_FIELD_NUMBER -> isTruncated = in.readBool();
+        default -> in.skipField(tag);
+      }
     }
-    listed += page.getBucketsCount();
-    String next = page.getTruncated() ? page.getBucketsList().getLast().getName() : null;
-    if (next == null || request.has(RequestField.MAX_BUCKETS)) {
+    if (!isTruncated || request.has(RequestField.MAX_BUCKETS)) {
       xml.markup("</Buckets>");
-      xml.element("ContinuationToken", next == null ? null : BucketTokens.after(next));
+      xml.element("ContinuationToken", isTruncated ? BucketTokens.after(last) : null);
       xml.element("Prefix", request.get(RequestField.PREFIX));
       call.respond(xml.finish(HttpResponseStatus.OK));
-    } else if (listed < MAX_UNPAGED_BUCKETS) {
-      fetchAfter(next);
+    } else if (most < Limits.LONG_PAGE_BUCKETS) {
+      // From the start, since a second page would be of another moment.
+      fetch(Limits.LONG_PAGE_BUCKETS);
     } else {
       throw Refusal.invalidArgument(
-          "there are over " + MAX_UNPAGED_BUCKETS + " buckets; ask for pages with max-buckets");
+          "there are over " + most + " buckets; ask for pages with max-buckets");
     }
+  }
+
+  private static String append(Xml xml, BucketRecord bucket) {
+    xml.markup("<Bucket>").element("Name", bucket.getName());
+    xml.markup("<CreationDate>").time(bucket.getCreatedMs()).markup("</CreationDate>");
+    xml.markup("<BucketRegion>" + BucketReads.REGION + "</BucketRegion></Bucket>");
+    return bucket.getName();
   }
 }

@@ -17,7 +17,6 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
-import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Request;
@@ -36,7 +35,6 @@ final class S3Writes {
   private final S3Call call;
   private final S3Request request;
   private int attempts;
-  private long firstAttemptNanos;
 
   S3Writes(S3Call call) {
     this.call = call;
@@ -152,9 +150,6 @@ final class S3Writes {
    * share the time of one write.
    */
   private void compareAndWrite(String header, ConditionalWrite write, FullHttpResponse onSuccess) {
-    if (attempts == 0) {
-      firstAttemptNanos = System.nanoTime();
-    }
     if (++attempts > MAX_ATTEMPTS) {
       throw new Refusal(
           409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
@@ -165,9 +160,7 @@ final class S3Writes {
             throw Refusal.preconditionFailed();
           }
           call.ask(
-              inBucket(write.requiring(found.getEtag()))
-                  .setDecideBy(
-                      LeaderTime.newBuilder().setNanos(System.nanoTime() - firstAttemptNanos)),
+              inBucket(write.requiring(found.getEtag())),
               result -> call.respond(onSuccess),
               () -> compareAndWrite(header, write, onSuccess));
         });
