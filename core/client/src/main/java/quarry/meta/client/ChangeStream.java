@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Every change after a cursor, in log order, with no gap and no repeat, from whichever listeners
@@ -12,9 +11,6 @@ import quarry.meta.protocol.wire.ErrorCode;
  * For one thread at a time.
  */
 public final class ChangeStream {
-  /** Each goes to a random listener. One that has just copied a checkpoint has a very short log. */
-  private static final int TRIES_IF_COMPACTED = 10;
-
   private final Scope scope;
   private final AsyncSession calls;
   private final boolean fullEntries;
@@ -34,8 +30,9 @@ public final class ChangeStream {
    * Returns the next whole entries, waiting up to {@code wait} for one. The cursor may advance even
    * if there are none. After a failure it has not moved.
    *
-   * @throws QuarryException with CURSOR_COMPACTED if the changes have left the log; start again
-   *     from a {@link Snapshot}. So too with WRONG_CLUSTER, if the cursor is of another history
+   * @throws QuarryException with CURSOR_COMPACTED if the changes have left every node's log; start
+   *     again from a {@link Snapshot}. So too with WRONG_CLUSTER, if the cursor is of another
+   *     history
    */
   public List<ChangeEntry> next(Duration wait) {
     return nextPage(wait).getEntriesList();
@@ -43,7 +40,7 @@ public final class ChangeStream {
 
   /** As {@link #next}, with the rest of the page. */
   public ChangePage nextPage(Duration wait) {
-    Indexed<ChangePage> page = fetch(wait);
+    Indexed<ChangePage> page = scope.await(() -> calls.readChanges(index, hash, fullEntries, wait));
     // An older node names no hash, which must not wipe the one for the same index.
     if (page.value().getLastIndex() > index || hash == 0) {
       index = Math.max(index, page.value().getLastIndex());
@@ -51,18 +48,6 @@ public final class ChangeStream {
     }
     newestIndex = Math.max(newestIndex, page.index());
     return page.value();
-  }
-
-  private Indexed<ChangePage> fetch(Duration wait) {
-    for (int tries = 1; ; tries++) {
-      try {
-        return scope.await(() -> calls.readChanges(index, hash, fullEntries, wait));
-      } catch (QuarryException e) {
-        if (e.code() != ErrorCode.CURSOR_COMPACTED || tries == TRIES_IF_COMPACTED) {
-          throw e;
-        }
-      }
-    }
   }
 
   /** The position behind the entries returned so far. */

@@ -280,21 +280,22 @@ class QuarryClientTest {
   }
 
   @Test
-  void changeStreamAsksAgainWhenCompactedAndNeverSkips() {
+  void changeStreamNeverSkips() {
     List<Long> cursors = new CopyOnWriteArrayList<>();
     node.script =
         request -> {
           cursors.add(request.getReadChanges().getAfterIndex());
-          return cursors.size() == 2
+          return cursors.size() == 1
               ? Replies.ok(30, ChangePage.newBuilder().setLastIndex(20).build())
               : Replies.error(ErrorCode.CURSOR_COMPACTED, "gone");
         };
     ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));
     assertThat(stream.next(Duration.ZERO)).isEmpty();
     assertThat(stream.lag()).isEqualTo(10);
-    assertThatThrownBy(() -> stream.next(Duration.ZERO)).hasMessage("gone");
+    assertThatThrownBy(() -> stream.next(Duration.ZERO))
+        .hasMessageContaining("after index 20 have left every node's log");
     assertThat(stream.cursor().index()).isEqualTo(20);
-    assertThat(cursors).startsWith(7L, 7L, 20L).containsOnly(7L, 20L);
+    assertThat(cursors).containsExactly(7L, 20L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Clock;
@@ -20,6 +21,7 @@ import quarry.meta.namespace.Changes;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Pin;
@@ -62,6 +64,7 @@ public final class ChangeFeed {
   private final Clock clock;
   private final Log log;
   private final ReadGate gate;
+  private final Supplier<Directory> everyNode;
   private final List<Poll> waiting = new ArrayList<>();
   private final int maxPages;
   private final long maxEntryBytes;
@@ -77,6 +80,7 @@ public final class ChangeFeed {
    *
    * @param core runs an input on the core thread, which then calls {@link #poll}
    * @param decoders turn entries into pages, and may reject a task
+   * @param everyNode where else a reader may find changes that have left this log
    * @param maxPages how many pages may be under way at once
    * @param maxEntryBytes an entry that unpacks to more is left to a node with a larger heap
    */
@@ -87,6 +91,7 @@ public final class ChangeFeed {
       Clock clock,
       Log log,
       ReadGate gate,
+      Supplier<Directory> everyNode,
       int maxPages,
       long maxEntryBytes) {
     this.maxEntryBytes = maxEntryBytes;
@@ -97,6 +102,7 @@ public final class ChangeFeed {
     this.clock = clock;
     this.log = log;
     this.gate = gate;
+    this.everyNode = everyNode;
   }
 
   /** From any thread, once the gate has passed the request with its cursor as the least index. */
@@ -255,8 +261,13 @@ public final class ChangeFeed {
 
   private Reply compacted() {
     return Replies.error(
-        ErrorCode.CURSOR_COMPACTED,
-        "this node's log starts after index " + log.coldBaseIndex() + "; take a new snapshot");
+            ErrorCode.CURSOR_COMPACTED,
+            "this node's log starts after index "
+                + log.coldBaseIndex()
+                + "; ask another node, or take a new snapshot")
+        .toBuilder()
+        .setBody(everyNode.get().toByteString())
+        .build();
   }
 
   /** Zero if the log does not hold the index. */

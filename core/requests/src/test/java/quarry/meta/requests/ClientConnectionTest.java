@@ -21,6 +21,7 @@ import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
@@ -165,7 +166,15 @@ class ClientConnectionTest {
   void aReadThatOutlastsTheLagLimitAtAWorkerIsRefused() throws IOException {
     ChangeFeed unused =
         new ChangeFeed(
-            "c", Runnable::run, Runnable::run, replica, new ListLog(), replica.gate, 8, MIB);
+            "c",
+            Runnable::run,
+            Runnable::run,
+            replica,
+            new ListLog(),
+            replica.gate,
+            Directory::getDefaultInstance,
+            8,
+            MIB);
     ReadPath path =
         new ReadPath(socket, replica.gate, () -> {}, atWorkers::add, unused, new RequestCounters());
     ByteBuf frame = Unpooled.buffer();

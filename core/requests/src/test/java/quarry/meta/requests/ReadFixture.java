@@ -9,6 +9,7 @@ import quarry.meta.consensus.check.HandGate;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -22,7 +23,15 @@ abstract class ReadFixture {
   final ListLog log = new ListLog();
   final ChangeFeed changes =
       new ChangeFeed(
-          "cluster", Runnable::run, Runnable::run, replica, log, replica.gate, 8, 1 << 20);
+          "cluster",
+          Runnable::run,
+          Runnable::run,
+          replica,
+          log,
+          replica.gate,
+          Directory::getDefaultInstance,
+          8,
+          1 << 20);
   final List<Reply> replies = new ArrayList<>();
   int checksRequested;
 

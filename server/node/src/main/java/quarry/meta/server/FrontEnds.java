@@ -79,6 +79,7 @@ final class FrontEnds {
             new SystemClock(),
             host.storage.log(),
             replica.gate(),
+            discovery::everyNode,
             new Sizing(config).changePages(),
             new Sizing(config).changeEntryBytes());
     loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());

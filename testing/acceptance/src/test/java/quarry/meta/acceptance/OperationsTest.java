@@ -34,6 +34,13 @@ import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.Discover;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** What docs/runbook.md says about restarts and disks, on a cluster with a very short log. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -149,6 +156,39 @@ class OperationsTest {
     listener.restart();
     cluster.awaitReady();
     assertEdgesOfTheLog(listener, deletedAt);
+  }
+
+  @Test
+  void aNodeThatLacksChangesNamesEveryNodeEvenAListenerThatIsAway() throws Exception {
+    ChildProcess voter = cluster.process("voter-1");
+    client.createBucket("named");
+    byte[] filler = new byte[4000];
+    for (Random random = new Random(1); logBase(voter) == 0; ) {
+      random.nextBytes(filler);
+      client.put("named", PutOp.of("k", filler.length, "e").body(ByteString.copyFrom(filler)));
+    }
+    await().atMost(PATIENCE).until(() -> !directoryOf(voter).getListenersList().isEmpty());
+    Request first = Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+    at(voter).async().send(first).join();
+    ChildProcess listener = cluster.process("listener-1");
+    listener.stop().join();
+    await().atMost(PATIENCE).until(() -> directoryOf(voter).getListenersList().isEmpty());
+
+    Reply reply = at(voter).async().send(first).join();
+    listener.restart();
+    cluster.awaitReady();
+
+    assertThat(reply.getError()).isEqualTo(ErrorCode.CURSOR_COMPACTED);
+    Directory named = Directory.parseFrom(reply.getBody());
+    assertThat(named.getVotersList()).hasSize(3);
+    assertThat(named.getListenersList())
+        .extracting(NodeAddress::getId)
+        .containsExactly("listener-1");
+  }
+
+  private Directory directoryOf(ChildProcess node) throws IOException {
+    Request discover = Request.newBuilder().setDiscover(Discover.getDefaultInstance()).build();
+    return Directory.parseFrom(at(node).async().send(discover).join().getBody());
   }
 
   private void assertEdgesOfTheLog(ChildProcess node, NavigableMap<Long, String> deletedAt) {

@@ -48,6 +48,9 @@ public abstract class Call {
   /** The addresses of the nodes whose heaps are too small for its reply. */
   List<String> tooSmall = List.of();
 
+  /** Set once a node has said that the changes which it asks for have left its log. */
+  @Nullable LogSearch search;
+
   boolean done;
   @Nullable String lastProblem;
 

@@ -244,7 +244,14 @@ public final class Dispatcher {
             hedging.onAnswered(now - attempt.sentAt);
           }
         }
+        if (call.search != null) {
+          router.searches.onAnswered(call, remote.address, now);
+        }
         call.finish(reply, remote.address);
+      }
+      case NOT_IN_THIS_LOG -> {
+        router.searches.onCompacted(call, remote.address, reply, now);
+        router.route(call);
       }
       case REFUSED -> onRefused(call, remote, reply);
       case TOO_LARGE -> {
@@ -281,6 +288,9 @@ public final class Dispatcher {
     }
     if (reply.getCause() == Cause.OVERLOADED && call.isRead()) {
       remote.window.onBusy(now);
+    }
+    if (call.search != null) {
+      call.search.onRefused(reply);
     }
     remote.onRefused(reasonIn(reply), now);
     retry(call, describe(remote, reply));

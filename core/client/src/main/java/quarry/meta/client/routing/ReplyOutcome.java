@@ -15,6 +15,8 @@ enum ReplyOutcome {
   REFUSED,
   /** The node is sound, but only a larger one can answer this read. */
   TOO_LARGE,
+  /** The changes have left this node's log, and may be in another's. */
+  NOT_IN_THIS_LOG,
   /** The attempt may have happened; another under the same id will tell. */
   DOUBTFUL,
   /** The attempt came after its {@code decide_by}, which was based on an old reading. */
@@ -31,6 +33,10 @@ enum ReplyOutcome {
     if (isDecided(reply.getError())) {
       return ANSWER;
     }
+    // A search meets every node, and one that is broken must not end it.
+    if (call.search != null && reply.getError() == ErrorCode.INTERNAL) {
+      return REFUSED;
+    }
     return switch (reply.getError()) {
       case UNAVAILABLE, NOT_LEADER ->
           switch (reply.getCause()) {
@@ -39,6 +45,7 @@ enum ReplyOutcome {
             case NO_SPACE -> unlessInDoubt(call, ANSWER);
             default -> REFUSED;
           };
+      case CURSOR_COMPACTED -> call.node == null && call.isRead() ? NOT_IN_THIS_LOG : ANSWER;
       case OUTCOME_UNKNOWN -> DOUBTFUL;
       case SESSION_EXPIRED -> unlessInDoubt(call, call.stamped ? NEW_SESSION : ANSWER);
       case INTERNAL, UNRECOGNIZED -> call.isRead() ? ANSWER : UNKNOWABLE;

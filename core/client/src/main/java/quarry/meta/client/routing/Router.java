@@ -15,6 +15,7 @@ final class Router {
   final Balancer balancer;
   final Deadlines deadlines;
   final LoadShedding shedding;
+  final LogSearches searches;
   final LeaderClock leaderClock = new LeaderClock();
 
   private final Remotes remotes;
@@ -47,6 +48,7 @@ final class Router {
     this.discovery = new Discovery(options.seeds(), random, this::start, remotes::hint);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
+    this.searches = new LogSearches(options.readNodes(), remotes, discovery, random);
   }
 
   void setTime(long now) {
@@ -159,6 +161,8 @@ final class Router {
   String problem(Call call) {
     if (call.node != null) {
       return remotes.get(call.node, now).problem();
+    } else if (call.search != null && call.tooSmall.isEmpty()) {
+      return call.search.problem(now);
     } else if (call.lastProblem != null) {
       return call.lastProblem;
     } else if (call.isRead()) {
@@ -170,7 +174,7 @@ final class Router {
 
   private ArrayDeque<Call> queueFor(Call call) {
     if (call.isRead()) {
-      return call.node == null && call.tooSmall.isEmpty() ? reads : others;
+      return call.node == null && call.tooSmall.isEmpty() && call.search == null ? reads : others;
     }
     return call.stamped || WriteSession.needsId(call) ? writes : others;
   }
@@ -184,6 +188,8 @@ final class Router {
     if (call.node != null) {
       Remote remote = remotes.get(call.node, now);
       link = linkTo(remote, call.retry && remote.isBackingOff(now));
+    } else if (call.search != null) {
+      link = searches.next(call, now);
     } else if (call.isRead()) {
       link = call.tooSmall.isEmpty() ? balancer.pick(now) : balancer.pickBeyond(call.tooSmall, now);
     } else {
@@ -191,7 +197,7 @@ final class Router {
       link = leader == null ? null : linkTo(leader, leader.isRefusing(now));
     }
     if (link == null || (WriteSession.needsId(call) && !session.stamp(call))) {
-      return false;
+      return call.done;
     }
     send(call, link);
     return true;

@@ -77,6 +77,19 @@ public final class DiscoveryReplies {
     return listeners.missing();
   }
 
+  /**
+   * All that have a log, serving or not, and listeners that may be restarting. On the core thread.
+   */
+  public Directory everyNode() {
+    Directory.Builder directory = Directory.newBuilder().addAllListeners(missingListeners());
+    replica.status().voters().forEach(voter -> directory.addVoters(addressOf(voter)));
+    replica.directory().stream()
+        .filter(node -> node.getRole() == NodeInfo.Role.LISTENER)
+        .forEach(
+            node -> directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress()))));
+    return directory.build();
+  }
+
   /** Called on the core thread. */
   Directory directory() {
     ReplicaStatus status = replica.status();

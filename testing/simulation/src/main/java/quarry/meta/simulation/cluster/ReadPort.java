@@ -6,6 +6,7 @@ import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -66,6 +67,7 @@ public final class ReadPort {
             node.machine().clock(),
             node.log(),
             gate,
+            Directory::getDefaultInstance,
             2,
             Limits.FRAME_BYTES);
     path =

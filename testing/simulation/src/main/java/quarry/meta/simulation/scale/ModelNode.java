@@ -18,6 +18,7 @@ import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -127,7 +128,16 @@ final class ModelNode implements ReplicaEvents {
             replica.gate(),
             () -> process.run(replica::requestCheck),
             read -> read.done().accept(FOUND),
-            new ChangeFeed("model", loop, loop, clock, log, replica.gate(), 1, Limits.FRAME_BYTES),
+            new ChangeFeed(
+                "model",
+                loop,
+                loop,
+                clock,
+                log,
+                replica.gate(),
+                Directory::getDefaultInstance,
+                1,
+                Limits.FRAME_BYTES),
             new RequestCounters());
     process.start(this::poll);
     watchLoad();
