@@ -7,8 +7,7 @@ locations, so they are only behind `--overwrite`. Reading every key first would 
 is sent with `ifAbsent` on every put, which costs the leader nothing since it reads the old record anyway. Only if that
 fails, or the batch has a delete marker, does it stat its keys and replace what is older.
 
-That also makes storing a row twice harmless, so resuming needs only a row count, saved after each 100,000 rows. Chunks
-are stored one after another, so a key that repeats is settled the same way in every run.
+That also makes storing a row twice harmless, so resuming needs only a count of the sorted rows, saved after each 100,000.
 
 ## What 0.1.0 got wrong
 
@@ -29,7 +28,7 @@ only two outcomes. There is now a third, *unsettled*, which changes nothing and 
 | A line of totals | A label such as `Total`, with no etag | A size that equals the sum above it. Sizes 1, 1, 2 are an honest file |
 
 Two things cannot be settled from what is stored: a key deleted before the import began, and a class changed with the time
-kept. Both would need a time of the last write that outlives the record. The docs say so.
+kept. Both would need a time of the last write that outlives the record. Only for [a cluster's own exports](bugs/import-lets-older-data-win.md) does the log stand in for it.
 
 ## Reading
 

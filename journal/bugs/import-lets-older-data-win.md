@@ -1,7 +1,7 @@
 # `import` lets older data win
 
 - **Kind:** lost data
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of import and export
 - **Cases:** operator/import-lets-superseded-row-overwrite-newer-record, operator/import-lets-older-row-win-in-long-file, leads/import-keeps-deleted-objects-location, operator/import-guesses-at-ambiguous-times, operator/import-drops-rest-of-damaged-gzip, known/import-revives-deleted-key
 
@@ -11,12 +11,31 @@ With exit code 0, an older row changed a newer record's class, a deleted key cam
 
 ## Cause
 
-`Chunk.settle` merges a key's rows before it has seen the stored record, and sees one chunk only. Nothing records a delete. `Times.parseMillis` takes the earlier offset. `GZIPInputStream` takes a bad later header for the end.
+A key's rows were merged before the stored record was known, and only within 100,000 rows. Nothing in the namespace records a delete. `Times.parseMillis` took the earlier offset, and a time without seconds
+for an exact one. `GZIPInputStream` takes a bad later header for the end.
 
 ## Fix
 
-None has been tried. Fold a key's rows over the stored record, remember markers for the whole import, and report what no time settles.
+- `SortedInput` sorts all rows by key on disk before any is stored. `Settlement` takes a key's rows oldest first over the stored record. Taking them in the files' order is not enough: a later row
+  of the same content would inherit a location, and then supersede the marker between the two. Remembering markers across chunks would need as much disk as sorting, and would not mend the merging.
+- A cluster's own export is older than all that the cluster holds, so `OwnExports` lets it change no stored object, and reads the deletes since its index from the change stream. For each chunk it stats the keys first and reads the
+  stream second, so a key that is deleted meanwhile is seen one way or the other. Where the log is too short it refuses, and `--revive` vouches.
+- A local time that comes twice or never is a bad row. Carrying a range would not do, since a new key would be stored with a guess. Times within a minute that one may have been cut to, and times in the future, settle nothing.
+- `StrictGzipStream` requires that the last member ends the file.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`ImportOrderTest`, and `ReadingTest.aTimeThatComesTwiceOrNeverIsRefused` and `aGzipFileMustEndWithAWholeMember`.
+
+## Cost
+
+An import needs scratch space, stores nothing until it has read everything, and reads everything again when it resumes. A position that 0.2.0 noted is not resumed.
+Importing a cluster's own export reads the log from the export's index on, and stats every key once more. To bring back keys that were deleted after it now takes `--revive`.
+
+## What remains
+
+- A file from elsewhere, or an export from before a restore, brings back a key that was deleted after it was written, and changes back a class that was changed with the time kept. A cluster in which the key
+  was written and deleted before the log's start, and one that never had it, hold the same bytes, and the first load must store the row. Telling them apart takes a tombstone for every delete, kept for ever.
+  `ImportOrderTest.aFileFromElsewhereDoesNotBringBackADeletedKey` is expected to fail.
+- No put can be conditional on a key's past. A free key that another writer both writes and deletes, in the second between the check and the put, comes back. The import reports it afterwards, unless it is stopped first.
+- A time from a wrong clock passes for a true one once the present has overtaken it.

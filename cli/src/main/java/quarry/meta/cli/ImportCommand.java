@@ -51,6 +51,13 @@ final class ImportCommand extends ClientCommand {
   private boolean overwrite;
 
   @Option(
+      names = "--revive",
+      description =
+          "Let this cluster's own export bring back keys that were deleted since. You vouch that"
+              + " their data has not been freed.")
+  private boolean revive;
+
+  @Option(
       names = "--max-bad-rows",
       paramLabel = "N",
       description = "Stop past this many. Default: ${DEFAULT-VALUE}.")
@@ -59,7 +66,7 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--state-dir",
       paramLabel = "D",
-      description = "Where to note progress. Default: here.")
+      description = "Where to sort the rows and note progress. Default: here.")
   private Path stateDir = Path.of(".");
 
   @Option(names = "--dry-run", description = "Check every row, without a cluster.")
@@ -74,11 +81,11 @@ final class ImportCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ImportOptions options =
-        new ImportOptions(format, bucket, encoding, timeZone, overwrite, maxBadRows);
+        new ImportOptions(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows);
     ImportReport report;
     try (ProgressBar progress = new ProgressBar(output.err())) {
       Importer importer = new Importer(files, options, progress);
-      report = dryRun ? importer.check() : importer.load(reached(client), stateDir);
+      report = dryRun ? importer.check(stateDir) : importer.load(reached(client), stateDir);
     }
     output.print(() -> describe(report), () -> json(report));
     if (report.bad() > 0) {

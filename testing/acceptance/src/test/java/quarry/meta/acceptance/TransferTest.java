@@ -64,7 +64,7 @@ class TransferTest {
     before.forEach(record -> client.delete(bucket, record.getKey().toStringUtf8()));
     client.deleteBucket(bucket);
     client.deleteBucket(empty);
-    cli.ok("import", ownPartOf(file));
+    cli.ok("import", ownPartOf(file), "--revive");
 
     assertThat(records()).isEqualTo(before);
     assertThat(client.statBucket(empty)).isEqualTo(emptyBefore);
@@ -207,11 +207,13 @@ class TransferTest {
   void stoppedImportResumesBehindItsLastChunk() throws IOException {
     // Repeated keys fill a chunk without filling the shared cluster.
     Path file = dir.resolve("keys.csv");
-    Files.writeString(file, "key,size\n" + "first,1\n".repeat(100_000) + "bad,x\nlast,2\n");
+    Files.writeString(
+        file, "key,size,storageClass\nlast,2,\nlater,3,NO_SUCH\n" + "first,1,\n".repeat(100_000));
     Cli.Run stopped =
         cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--max-bad-rows", 0);
-    assertThat(stopped.err()).contains("keys.csv:100002: size 'x'");
-    assertThat(records()).hasSize(1);
+    assertThat(stopped.err()).contains("keys.csv:3: the cluster knows no storage class");
+    assertThat(records()).hasSize(2);
+    client.delete(bucket, "last");
 
     client.delete(bucket, "first");
     Cli.Run resumed = cli.run("import", file, "--bucket", bucket, "--state-dir", dir, "--json");

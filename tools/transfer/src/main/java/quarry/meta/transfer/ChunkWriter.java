@@ -3,14 +3,15 @@ package quarry.meta.transfer;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.ClusterAdmin;
@@ -32,35 +33,79 @@ final class ChunkWriter {
   private final AsyncSession cluster;
   private final ClusterAdmin admin;
   private final Consumer<String> onNotice;
+  private final OwnExports exports;
   private final ImportWriter batches;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
   private final Set<String> knownBuckets = new HashSet<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private ImportCounts tally = new ImportCounts();
 
-  ChunkWriter(QuarryClient client, boolean overwrite, Consumer<String> onNotice) {
+  ChunkWriter(
+      QuarryClient client, SortedInput input, ImportOptions options, Consumer<String> onNotice) {
     this.admin = client.admin();
     this.onNotice = onNotice;
     this.cluster = client.async();
-    this.batches = new ImportWriter(cluster, overwrite, this::count);
+    this.exports =
+        new OwnExports(
+            client,
+            input.exports(),
+            input.exportedBuckets,
+            options.revive() || options.overwrite());
+    this.batches = new ImportWriter(cluster, options.overwrite(), exports, this::count);
+  }
+
+  /** Makes those that are missing, with these creation times. */
+  void makeBuckets(Map<String, Long> createdMs) {
+    createdMs.forEach(this::makeBucket);
+    awaitAll();
   }
 
   /** Returns once every row is durable, or has been left out. */
   ImportCounts write(Chunk chunk) {
-    for (String bucket : chunk.objects.keySet()) {
-      if (knownBuckets.add(bucket)) {
-        start(1, () -> create(bucket, chunk.createdMs.getOrDefault(bucket, 0L)));
-      }
+    chunk.objects.keySet().forEach(bucket -> makeBucket(bucket, 0));
+    awaitAll();
+    count(chunk.leftOut);
+    if (exports.followsDeletes()) {
+      // In this order, a key that is deleted meanwhile is either found or known to be deleted.
+      inBatches(chunk, this::markFound);
+      count(exports.catchUp());
     }
-    awaitAll();
-    chunk.objects.forEach(
-        (bucket, keys) ->
-            keys.values().stream()
-                .gather(Gatherers.windowFixed(Math.clamp(keys.size(), 1, Limits.BATCH_KEYS)))
-                .forEach(rows -> start(rows.size(), () -> batches.store(bucket, rows))));
-    awaitAll();
+    inBatches(chunk, batches::store);
     retryRefused();
+    count(exports.catchUp());
     return takeTally();
+  }
+
+  private void inBatches(
+      Chunk chunk, BiFunction<String, List<KeyRows>, CompletableFuture<?>> call) {
+    chunk.objects.forEach(
+        (bucket, keys) -> {
+          for (int from = 0; from < keys.size(); from += Limits.BATCH_KEYS) {
+            List<KeyRows> some =
+                keys.subList(from, Math.min(keys.size(), from + Limits.BATCH_KEYS));
+            start(some.size(), () -> call.apply(bucket, some));
+          }
+        });
+    awaitAll();
+  }
+
+  private CompletableFuture<?> markFound(String bucket, List<KeyRows> keys) {
+    return cluster
+        .statMany(bucket, keys.stream().map(key -> key.key().toStringUtf8()).toList())
+        .thenAccept(
+            found -> {
+              for (int i = 0; i < keys.size(); i++) {
+                if (found.value().get(i).isPresent()) {
+                  keys.set(i, keys.get(i).asFound());
+                }
+              }
+            });
+  }
+
+  private void makeBucket(String bucket, long createdMs) {
+    if (knownBuckets.add(bucket)) {
+      start(1, () -> create(bucket, createdMs));
+    }
   }
 
   /**
@@ -76,9 +121,9 @@ final class ChunkWriter {
     // A row can still be refused for the class of the stored record that it is merged with.
     batches.setAsideUnknownClasses(false);
     for (ImportWriter.Refused batch : refused) {
-      List<Chunk.Entry> rows = classes.admit(batch.rows(), leftOut);
-      if (!rows.isEmpty()) {
-        start(rows.size(), () -> batches.store(batch.bucket(), rows));
+      List<KeyRows> keys = classes.admit(batch.keys(), leftOut);
+      if (!keys.isEmpty()) {
+        start(keys.size(), () -> batches.store(batch.bucket(), keys));
       }
     }
     awaitAll();

@@ -30,21 +30,29 @@ final class ClassAdmission {
     this.onAdded = onAdded;
   }
 
-  /** Returns the rows that the cluster will now take, and counts the others as bad. */
-  List<Chunk.Entry> admit(List<Chunk.Entry> rows, ImportCounts tally) {
-    List<Chunk.Entry> admitted = new ArrayList<>();
-    for (Chunk.Entry row : rows) {
-      String name = StorageClasses.of(row.state().record());
-      if (row.exported() && !known.contains(name)) {
-        add(name, row.place());
-      }
-      if (known.contains(name)) {
-        admitted.add(row);
-      } else {
-        tally.bad(row.place(), unknown(name) + ". Correct it, or " + REMEDY);
+  /**
+   * Returns the keys with the rows that the cluster will now take, and counts the others as bad.
+   */
+  List<KeyRows> admit(List<KeyRows> keys, ImportCounts tally) {
+    List<KeyRows> admitted = new ArrayList<>();
+    for (KeyRows key : keys) {
+      List<Row> rows = key.rows().stream().filter(row -> admit(row, tally)).toList();
+      if (!rows.isEmpty()) {
+        admitted.add(new KeyRows(rows, key.found()));
       }
     }
     return admitted;
+  }
+
+  private boolean admit(Row row, ImportCounts tally) {
+    String name = StorageClasses.of(row.state().record());
+    if (row.export() != null && !known.contains(name)) {
+      add(name, row.place());
+    }
+    if (!known.contains(name)) {
+      tally.bad(row.place(), unknown(name) + ". Correct it, or " + REMEDY);
+    }
+    return known.contains(name);
   }
 
   /** Stops the import if it may not: without these rows, the export would not be whole. */

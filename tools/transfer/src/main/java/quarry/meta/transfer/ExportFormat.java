@@ -17,6 +17,9 @@ final class ExportFormat {
   static final String NAME = "quarry-meta-export";
   private static final int VERSION = 1;
 
+  /** The cluster that an export is of, and the index at which it was true. */
+  record Origin(String clusterId, long index) {}
+
   private ExportFormat() {}
 
   static void writeStart(JsonGenerator out, String clusterId, long index) throws IOException {
@@ -35,6 +38,10 @@ final class ExportFormat {
       throw new IOException("this program reads version " + VERSION + " of the export format only");
     }
     return true;
+  }
+
+  static Origin originOf(JsonNode start) {
+    return new Origin(start.path("clusterId").asText(), Math.max(0, start.path("index").asLong()));
   }
 
   static void writeEnd(JsonGenerator out, long rows, long objects, OptionalLong digest)

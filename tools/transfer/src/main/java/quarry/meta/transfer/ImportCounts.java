@@ -25,13 +25,24 @@ final class ImportCounts {
     unchanged++;
   }
 
-  void superseded() {
-    superseded++;
+  void superseded(long rows) {
+    superseded += rows;
   }
 
   void unsettled(Place place, String reason) {
-    unsettled++;
+    unsettled(place, reason, 1);
+  }
+
+  /** Several rows, of which only the first is named. */
+  void unsettled(Place place, String reason, long rows) {
+    unsettled += rows;
     notices.add(new Notice(place, "not imported: " + reason));
+  }
+
+  /** Counts as unsettled too a row that was counted as written. */
+  void storedInDoubt(Place place, String reason) {
+    unsettled++;
+    notices.add(new Notice(place, "imported, but " + reason + "; check it"));
   }
 
   void bad(Place place, String cause) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding of files without a byte-order mark
  * @param timeZone for times that name none; without it, such a time is a bad row
  * @param overwrite whether a row replaces or removes whatever is stored under its key
+ * @param revive whether the cluster's own export brings back keys that were deleted since
  * @param maxBadRows the import stops once it has met more than this many
  */
 public record ImportOptions(
@@ -22,12 +23,13 @@ public record ImportOptions(
     Charset encoding,
     @Nullable ZoneId timeZone,
     boolean overwrite,
+    boolean revive,
     long maxBadRows) {
   /** Past this many, the file is more likely misread than flawed. */
   public static final long DEFAULT_MAX_BAD_ROWS = 1000;
 
   public static final ImportOptions DEFAULTS =
-      new ImportOptions(null, null, UTF_8, null, false, DEFAULT_MAX_BAD_ROWS);
+      new ImportOptions(null, null, UTF_8, null, false, false, DEFAULT_MAX_BAD_ROWS);
 
   /** Stops an import that has met this many bad rows, if that is too many. */
   void requireTolerable(long badRows) {
@@ -39,7 +41,7 @@ public record ImportOptions(
 
   /** The options that decide what is stored, as text. */
   String reading() {
-    return new ImportOptions(format, bucket, encoding, timeZone, overwrite, 0).toString();
+    return new ImportOptions(format, bucket, encoding, timeZone, overwrite, revive, 0).toString();
   }
 
   /** A kind of input. */

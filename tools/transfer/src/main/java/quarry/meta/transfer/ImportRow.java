@@ -16,11 +16,18 @@ final class ImportRow {
   }
 
   final Dialect dialect;
+  final ExportFormat.@Nullable Origin export;
   private final @Nullable String[] fields = new String[ImportColumn.COUNT];
   private int chars;
 
   ImportRow(Dialect dialect) {
     this.dialect = dialect;
+    this.export = null;
+  }
+
+  ImportRow(ExportFormat.Origin export) {
+    this.dialect = Dialect.EXPORT;
+    this.export = export;
   }
 
   @SuppressWarnings("EnumOrdinal") // An array is twice as fast as a map here, and never stored.

@@ -8,12 +8,13 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
- * Stores batches of rows. A batch first assumes that its keys are new. If one is not, it looks at
+ * Stores batches of keys. A batch first assumes that its keys are new. If one is not, it looks at
  * what is stored, and plans again. Thread-safe.
  */
 final class ImportWriter {
@@ -23,15 +24,16 @@ final class ImportWriter {
    */
   private static final int FIRST_HALVED_ROUND = 3;
 
-  /** Ten halvings leave single rows, and each then has ten more tries. */
+  /** Ten halvings leave single keys, and each then has ten more tries. */
   private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
 
-  /** Rows of which one has a storage class that the cluster does not know. */
-  record Refused(String bucket, List<Chunk.Entry> rows) {}
+  /** Keys of which a row has a storage class that the cluster does not know. */
+  record Refused(String bucket, List<KeyRows> keys) {}
 
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
   private final AsyncSession cluster;
   private final boolean overwrite;
+  private final OwnExports exports;
   private final Consumer<ImportCounts> counted;
 
   /** Learnt from a refusal, which nodes of every release give alike. */
@@ -39,15 +41,17 @@ final class ImportWriter {
 
   private volatile boolean setsAside = true;
 
-  ImportWriter(AsyncSession cluster, boolean overwrite, Consumer<ImportCounts> counted) {
+  ImportWriter(
+      AsyncSession cluster, boolean overwrite, OwnExports exports, Consumer<ImportCounts> counted) {
     this.cluster = cluster;
     this.overwrite = overwrite;
+    this.exports = exports;
     this.counted = counted;
   }
 
   /** Ends once every row is durable, or has been left out, or is set aside as refused. */
-  CompletableFuture<Void> store(String bucket, List<Chunk.Entry> rows) {
-    return attempt(bucket, rows, 1);
+  CompletableFuture<Void> store(String bucket, List<KeyRows> keys) {
+    return attempt(bucket, keys, 1);
   }
 
   /** Hands over what was set aside. Call it while no batch is under way. */
@@ -65,19 +69,34 @@ final class ImportWriter {
     this.setsAside = setsAside;
   }
 
-  private CompletableFuture<Void> attempt(String bucket, List<Chunk.Entry> rows, int round) {
+  private CompletableFuture<Void> attempt(String bucket, List<KeyRows> keys, int round) {
     if (round > MAX_ROUNDS) {
       ImportCounts busy = new ImportCounts();
-      rows.forEach(row -> busy.unsettled(row.place(), "other writers keep changing the key"));
+      places(keys).forEach(row -> busy.unsettled(row, "other writers keep changing the key"));
       counted.accept(busy);
       return completedFuture(null);
     }
-    if (overwrite || (round == 1 && rows.stream().noneMatch(row -> row.state().deleted()))) {
-      return send(bucket, Plan.unseen(rows, overwrite, firstLevel), round);
+    Settlement.Veto veto = vetoIn(bucket);
+    if (overwrite) {
+      return send(bucket, Plan.overwriting(keys, veto), round);
+    } else if (round == 1 && keys.stream().noneMatch(KeyRows::found)) {
+      Plan plan = Plan.unseen(keys, veto);
+      if (plan.pending.size() == keys.size()) {
+        return send(bucket, plan, round);
+      }
     }
     return cluster
-        .statMany(bucket, rows.stream().map(row -> row.state().key()).toList())
-        .thenCompose(found -> send(bucket, Plan.against(rows, found.value(), firstLevel), round));
+        .statMany(bucket, keys.stream().map(key -> key.key().toStringUtf8()).toList())
+        .thenCompose(found -> send(bucket, Plan.against(keys, found.value(), veto), round));
+  }
+
+  private Settlement.Veto vetoIn(String bucket) {
+    Settlement.Veto veto = (row, keyIsStored) -> exports.veto(bucket, row, keyIsStored);
+    return firstLevel ? Plan.atFirstLevel(veto) : veto;
+  }
+
+  private static Stream<Place> places(List<KeyRows> keys) {
+    return keys.stream().flatMap(key -> key.rows().stream()).map(Row::place);
   }
 
   private CompletableFuture<Void> send(String bucket, Plan plan, int round) {
@@ -99,42 +118,42 @@ final class ImportWriter {
   }
 
   private CompletableFuture<Void> recover(
-      Throwable thrown, String bucket, List<Chunk.Entry> rows, int round) {
+      Throwable thrown, String bucket, List<KeyRows> keys, int round) {
     if (!(thrown instanceof QuarryException failure)) {
       return failedFuture(thrown);
     }
     ErrorCode code = failure.code();
     if (failure.isUnknownStorageClass() && setsAside) {
-      refused.add(new Refused(bucket, rows));
+      refused.add(new Refused(bucket, keys));
       return completedFuture(null);
     } else if (code == ErrorCode.INVALID_ARGUMENT) {
-      return splitOrLeaveOut(failure, bucket, rows, round - 1);
+      return splitOrLeaveOut(failure, bucket, keys, round - 1);
     } else if (code == ErrorCode.UPGRADE_REQUIRED) {
       firstLevel = true;
     } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
       return failedFuture(thrown);
     }
-    if (round < FIRST_HALVED_ROUND || rows.size() == 1) {
-      return attempt(bucket, rows, round);
+    if (round < FIRST_HALVED_ROUND || keys.size() == 1) {
+      return attempt(bucket, keys, round);
     }
-    return inHalves(bucket, rows, round);
+    return inHalves(bucket, keys, round);
   }
 
   /** The batch is too heavy, or one of its rows is at fault. Neither uses up a round. */
   private CompletableFuture<Void> splitOrLeaveOut(
-      QuarryException refusal, String bucket, List<Chunk.Entry> rows, int round) {
-    if (rows.size() > 1) {
-      return inHalves(bucket, rows, round);
+      QuarryException refusal, String bucket, List<KeyRows> keys, int round) {
+    if (keys.size() > 1) {
+      return inHalves(bucket, keys, round);
     }
     ImportCounts bad = new ImportCounts();
-    bad.bad(rows.getFirst().place(), String.valueOf(refusal.getMessage()));
+    places(keys).forEach(row -> bad.bad(row, String.valueOf(refusal.getMessage())));
     counted.accept(bad);
     return completedFuture(null);
   }
 
-  private CompletableFuture<Void> inHalves(String bucket, List<Chunk.Entry> rows, int round) {
-    int half = rows.size() / 2;
-    return attempt(bucket, rows.subList(0, half), round)
-        .thenCompose(_ -> attempt(bucket, rows.subList(half, rows.size()), round));
+  private CompletableFuture<Void> inHalves(String bucket, List<KeyRows> keys, int round) {
+    int half = keys.size() / 2;
+    return attempt(bucket, keys.subList(0, half), round)
+        .thenCompose(_ -> attempt(bucket, keys.subList(half, keys.size()), round));
   }
 }

@@ -6,15 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import quarry.meta.client.QuarryClient;
 
 /**
- * Loads files into a cluster in bounded memory. One chunk of rows is read while the one before is
- * stored. Chunks are stored in order, so the result does not depend on timing, and a checkpoint
- * follows each.
+ * Loads files into a cluster in bounded memory. It reads and sorts all of them first, since any row
+ * may supersede any other. Then it stores chunks of keys in order, and a checkpoint follows each.
  */
 public final class Importer {
   /** Enough to show why a chunk had too many bad rows. They are all met again on resuming. */
@@ -33,22 +33,44 @@ public final class Importer {
     }
   }
 
-  /** Reads every row and stores none. */
-  public ImportReport check() throws IOException {
-    ImportReport report = ImportReport.EMPTY;
-    try (ChunkReader reader = new ChunkReader(inputs, ResumePoint.START, options, observer)) {
-      while (reader.hasMore()) {
-        Chunk chunk = reader.next();
-        report = report.plus(chunk.dropped()).plus(chunk.kept());
+  /**
+   * Reads every row and stores none.
+   *
+   * @param scratch has room for the sorted rows
+   */
+  public ImportReport check(Path scratch) throws IOException {
+    try (SortedInput input = new SortedInput(scratch)) {
+      InputReader.read(inputs, options, observer, input);
+      ImportReport report = input.dropped();
+      for (input.startAfter(0); input.hasMore(); ) {
+        ImportCounts tally = settleAlone(input.next());
+        tally.notices().forEach(observer::onNotice);
+        report = report.plus(tally.report());
+      }
+      return report;
+    }
+  }
+
+  /** Counts the rows as if each key's winner had its effect. */
+  private ImportCounts settleAlone(Chunk chunk) {
+    ImportCounts tally = chunk.leftOut;
+    for (List<KeyRows> keys : chunk.objects.values()) {
+      for (KeyRows key : keys) {
+        Settlement settlement =
+            options.overwrite()
+                ? Settlement.overwriting(key, (_, _) -> null)
+                : Settlement.over(null, key, (_, _) -> null);
+        tally.add(settlement.others);
+        tally.stored(Objects.requireNonNull(settlement.winner()).state());
       }
     }
-    return report;
+    return tally;
   }
 
   /**
    * Stores every good row, making buckets as needed. After a failure, the same call resumes.
    *
-   * @param stateFolder where the checkpoint is kept until the import ends
+   * @param stateFolder where the sorted rows and the checkpoint are kept until the import ends
    */
   public ImportReport load(QuarryClient client, Path stateFolder) throws IOException {
     String history = client.clusterId() + "/" + client.historyId();
@@ -57,34 +79,47 @@ public final class Importer {
     if (!start.equals(ResumePoint.START)) {
       observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
     }
-    ChunkWriter writer = new ChunkWriter(client, options.overwrite(), observer::onNotice);
-    CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
-    try (ExecutorService writing = Executors.newSingleThreadExecutor();
-        ChunkReader reader = new ChunkReader(inputs, start, options, observer)) {
-      while (reader.hasMore()) {
-        Chunk chunk = reader.next();
-        ResumePoint reached =
-            stored.join().advancedTo(reader.input(), reader.rowsInInput(), chunk.dropped());
-        stored =
-            CompletableFuture.supplyAsync(() -> store(writer, chunk, reached, stateFile), writing);
-      }
+    try (SortedInput input = new SortedInput(stateFolder)) {
+      InputReader.read(inputs, options, observer, input);
+      input.startAfter(start.rows());
+      ImportReport report = store(client, input, start, stateFile).plus(input.dropped());
+      Files.deleteIfExists(stateFile);
+      return report;
     }
-    ImportReport report = stored.join().report();
-    Files.deleteIfExists(stateFile);
-    return report;
   }
 
-  private ResumePoint store(ChunkWriter writer, Chunk chunk, ResumePoint reached, Path stateFile) {
-    ImportCounts tally = writer.write(chunk);
-    ResumePoint done = reached.advancedTo(reached.input(), reached.rows(), tally.report());
-    long bad = done.report().bad();
+  /** One chunk is cut while the one before is stored. */
+  private ImportReport store(
+      QuarryClient client, SortedInput input, ResumePoint start, Path stateFile)
+      throws IOException {
+    ChunkWriter writer = new ChunkWriter(client, input, options, observer::onNotice);
+    writer.makeBuckets(input.createdMs);
+    CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
+    try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
+      while (input.hasMore()) {
+        Chunk chunk = input.next();
+        long rows = input.taken();
+        ResumePoint before = stored.join();
+        observer.onProgress((double) before.rows() / input.size(), before.rows());
+        stored =
+            CompletableFuture.supplyAsync(
+                () -> record(writer.write(chunk), before, rows, input, stateFile), writing);
+      }
+    }
+    return stored.join().report();
+  }
+
+  private ResumePoint record(
+      ImportCounts tally, ResumePoint before, long rows, SortedInput input, Path stateFile) {
+    ResumePoint done = before.advancedTo(rows, tally.report());
+    long bad = done.report().bad() + input.dropped().bad();
     // Before the checkpoint, since a resumed import does not meet these rows again.
     tally.notices().stream()
         .limit(bad > options.maxBadRows() ? NOTICES_AT_STOP : Long.MAX_VALUE)
         .forEach(observer::onNotice);
     options.requireTolerable(bad);
     try {
-      if (done.input() < inputs.size()) {
+      if (rows < input.size()) {
         done.write(stateFile);
       }
       return done;

@@ -35,6 +35,8 @@ final class JsonRows implements RowReader {
   /** The rows of the export being read, or -1 outside an export. */
   private long exportRows = -1;
 
+  private ExportFormat.@Nullable Origin export;
+
   JsonRows(TextFile file, Consumer<String> unknownName) {
     this.file = file;
     this.lines = new BufferedReader(file);
@@ -85,9 +87,11 @@ final class JsonRows implements RowReader {
     if (ExportFormat.isStart(mark)) {
       requireNoOpenExport();
       exportRows = 0;
+      export = ExportFormat.originOf(mark);
       return true;
     } else if (ExportFormat.isEnd(mark, exportRows)) {
       exportRows = -1;
+      export = null;
       return true;
     }
     return false;
@@ -100,8 +104,7 @@ final class JsonRows implements RowReader {
   }
 
   private ImportRow parse(String text) throws IOException, BadRow {
-    ImportRow row =
-        new ImportRow(exportRows < 0 ? ImportRow.Dialect.PLAIN : ImportRow.Dialect.EXPORT);
+    ImportRow row = export == null ? new ImportRow(ImportRow.Dialect.PLAIN) : new ImportRow(export);
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new BadRow("the line is not a JSON object");

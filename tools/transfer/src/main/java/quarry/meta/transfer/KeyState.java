@@ -9,13 +9,17 @@ import quarry.meta.protocol.wire.ObjectRecord;
  *
  * @param record for a delete marker, only the key and the time
  * @param dated whether the record has a time
+ * @param toTheMinute whether that time may have lost its seconds
  */
-record KeyState(ObjectRecord record, boolean dated, boolean deleted) {
+record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toTheMinute) {
+  static final int MINUTE_MS = 60_000;
+
   /** Spells a stat's record as a row would: an empty class in a row is one that is not known. */
   static KeyState stored(ByteString key, ObjectRecord record) {
     ObjectRecord.Builder spelt =
         record.toBuilder().setKey(key).setStorageClass(StorageClasses.of(record)).clearVersion();
-    return new KeyState(spelt.build(), true, false);
+    // Nothing shows whether a whole minute came from a row that had no seconds.
+    return new KeyState(spelt.build(), true, false, record.getModifiedMs() % MINUTE_MS == 0);
   }
 
   String key() {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.Op;
@@ -11,7 +12,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * One attempt at a batch of rows. Without {@code --overwrite}, each write is conditional on exactly
+ * One attempt at a batch of keys. Without {@code --overwrite}, each write is conditional on exactly
  * the record that it was planned against, so none can undo a write made since.
  */
 final class Plan {
@@ -19,83 +20,94 @@ final class Plan {
 
   final List<Op> ops = new ArrayList<>();
 
-  /** The rows behind {@link #ops}. */
-  final List<Chunk.Entry> pending = new ArrayList<>();
+  /** The keys behind {@link #ops}. */
+  final List<KeyRows> pending = new ArrayList<>();
 
-  /** The rows that need no write. They are done with, whatever becomes of the others. */
+  /** The rows of keys that need no write. They are done with, whatever becomes of the others. */
   final ImportCounts settled = new ImportCounts();
 
   /** Counts once the writes have succeeded. */
   final ImportCounts ifStored = new ImportCounts();
 
-  /** The first format level has neither {@code ifVersion} nor content types. */
-  private final boolean firstLevel;
+  private Plan() {}
 
-  private Plan(boolean firstLevel) {
-    this.firstLevel = firstLevel;
+  /** Adds the limits of the first format level: neither {@code ifVersion} nor content types. */
+  static Settlement.Veto atFirstLevel(Settlement.Veto others) {
+    return (row, keyIsStored) -> {
+      if (keyIsStored) {
+        return "at format level 1, a change could undo another write" + UPGRADE;
+      }
+      return row.state().record().getContentType().isEmpty()
+          ? others.of(row, false)
+          : "format level 1 cannot hold a content type" + UPGRADE;
+    };
   }
 
-  /** Plans to store each row as it is, or else only where its key is free. */
-  static Plan unseen(List<Chunk.Entry> rows, boolean overwrite, boolean firstLevel) {
-    Plan plan = new Plan(firstLevel);
-    for (Chunk.Entry row : rows) {
-      KeyState state = row.state();
-      plan.add(
-          row,
-          state,
-          state.deleted()
-              ? DeleteOp.of(state.key())
-              : overwrite ? put(state) : put(state).ifAbsent());
-    }
-    return plan;
-  }
-
-  /** Plans each row against what a stat of its key gave. */
-  static Plan against(
-      List<Chunk.Entry> rows, List<Optional<ObjectInfo>> found, boolean firstLevel) {
-    Plan plan = new Plan(firstLevel);
-    for (int i = 0; i < rows.size(); i++) {
-      Chunk.Entry row = rows.get(i);
-      if (found.get(i).isPresent()) {
-        plan.replace(row.asFound(), found.get(i).get().record());
-      } else if (row.state().deleted()) {
-        plan.settled.unchanged();
-      } else if (row.found()) {
-        plan.settled.superseded(); // By a delete, made while the import ran.
+  /** Plans to give each key its newest row, with no condition. */
+  static Plan overwriting(List<KeyRows> keys, Settlement.Veto veto) {
+    Plan plan = new Plan();
+    for (KeyRows key : keys) {
+      Settlement settlement = Settlement.overwriting(key, veto);
+      Settlement.Winner winner = settlement.winner();
+      if (winner == null) {
+        plan.settled.add(settlement.others);
       } else {
-        plan.add(row, row.state(), put(row.state()).ifAbsent());
+        KeyState state = winner.state();
+        plan.add(key, settlement, state, state.deleted() ? DeleteOp.of(state.key()) : put(state));
       }
     }
     return plan;
   }
 
-  private void replace(Chunk.Entry row, ObjectRecord present) {
-    KeyState stored = KeyState.stored(row.state().record().getKey(), present);
-    switch (RowOutcome.of(row.state(), stored)) {
-      case RowOutcome.Unchanged _ -> settled.unchanged();
-      case RowOutcome.Superseded _ -> settled.superseded();
-      case RowOutcome.Unsettled(String reason) -> settled.unsettled(row.place(), reason);
-      case RowOutcome.Store _ when firstLevel ->
-          settled.unsettled(
-              row.place(), "at format level 1, a change could undo another write" + UPGRADE);
-      case RowOutcome.Store(KeyState state) ->
-          add(
-              row,
-              state,
-              state.deleted()
-                  ? DeleteOp.of(state.key()).ifVersion(present.getVersion())
-                  : put(state).ifVersion(present.getVersion()));
+  /** Plans as if every key were free. Only the writes can show that, so all keys need one. */
+  static Plan unseen(List<KeyRows> keys, Settlement.Veto veto) {
+    Plan plan = new Plan();
+    keys.forEach(key -> plan.settle(key, null, veto));
+    return plan;
+  }
+
+  /** Plans each key against what a stat of it gave. */
+  static Plan against(List<KeyRows> keys, List<Optional<ObjectInfo>> found, Settlement.Veto veto) {
+    Plan plan = new Plan();
+    for (int i = 0; i < keys.size(); i++) {
+      KeyRows key = keys.get(i);
+      if (found.get(i).isPresent()) {
+        plan.settle(key.asFound(), found.get(i).get().record(), veto);
+      } else if (key.found()) {
+        plan.settled.superseded(key.rows().size()); // By a delete, made while the import ran.
+      } else {
+        plan.settle(key, null, veto);
+      }
+    }
+    return plan;
+  }
+
+  private void settle(KeyRows key, @Nullable ObjectRecord present, Settlement.Veto veto) {
+    KeyState stored = present == null ? null : KeyState.stored(key.key(), present);
+    Settlement settlement = Settlement.over(stored, key, veto);
+    Settlement.Winner winner = settlement.winner();
+    if (winner == null) {
+      settled.add(settlement.others);
+      return;
+    }
+    KeyState state = winner.state();
+    if (stored == null ? state.deleted() : state.equals(stored)) {
+      settled.add(settlement.others);
+      settled.unchanged();
+    } else if (present == null) {
+      add(key, settlement, state, put(state).ifAbsent());
+    } else if (state.deleted()) {
+      add(key, settlement, state, DeleteOp.of(state.key()).ifVersion(present.getVersion()));
+    } else {
+      add(key, settlement, state, put(state).ifVersion(present.getVersion()));
     }
   }
 
-  private void add(Chunk.Entry row, KeyState state, Op op) {
-    if (firstLevel && !state.record().getContentType().isEmpty()) {
-      settled.unsettled(row.place(), "format level 1 cannot hold a content type" + UPGRADE);
-    } else {
-      ops.add(op);
-      pending.add(row);
-      ifStored.stored(state);
-    }
+  private void add(KeyRows key, Settlement settlement, KeyState state, Op op) {
+    ops.add(op);
+    pending.add(key);
+    ifStored.add(settlement.others);
+    ifStored.stored(state);
   }
 
   private static PutOp put(KeyState state) {

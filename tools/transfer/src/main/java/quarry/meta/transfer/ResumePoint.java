@@ -13,14 +13,14 @@ import quarry.meta.files.WholeFile;
  * How far an import has come: every row before this position is durable.
  *
  * @param version of the file's format
- * @param input the number of the file being read, from 0
- * @param rows how many rows of that file are done
+ * @param rows how many rows of the {@link SortedInput} are done
+ * @param report what became of those
  */
-record ResumePoint(int version, int input, long rows, ImportReport report) {
-  /** An import of version 1 passed over delete markers, so it is not resumed. */
-  private static final int VERSION = 2;
+record ResumePoint(int version, long rows, ImportReport report) {
+  /** Earlier versions count rows in the order of the files, so they are not resumed. */
+  private static final int VERSION = 3;
 
-  static final ResumePoint START = new ResumePoint(VERSION, 0, 0, ImportReport.EMPTY);
+  static final ResumePoint START = new ResumePoint(VERSION, 0, ImportReport.EMPTY);
 
   /**
    * The name covers everything that gives a position its meaning, so a changed file starts afresh.
@@ -53,8 +53,8 @@ record ResumePoint(int version, int input, long rows, ImportReport report) {
     }
   }
 
-  ResumePoint advancedTo(int newInput, long newRows, ImportReport added) {
-    return new ResumePoint(VERSION, newInput, newRows, report.plus(added));
+  ResumePoint advancedTo(long newRows, ImportReport added) {
+    return new ResumePoint(VERSION, newRows, report.plus(added));
   }
 
   void write(Path file) throws IOException {

@@ -11,7 +11,6 @@ import java.util.Base64;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.URLCodec;
@@ -38,28 +37,26 @@ final class RowDecoder {
     this.options = options;
   }
 
-  /** Returns what the row adds to a chunk. Thread-safe. */
-  Consumer<Chunk> decode(Place place, ImportRow row) throws BadRow {
+  /** Returns what the row adds to the input. Thread-safe. */
+  Consumer<SortedInput> decode(Place place, ImportRow row) throws BadRow {
     String bucket = bucket(row);
     if (row.exact(ImportColumn.CREATED_MS) != null && row.exact(ImportColumn.KEY) == null) {
       long createdMs = number(row, ImportColumn.CREATED_MS, "createdMs");
       check(Validation.check(newBucket(bucket, createdMs)));
-      return chunk -> chunk.addBucket(bucket, createdMs);
+      return input -> input.createdMs.put(bucket, createdMs);
     } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
-      return Chunk::countSuperseded;
+      return SortedInput::countOldVersion;
     }
     boolean deleted = flag(row, ImportColumn.IS_DELETE_MARKER, false);
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
     if (!deleted) {
       readObject(row, record);
     }
-    OptionalLong modifiedMs = modifiedMs(row);
-    modifiedMs.ifPresent(record::setModifiedMs);
-    KeyState state = new KeyState(record.build(), modifiedMs.isPresent(), deleted);
+    KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Chunk.Entry entry = new Chunk.Entry(place, state, row.dialect == ImportRow.Dialect.EXPORT);
-    return chunk -> chunk.add(bucket, entry);
+    Row good = new Row(place, state, row.export);
+    return input -> input.add(bucket, good);
   }
 
   private static Request newBucket(String bucket, long createdMs) {
@@ -101,17 +98,19 @@ final class RowDecoder {
     addUserMetadata(row.text(ImportColumn.USER_METADATA), record);
   }
 
-  private OptionalLong modifiedMs(ImportRow row) throws BadRow {
+  private KeyState dated(ImportRow row, ObjectRecord.Builder record, boolean deleted)
+      throws BadRow {
     if (!row.text(ImportColumn.MODIFIED_MS).isEmpty()) {
-      return OptionalLong.of(number(row, ImportColumn.MODIFIED_MS, "modifiedMs"));
-    } else if (!row.text(ImportColumn.MODIFIED_UTC).isEmpty()) {
-      return OptionalLong.of(
-          Times.parseMillis(row.text(ImportColumn.MODIFIED_UTC), ZoneOffset.UTC));
-    } else if (!row.text(ImportColumn.MODIFIED).isEmpty()) {
-      return OptionalLong.of(
-          Times.parseMillis(row.text(ImportColumn.MODIFIED), options.timeZone()));
+      record.setModifiedMs(number(row, ImportColumn.MODIFIED_MS, "modifiedMs"));
+      return new KeyState(record.build(), true, deleted, false);
     }
-    return OptionalLong.empty();
+    boolean inUtc = !row.text(ImportColumn.MODIFIED_UTC).isEmpty();
+    String time = row.text(inUtc ? ImportColumn.MODIFIED_UTC : ImportColumn.MODIFIED);
+    if (time.isEmpty()) {
+      return new KeyState(record.build(), false, deleted, false);
+    }
+    record.setModifiedMs(Times.parseMillis(time, inUtc ? ZoneOffset.UTC : options.timeZone()));
+    return new KeyState(record.build(), true, deleted, Times.lacksSeconds(time));
   }
 
   private static ByteString key(ImportRow row) throws BadRow {

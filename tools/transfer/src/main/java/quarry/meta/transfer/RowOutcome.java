@@ -24,6 +24,8 @@ sealed interface RowOutcome {
     OLDER,
     SAME,
     NEWER,
+    /** They differ, but only by seconds that one of them may have lost. */
+    SAME_MINUTE,
     UNKNOWN;
 
     /** S3 cuts times to whole seconds, so such a time stands for the whole of its second. */
@@ -33,7 +35,13 @@ sealed interface RowOutcome {
       }
       long rowMs = row.record().getModifiedMs();
       long otherMs = other.record().getModifiedMs();
-      return rowMs > latest(otherMs) ? NEWER : latest(rowMs) < otherMs ? OLDER : SAME;
+      if (rowMs <= latest(otherMs) && otherMs <= latest(rowMs)) {
+        return SAME;
+      } else if ((rowMs < otherMs ? row : other).toTheMinute()
+          && Math.abs(rowMs - otherMs) < KeyState.MINUTE_MS) {
+        return SAME_MINUTE;
+      }
+      return rowMs < otherMs ? OLDER : NEWER;
     }
 
     private static long latest(long millis) {
@@ -55,7 +63,7 @@ sealed interface RowOutcome {
     return switch (age) {
       case NEWER -> new Store(row);
       case OLDER -> new Superseded();
-      case SAME, UNKNOWN -> unproven(difference, age);
+      case SAME, SAME_MINUTE, UNKNOWN -> unproven(difference, age);
     };
   }
 
@@ -75,6 +83,8 @@ sealed interface RowOutcome {
       return new Unchanged();
     } else if (age == Age.OLDER) {
       return new Superseded();
+    } else if (age == Age.SAME_MINUTE) {
+      return unproven("the row describes the same object otherwise", age);
     } else if (!after.getLocation().equals(before.getLocation())) {
       // A move keeps the size, the etag and often the time, so none of them dates a location. The
       // class goes with the location, and is left alone too.
@@ -84,7 +94,8 @@ sealed interface RowOutcome {
     } else if (age != Age.NEWER && !after.equals(withClass(before, after.getStorageClass()))) {
       return unproven("the row has other metadata, another content type or another body", age);
     }
-    return new Store(new KeyState(after, present.dated(), false));
+    KeyState timed = age == Age.NEWER ? row : present;
+    return new Store(new KeyState(after, timed.dated(), false, timed.toTheMinute()));
   }
 
   /** An inventory has no locations, metadata or bodies, and must not wipe them. */
@@ -106,8 +117,10 @@ sealed interface RowOutcome {
   private static RowOutcome unproven(String difference, Age age) {
     return new Unsettled(
         difference
-            + (age == Age.SAME
-                ? ", and both have the same time"
-                : ", and no time shows which is newer"));
+            + switch (age) {
+              case SAME -> ", and both have the same time";
+              case SAME_MINUTE -> ", and a time without seconds does not show which is newer";
+              default -> ", and no time shows which is newer";
+            });
   }
 }

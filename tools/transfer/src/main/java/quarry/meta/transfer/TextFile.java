@@ -9,10 +9,10 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -38,7 +38,8 @@ final class TextFile extends FilterReader {
   static TextFile open(Path file, Charset usualEncoding) throws IOException {
     BoundedInputStream counted = BoundedInputStream.builder().setPath(file).get();
     try {
-      InputStream bytes = isGzipped(file) ? new GZIPInputStream(counted, BUFFER_BYTES) : counted;
+      InputStream bytes =
+          isGzipped(file) ? new StrictGzipStream(counted, Files.size(file), BUFFER_BYTES) : counted;
       BOMInputStream marked =
           BOMInputStream.builder()
               .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))

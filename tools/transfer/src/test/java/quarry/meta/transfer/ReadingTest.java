@@ -11,11 +11,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -130,6 +136,52 @@ class ReadingTest {
   }
 
   @Test
+  void aTimeThatComesTwiceOrNeverIsRefused() throws BadRow {
+    ZoneId berlin = ZoneId.of("Europe/Berlin");
+    assertThatThrownBy(() -> Times.parseMillis("2026-10-25 02:10:00", berlin))
+        .hasMessageContaining("comes twice");
+    assertThatThrownBy(() -> Times.parseMillis("2026-03-29 02:10:00", berlin))
+        .hasMessageContaining("is skipped");
+    assertThatThrownBy(() -> Times.parseMillis("31 Feb 2026 10:00:00 GMT", null))
+        .isInstanceOf(BadRow.class);
+    assertThat(Times.parseMillis("2026-10-25 02:10:00+01:00", berlin))
+        .isEqualTo(Times.parseMillis("2026-10-25 03:10:00", berlin) - 3_600_000);
+  }
+
+  @Test
+  void aGzipFileMustEndWithAWholeMember() throws IOException {
+    byte[] first = gzip(CSV);
+    byte[] second = gzip("logs,last,1,e,,\n");
+    byte[] whole = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, whole, first.length, second.length);
+    assertThat(read("k.csv.gz", whole)).hasSize(3);
+
+    for (int length = first.length + 1; length < whole.length; length++) {
+      byte[] cut = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> read("k.csv.gz", cut), "cut at %d", length)
+          .isInstanceOf(IOException.class);
+    }
+    whole[first.length] ^= 1;
+    assertThatThrownBy(() -> read("k.csv.gz", whole))
+        .hasMessageContainingAll("k.csv.gz", "damaged or cut short after byte " + first.length);
+  }
+
+  /** Some member's trailer or header then lies across the end of the buffer at every offset. */
+  @Test
+  void wholeGzipMembersAreReadWhereverTheBufferEnds() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    for (String text : List.of("one\n", "", "two\n", "")) {
+      members.write(gzip(text));
+    }
+    for (int buffer = 1; buffer <= members.size(); buffer++) {
+      var file = BoundedInputStream.builder().setByteArray(members.toByteArray()).get();
+      try (StrictGzipStream in = new StrictGzipStream(file, members.size(), buffer)) {
+        assertThat(in.readAllBytes()).asString(UTF_8).isEqualTo("one\ntwo\n");
+      }
+    }
+  }
+
+  @Test
   void openQuoteStopsTheImportAtItsLine() {
     for (int rows : List.of(1, 200_000)) {
       String text = "bucket,size,key\nlogs,1,\"open\n" + "logs,1,more\n".repeat(rows);
@@ -231,17 +283,23 @@ class ReadingTest {
         };
     List<Input> inputs =
         Input.resolve(Files.write(dir.resolve(name), content), ImportOptions.DEFAULTS);
-    List<String> rows = new ArrayList<>();
-    try (ChunkReader reader =
-        new ChunkReader(inputs, ResumePoint.START, ImportOptions.DEFAULTS, observer)) {
-      reader
+    try (SortedInput sorted = new SortedInput(dir)) {
+      InputReader.read(inputs, ImportOptions.DEFAULTS, observer, sorted);
+      sorted.startAfter(0);
+      Map<Place, String> winners = new TreeMap<>();
+      sorted
           .next()
           .objects
-          .forEach(
-              (bucket, entries) ->
-                  entries.values().forEach(entry -> rows.add(line(bucket, entry.state()))));
+          .forEach((bucket, keys) -> keys.forEach(key -> settle(bucket, key, winners)));
+      return List.copyOf(winners.values());
     }
-    return rows;
+  }
+
+  private void settle(String bucket, KeyRows key, Map<Place, String> winners) {
+    Settlement settlement = Settlement.over(null, key, (_, _) -> null);
+    Settlement.Winner winner = Objects.requireNonNull(settlement.winner());
+    notices.addAll(settlement.others.notices());
+    winners.put(winner.row().place(), line(bucket, winner.state()));
   }
 
   private static String line(String bucket, KeyState state) {

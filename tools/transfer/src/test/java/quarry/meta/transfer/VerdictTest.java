@@ -73,6 +73,6 @@ class VerdictTest {
 
   private static KeyState state(String text) throws IOException {
     ObjectRecord record = TextFormat.parse(text.replace("deleted", ""), ObjectRecord.class);
-    return new KeyState(record, text.contains("modified_ms"), text.startsWith("deleted"));
+    return new KeyState(record, text.contains("modified_ms"), text.startsWith("deleted"), false);
   }
 }

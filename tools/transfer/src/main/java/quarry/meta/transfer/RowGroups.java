@@ -1,68 +1,69 @@
 package quarry.meta.transfer;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Gathers one chunk. Rows are decoded in groups on other threads while more are being read, and are
- * then added in the order of the file.
+ * Decodes rows in groups on other threads while more are being read. The calling thread then adds
+ * them, and reports the bad ones, in the order of the file.
  */
-final class ChunkBuilder {
-  /** Large enough that rows in random order still form batches, and the pause between is rare. */
-  private static final int MAX_ROWS = 100_000;
-
-  private static final int MAX_CHARS = 32 << 20;
-  private static final int ROWS_PER_GROUP = 1000;
+final class RowGroups {
+  private static final int GROUP_ROWS = 1000;
+  private static final int GROUP_CHARS = 1 << 20;
+  private static final int GROUPS_IN_FLIGHT = 32;
 
   private record Placed(Place place, ImportRow row) {}
 
   private final RowDecoder decoder;
+  private final SortedInput target;
   private final Consumer<String> onBadRow;
-  private final List<CompletableFuture<List<Consumer<Chunk>>>> decoding = new ArrayList<>();
+  private final ArrayDeque<CompletableFuture<List<Consumer<SortedInput>>>> decoding =
+      new ArrayDeque<>();
   private List<Placed> group = new ArrayList<>();
-  private int rows;
-  private long chars;
+  private int chars;
 
-  ChunkBuilder(RowDecoder decoder, Consumer<String> onBadRow) {
+  RowGroups(RowDecoder decoder, SortedInput target, Consumer<String> onBadRow) {
     this.decoder = decoder;
+    this.target = target;
     this.onBadRow = onBadRow;
   }
 
-  boolean isFull() {
-    return rows >= MAX_ROWS || chars >= MAX_CHARS;
-  }
-
   void add(Place place, ImportRow row) {
-    rows++;
     chars += row.chars();
     group.add(new Placed(place, row));
-    if (group.size() == ROWS_PER_GROUP) {
+    if (group.size() == GROUP_ROWS || chars >= GROUP_CHARS) {
       startGroup();
     }
   }
 
   void addBad(Place place, BadRow bad) {
-    rows++;
     startGroup();
     decoding.add(CompletableFuture.completedFuture(List.of(report(place, bad))));
   }
 
-  /** Fills the chunk, and reports the bad rows, on the calling thread. */
-  Chunk fill(Chunk chunk) {
+  void finish() {
     startGroup();
-    decoding.forEach(steps -> steps.join().forEach(step -> step.accept(chunk)));
-    return chunk;
+    drainTo(0);
   }
 
   private void startGroup() {
     List<Placed> full = group;
     group = new ArrayList<>();
+    chars = 0;
     decoding.add(CompletableFuture.supplyAsync(() -> full.stream().map(this::decode).toList()));
+    drainTo(GROUPS_IN_FLIGHT);
   }
 
-  private Consumer<Chunk> decode(Placed placed) {
+  private void drainTo(int groups) {
+    while (decoding.size() > groups) {
+      decoding.removeFirst().join().forEach(step -> step.accept(target));
+    }
+  }
+
+  private Consumer<SortedInput> decode(Placed placed) {
     try {
       return decoder.decode(placed.place, placed.row);
     } catch (BadRow bad) {
@@ -70,9 +71,9 @@ final class ChunkBuilder {
     }
   }
 
-  private Consumer<Chunk> report(Place place, BadRow bad) {
-    return chunk -> {
-      chunk.countBad();
+  private Consumer<SortedInput> report(Place place, BadRow bad) {
+    return input -> {
+      input.countBad();
       onBadRow.accept(place.say(bad.getMessage()));
     };
   }

@@ -1,0 +1,241 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/** An import lets no older data win, and reports what it cannot settle. */
+@ExtendWith(SharedCluster.Extension.class)
+@Tag("slow")
+class ImportOrderTest {
+  private static final String HEADER = "key,size,etag,modified,storageClass,isDeleteMarker\n";
+  private static final Instant JANUARY = Instant.parse("2020-01-01T10:00:30Z");
+  private static final Instant MARCH = Instant.parse("2020-03-01T10:00:30Z");
+  private static final Instant JUNE = Instant.parse("2020-06-01T10:00:30Z");
+
+  private final QuarryClient client;
+  private final Cli cli;
+  private final String bucket;
+  @TempDir private Path dir;
+
+  ImportOrderTest(SharedCluster cluster) {
+    client = cluster.client();
+    cli = new Cli(cluster.dir());
+    bucket = cluster.newBucket();
+  }
+
+  @Test
+  void aSupersededRowLendsNothingToALaterOne() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "e").modified(MARCH));
+
+    Cli.Run run = load(csv("a,5,e," + JANUARY + ",GLACIER,"), csv("a,5,e," + JUNE + ",,"));
+
+    assertThat(stored()).containsExactly("a e STANDARD");
+    assertThat(run.out()).contains("Imported 1 objects", "1 superseded");
+  }
+
+  @Test
+  void aMarkerBetweenTwoObjectsPartsThemInEitherOrderOfTheRows() throws IOException {
+    ByteString freed = ByteString.copyFrom("freed", UTF_8);
+    client.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY).location(freed));
+    client.put(bucket, PutOp.of("b", 5, "e").modified(JANUARY).location(freed));
+    String marker = ",,," + MARCH + ",,true";
+    String again = ",5,e," + JUNE + ",,";
+
+    assertThat(load(csv("a" + marker, "b" + again), csv("a" + again, "b" + marker)).code())
+        .isZero();
+
+    assertThat(client.listAll(ListQuery.of(bucket).fullRecords()).objects())
+        .extracting(ObjectInfo::location)
+        .containsExactly(ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  @Test
+  void rowsOfOneKeyMeetHoweverFarApartTheyAre() throws IOException {
+    Path file =
+        csv(
+            "gone,,," + JUNE + ",,true",
+            "twice,7,new," + JUNE + ",,",
+            "filler,1,e,,,\n".repeat(100_000),
+            "gone,5,old," + JANUARY + ",,",
+            "twice,5,old," + JANUARY + ",,");
+
+    assertThat(load(file).code()).isZero();
+    assertThat(stored()).containsExactly("filler e STANDARD", "twice new STANDARD");
+    assertThat(load(file, "--overwrite").code()).isZero();
+    assertThat(stored()).containsExactly("filler e STANDARD", "twice new STANDARD");
+  }
+
+  @Test
+  void aRowOfAnUnknownClassDoesNotHideAGoodOneOfItsKey() throws IOException {
+    Cli.Run run = load(csv("a,5,old," + JANUARY + ",,", "a,5,new," + JUNE + ",NO_SUCH,"));
+
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(stored()).containsExactly("a old STANDARD");
+  }
+
+  @Test
+  void aTimeWithoutSecondsSettlesNothingWithinItsMinute() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "old").modified(JANUARY));
+    assertThat(load(csv("b,5,new,2020-01-01 10:00Z,,")).code()).isZero();
+
+    Cli.Run run = load(csv("a,5,new,2020-01-01 10:00Z,,", "b,5,old," + JANUARY + ",,"));
+
+    assertThat(run.out()).contains("0 superseded, 2 unsettled");
+    assertThat(run.err()).contains("without seconds");
+    assertThat(stored()).containsExactly("a old STANDARD", "b new STANDARD");
+    assertThat(load(csv("a,5,new,2020-01-01 10:01Z,,")).out()).contains("Imported 1 objects");
+  }
+
+  @Test
+  void aTimeInTheFutureSettlesNothing() throws IOException {
+    Instant future = Instant.now().plus(Duration.ofDays(365));
+    client.put(bucket, PutOp.of("a", 5, "stored").modified(future));
+    client.put(bucket, PutOp.of("b", 5, "stored"));
+
+    Cli.Run run = load(csv("a,5,row," + JUNE + ",,", "b,5,row," + future + ",,"));
+
+    assertThat(run.out()).contains("0 superseded, 2 unsettled");
+    assertThat(run.err()).contains("in the future");
+    assertThat(stored()).containsExactly("a stored STANDARD", "b stored STANDARD");
+  }
+
+  @Test
+  void theClustersOwnExportUndoesNothingThatCameAfterIt() throws IOException {
+    for (String key : List.of("deleted", "early", "replaced", "tiered")) {
+      client.put(bucket, PutOp.of(key, 5, "e").modified(MARCH));
+    }
+    client.delete(bucket, "early");
+    // As an export of deleted objects does, it has a key that was gone by then.
+    Path file = export(client.clusterId(), "deleted", "early", "replaced", "tiered");
+    client.delete(bucket, "deleted");
+    client.put(bucket, PutOp.of("replaced", 5, "copied").modified(JANUARY));
+    client.put(bucket, PutOp.of("tiered", 5, "e").modified(MARCH).storageClass("GLACIER"));
+
+    Cli.Run run = load(file);
+
+    List<String> kept = List.of("early e STANDARD", "replaced copied STANDARD", "tiered e GLACIER");
+    assertThat(stored()).isEqualTo(kept);
+    assertThat(run.code()).isEqualTo(4);
+    assertThat(run.out()).contains("3 unsettled");
+    assertThat(run.err()).contains(":2: not imported: the key was deleted at index", "--revive");
+
+    assertThat(load(file, "--revive").out()).contains("Imported 1 objects", "2 unsettled");
+    assertThat(stored()).hasSize(4).containsAll(kept);
+  }
+
+  @Test
+  void anExportThatTheLogNoLongerReachesBringsBackNothingUnlessTheOperatorVouches()
+      throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    try (LocalCluster small =
+            LocalCluster.start(spec.small().withoutLedgerview().logRetention(64L << 10));
+        QuarryClient own = QuarryClient.builder(small.describe().addresses()).build()) {
+      Cli ownCli = new Cli(dir.resolve("c"));
+      own.createBucket("logs");
+      own.put("logs", PutOp.of("a", 5, "e"));
+      Cursor exported = own.cursor();
+      Path file = dir.resolve("own.jsonl");
+      ownCli.ok("export", file);
+      own.delete("logs", "a");
+      await().atMost(MixedCluster.PATIENCE).until(() -> fillsLogPast(own, exported));
+
+      Cli.Run run = ownCli.run("import", file);
+
+      assertThat(own.stat("logs", "a").object()).isEmpty();
+      assertThat(run.code()).isEqualTo(4);
+      assertThat(run.err()).contains("log no longer goes back", "--revive");
+      ownCli.ok("import", file, "--revive");
+      assertThat(own.stat("logs", "a").object()).isPresent();
+    }
+  }
+
+  private static boolean fillsLogPast(QuarryClient client, Cursor cursor) {
+    Random random = new Random(client.index());
+    for (int i = 0; i < 100; i++) {
+      byte[] body = new byte[4096];
+      random.nextBytes(body);
+      client.put("logs", PutOp.of("filler", body.length, "e").body(ByteString.copyFrom(body)));
+    }
+    // Well past the cursor, since the export may be a few entries later.
+    Cursor later = new Cursor(cursor.clusterId(), cursor.historyId(), cursor.index() + 90, 0);
+    return catchThrowable(() -> client.changesAfter(later).next(Duration.ZERO))
+            instanceof QuarryException refused
+        && refused.code() == ErrorCode.CURSOR_COMPACTED;
+  }
+
+  @Test
+  void anotherClustersExportIsLoaded() throws IOException {
+    assertThat(load(export("another", "a")).code()).isZero();
+    assertThat(stored()).containsExactly("a e STANDARD");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/import-lets-older-data-win.md")
+  void aFileFromElsewhereDoesNotBringBackADeletedKey() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY));
+    Path file = csv("a,5,e," + JANUARY + ",,");
+    client.delete(bucket, "a");
+
+    load(file);
+
+    assertThat(stored()).isEmpty();
+  }
+
+  private Path export(String clusterId, String... keys) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "{'format':'quarry-meta-export','version':1,'clusterId':'%s','index':%d}"
+            .formatted(clusterId, client.readIndex()));
+    for (String key : keys) {
+      lines.add(
+          "{'key':'%s','size':5,'etag':'e','modifiedMs':%d}".formatted(key, MARCH.toEpochMilli()));
+    }
+    lines.add("{'end':'quarry-meta-export','rows':" + keys.length + "}");
+    return Files.writeString(dir.resolve("all.jsonl"), String.join("\n", lines).replace('\'', '"'));
+  }
+
+  private Path csv(String... rows) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(dir, "keys", ".csv"), HEADER + String.join("\n", rows));
+  }
+
+  private Cli.Run load(Object... arguments) {
+    List<Object> words = new ArrayList<>(List.of("import", "--bucket", bucket, "--state-dir", dir));
+    words.addAll(List.of(arguments));
+    return cli.run(words.toArray());
+  }
+
+  private List<String> stored() {
+    return client
+        .listAll(ListQuery.of(bucket))
+        .objects()
+        .map(object -> object.key() + " " + object.etag() + " " + object.storageClass())
+        .toList();
+  }
+}
