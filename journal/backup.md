@@ -21,7 +21,7 @@ Only the third was built.
 The restored store stands at the backup's index, with the digest of its records as the hash of that
 position. So voters that were given different backups cannot accept each other's entries. New
 versions start 2^40 above the newest in the backup, so that none repeats one that the old cluster
-gave out after the backup was taken.
+gave out after the backup was taken. The first leader adds [a random step](bugs/versions-repeat-after-second-restore.md).
 
 The file is a standard LZ4 frame with block and content checksums. It is read through once before
 anything is created.

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.read.LoopReader;
@@ -37,11 +38,13 @@ public final class Namespace implements AutoCloseable {
   private final AppliedState state;
   private final Pins pins;
   private final Reads reads;
+  private final LongSupplier random;
 
   /** Takes ownership of the store. */
   public Namespace(OrderedStore store, NamespaceOptions options) {
     this.state = new AppliedState(store, options.cacheBytes());
-    this.pins = new Pins(options.nanoClock(), options.random());
+    this.random = options.random();
+    this.pins = new Pins(options.nanoClock(), random);
     this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
   }
 
@@ -179,6 +182,10 @@ public final class Namespace implements AutoCloseable {
       pins.close();
       state.close();
     }
+  }
+
+  LongSupplier random() {
+    return random;
   }
 
   AppliedState state() {

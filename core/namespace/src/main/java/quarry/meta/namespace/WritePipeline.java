@@ -35,7 +35,7 @@ public final class WritePipeline {
    */
   public void lead(long epochNumber) {
     stepDown();
-    epoch = new Epoch(epochNumber, namespace.state(), host, limits);
+    epoch = new Epoch(epochNumber, namespace.state(), host, limits, namespace.random());
   }
 
   /** Answers every waiting write with OUTCOME_UNKNOWN if it was proposed, and else NOT_LEADER. */

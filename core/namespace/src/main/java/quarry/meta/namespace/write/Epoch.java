@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
@@ -56,7 +57,7 @@ public final class Epoch {
   private int heldKeys;
   private long heldBytes;
 
-  public Epoch(long number, AppliedState state, PipelineHost host, WriteLimits limits) {
+  public Epoch(long number, AppliedState state, PipelineHost host, WriteLimits limits, LongSupplier random) {
     this.number = number;
     this.state = state;
     this.host = host;
@@ -64,7 +65,7 @@ public final class Epoch {
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.undecided = new UndecidedWrites(state, host, old, pending);
     EpochStart epochStart = state.epochStart();
-    this.totals = epochStart.totals();
+    this.totals = epochStart.totals().apartFromOtherRestores(random);
     this.decider = new Decider(number, epochStart, pending, host, limits);
     this.survey = new ClassSurvey(state, epochStart.settings(), host, this::submit);
   }
