@@ -42,22 +42,19 @@ final class BackupText {
   static String describe(StoppedNodeSource.Reach reach) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s of cluster %s reaches term %d, index %d%s."
-            .formatted(
-                reach.nodeId(),
-                reach.clusterId(),
-                reach.term(),
-                reach.index(),
-                reach.lastWriteMs() == 0
-                    ? ""
-                    : ", last written at " + Instant.ofEpochMilli(reach.lastWriteMs())));
+        "%s of cluster %s reaches term %d, index %d."
+            .formatted(reach.nodeId(), reach.clusterId(), reach.term(), reach.index()));
     if (reach.historyId() != 0) {
       lines.add(
           "Its history is %s. Compare only survivors of one history.".formatted(historyOf(reach)));
     }
     lines.add(
-        "May be missing: any write acknowledged after index %d. Compare the other survivors."
-            .formatted(reach.index()));
+        "May be missing: any write acknowledged after index %d, %s. Compare the other survivors."
+            .formatted(
+                reach.committedIndex(),
+                reach.committedMs() == 0
+                    ? "at any time since the cluster began"
+                    : "from " + Instant.ofEpochMilli(reach.committedMs()) + " on"));
     lines.add(
         reach.committedIndex() == reach.index()
             ? "Every entry was committed."
@@ -81,7 +78,7 @@ final class BackupText {
             .put("index", reach.index())
             .put("committedIndex", reach.committedIndex())
             .put("changesInDoubt", reach.changesInDoubt())
-            .put("lastWriteMs", reach.lastWriteMs());
+            .put("committedMs", reach.committedMs());
     reach.problems().forEach(json.putArray("problems")::add);
     return json;
   }

@@ -98,7 +98,12 @@ final class RestoreCommand implements Callable<Integer> {
       load(NodeConfig.read(config), backup);
     } else if (dir != null) {
       LocalCluster.create(
-          new ClusterSpec(dir).voters(voters).basePort(basePort), voter -> load(voter, backup));
+          new ClusterSpec(dir).voters(voters).basePort(basePort),
+          voter -> {
+            // The folder holds no cluster yet, so this is what an attempt that was cut short left.
+            Node.discardIfUnused(voter);
+            load(voter, backup);
+          });
     }
     return info;
   }

@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
  * @param clusterId binds continuation tokens to this cluster
  * @param cacheBytes heap for cached rows, claimed as the namespace grows; a listener needs none
  * @param nanoClock monotonic; times the leases of pins
- * @param random names pins and places the versions after a restore, so it must differ between
- *     nodes and between restarts
+ * @param random names pins and places the versions after a restore, so it must differ between nodes
+ *     and between restarts
  */
 public record NamespaceOptions(
     String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {}

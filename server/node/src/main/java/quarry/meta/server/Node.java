@@ -18,6 +18,8 @@ import quarry.meta.server.access.Access;
 import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.state.Auditor;
+import quarry.meta.server.state.CommitRecorder;
+import quarry.meta.storage.NewVoter;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.UnusableFolderException;
@@ -64,6 +66,11 @@ public final class Node {
     }
     ReplicaStorage.format(voterStorage(config), store -> BackupReader.load(backup, store));
     return info;
+  }
+
+  /** Lets {@link #restore} replace a voter's folder, if no voter has ever run on it. */
+  public static void discardIfUnused(NodeConfig config) throws IOException {
+    NewVoter.discardIfUnused(voterStorage(config));
   }
 
   private static StorageOptions voterStorage(NodeConfig config) {
@@ -156,6 +163,9 @@ public final class Node {
       Auditor auditor =
           openParts.keep(
               new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
+      if (sizing.isVoter()) {
+        openParts.keep(new CommitRecorder(host.state, host.storage));
+      }
       FrontEnds frontEnds = new FrontEnds(config, host, auditor, openParts);
       frontEnds.start(access);
       if (host.voter != null && configFile != null) {

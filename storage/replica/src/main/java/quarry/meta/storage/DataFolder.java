@@ -22,6 +22,7 @@ final class DataFolder implements AutoCloseable {
   static final String LOCK = "lock";
   static final String BALLAST = "quarry-meta.ballast";
   private static final String IDENTITY = "identity";
+  private static final String UNFINISHED = "quarry-meta.unfinished";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
   /** The identity's version keeps out a release that could misread any part of the folder. */
@@ -103,12 +104,39 @@ final class DataFolder implements AutoCloseable {
     return root.resolve(part);
   }
 
-  void requireEmpty() throws IOException {
+  /** Whether it holds any part, other than those of a creation that did not finish. */
+  boolean holdsReplica() throws IOException {
     for (String part : PARTS) {
       if (Presence.exists(path(part))) {
-        throw new UnusableFolderException(
-            root + " already holds a replica, so there is nothing to create");
+        return !isUnfinished();
       }
+    }
+    return false;
+  }
+
+  /** Deletes every part. No node runs on the folder until {@link #finishCreating}. */
+  void beginCreating() throws IOException {
+    Files.write(path(UNFINISHED), new byte[0]);
+    disk.syncFolder(root);
+    // The identity goes first, since with it the folder counts as finished.
+    for (String part : PARTS.reversed()) {
+      Disk.deleteTree(path(part));
+      disk.syncFolder(root);
+    }
+  }
+
+  void finishCreating() throws IOException {
+    writeIdentity(FormatLevel.NEWEST);
+    forgetCreating();
+  }
+
+  private boolean isUnfinished() throws IOException {
+    return Presence.exists(path(UNFINISHED)) && !Presence.exists(path(IDENTITY));
+  }
+
+  private void forgetCreating() throws IOException {
+    if (Files.deleteIfExists(path(UNFINISHED))) {
+      disk.syncFolder(root);
     }
   }
 
@@ -136,6 +164,12 @@ final class DataFolder implements AutoCloseable {
    * readable identity is cleared and claimed.
    */
   void claim() throws IOException {
+    if (isUnfinished()) {
+      throw new UnusableFolderException(
+          "the 'restore' or 'node --create' that began %s did not finish. Run it again"
+              .formatted(root));
+    }
+    forgetCreating();
     try {
       Identity found = FORMAT.read(path(IDENTITY));
       boolean renamed = !found.getNodeId().equals(identity.getNodeId());

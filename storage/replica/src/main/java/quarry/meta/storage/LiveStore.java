@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
@@ -27,20 +28,25 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   private final long openedAt;
   private volatile DiskStore store;
 
-  static void create(Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
+  /** Returns where the new store stands. */
+  static Position create(
+      Disk disk, Path root, StorageOptions options, ReplicaStorage.Contents contents)
       throws IOException {
     Path first = StateFolder.create(disk, root, options.engine());
     RunOptions runs = options.runs();
+    Position position;
     try (DiskStore store =
         runs == null
             ? RocksStore.create(first, options.store())
             : ListenerStore.create(first, runs.limits())) {
       contents.writeTo(store);
       store.flush();
+      position = StateMetadata.parseFrom(Namespace.stateMetadataOf(store)).getPosition();
     } catch (StoreException e) {
       throw DiskStore.asIoException(e);
     }
     disk.syncFolder(root);
+    return position;
   }
 
   LiveStore(Disk disk, Path root, StorageOptions options, ReplicaStorage.Host host)

@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.checkpoint.FileCheckpoints;
 import quarry.meta.storage.log.ColdLog;
 import quarry.meta.storage.log.FileLog;
@@ -64,20 +64,7 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   static void format(StorageOptions options, Contents contents, Disk disk) throws IOException {
-    try (DataFolder folder = new DataFolder(disk, options);
-        StartMark mark = openMark(disk, options)) {
-      folder.requireEmpty();
-      if (mark.existed()) {
-        throw new UnusableFolderException(
-            options.nodeId()
-                + " has run before. Start it on the empty folder, and it will catch up");
-      }
-      Disk guarded = folder.disk();
-      folder.create(DataFolder.STATE, path -> LiveStore.create(guarded, path, options, contents));
-      folder.create(DataFolder.LOG, path -> FileLog.create(guarded, path));
-      FileVoterStore.create(guarded, folder.path(DataFolder.VOTER), mark);
-      folder.writeIdentity(FormatLevel.NEWEST);
-    }
+    NewVoter.create(options, contents, disk);
   }
 
   /**
@@ -183,7 +170,12 @@ public final class ReplicaStorage implements AutoCloseable {
     state.folder().condemn(reason);
   }
 
-  private static StartMark openMark(Disk disk, StorageOptions options) throws IOException {
+  /** Notes, for a rescue, that an entry is committed. May wait for the disk. */
+  public void noteCommitted(Position committed) throws IOException {
+    CommitNote.write(folder, committed);
+  }
+
+  static StartMark openMark(Disk disk, StorageOptions options) throws IOException {
     return new StartMark(
         disk,
         options.markFolder(),

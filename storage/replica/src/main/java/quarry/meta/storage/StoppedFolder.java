@@ -6,12 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.storage.checkpoint.StateFolder;
+import quarry.meta.storage.format.CommittedEntry;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.StoppedLog;
 
@@ -53,8 +55,16 @@ public final class StoppedFolder implements AutoCloseable {
     return identity.getNodeId();
   }
 
-  public boolean isVoter() {
-    return identity.getVoter();
+  /**
+   * Tells the entries that are known to be committed, and so all before them. Every entry of a
+   * listener's log is. A voter's may end in some that a later leader has replaced.
+   */
+  public Predicate<Entry> knownCommitted() throws IOException {
+    if (!identity.getVoter()) {
+      return _ -> true;
+    }
+    CommittedEntry note = CommitNote.read(root).orElse(CommittedEntry.getDefaultInstance());
+    return entry -> entry.getIndex() == note.getIndex() && entry.getHash() == note.getHash();
   }
 
   /**

@@ -50,7 +50,7 @@ class DataFolderTest {
     Files.move(hidden, part);
     try (TestReplica voter = new TestReplica(data, true)) {
       assertThat(voter.storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
-      assertThat(voter.storage.log().last().getIndex()).isEqualTo(60);
+      assertThat(voter.storage.log().last().getIndex()).isEqualTo(TestReplica.INDEX + 60);
       assertThat(voter.rows()).hasSize(101);
     }
     assertThat(data.resolve("damaged")).doesNotExist();

@@ -82,6 +82,22 @@ class BackupTest {
   }
 
   @Test
+  void aLocalRestoreThatStoppedBetweenItsVotersCanBeRunAgain(SharedCluster old) throws IOException {
+    Path file = temp.resolve("backup.qmb");
+    Cli.PLAIN.ok("backup", file, "--dir", old.dir());
+    Path dir = temp.resolve("restored");
+    Path obstacle = Files.createDirectories(dir.resolve("voter-2/data/log"));
+    Object[] restore = {
+      "restore", file, "--dir", dir, "--voters", 2, "--base-port", LoopbackPorts.findFree(6)
+    };
+    assertThat(Cli.PLAIN.run(restore).err()).contains("not a quarry-meta data folder");
+
+    Files.delete(obstacle);
+    assertThat(Cli.PLAIN.ok(restore).out()).startsWith("Restored");
+    assertThat(Cli.PLAIN.run(restore).err()).contains("already holds a cluster");
+  }
+
+  @Test
   void aSnapshotIsTakenUpByAnotherClientWhileItsNodeHoldsIt(SharedCluster old) throws IOException {
     Optional<String> token = PinnedSource.open(old.client(), Optional.empty()).token();
     String later = old.newBucket();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +23,10 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
+import quarry.meta.storage.StoredFile;
+import quarry.meta.storage.format.CommittedEntry;
 
 /** Follows the runbook's steps for a cluster that has lost most of its voters. */
 @Tag("slow")
@@ -76,7 +80,7 @@ class SurvivorsTest {
               .orElseThrow();
       assertThat(newest).isEqualTo(voterData);
       assertThat(Cli.PLAIN.ok("backup", file, "--data-dir", newest).out())
-          .contains("Backed up 2 objects", "May be missing", "May never have been acknowledged");
+          .contains("Backed up 2 objects", "May be missing");
     } finally {
       lost.discard();
     }
@@ -92,6 +96,56 @@ class SurvivorsTest {
       assertThat(client.admin().storageClasses()).contains("TAPE");
     } finally {
       restored.discard();
+    }
+  }
+
+  @Test
+  void aLeaderThatWasLeftAloneVouchesOnlyForWhatHadCommitted() throws Exception {
+    LocalCluster lost =
+        LocalCluster.start(
+            new ClusterSpec(temp.resolve("lost"))
+                .voters(3)
+                .listeners(0)
+                .basePort(LoopbackPorts.findFree(9))
+                .small()
+                .withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(lost.describe().addresses()).build()) {
+      client.createBucket("photos");
+      long kept = client.put("photos", PutOp.of("kept", 1, "e")).index();
+      long keptMs = client.stat("photos", "kept").object().orElseThrow().modified().toEpochMilli();
+      ChildProcess leader = lost.awaitLeader();
+      String data = lost.describe().node(leader.id()).dataDir();
+      await().until(() -> notedIndex(data) >= kept);
+
+      lost.processes().stream().filter(node -> node != leader).forEach(ChildProcess::kill);
+      long aloneMs = System.currentTimeMillis();
+      var _ = client.async().put("photos", PutOp.of("in doubt", 1, "e"));
+      await()
+          .until(() -> logHolds(data, "in doubt") || System.currentTimeMillis() > aloneMs + 2000);
+      leader.kill();
+
+      JsonNode reach = reach(data);
+      assertThat(reach.get("committedIndex").asLong()).isGreaterThanOrEqualTo(kept);
+      assertThat(reach.get("committedMs").asLong()).isBetween(keptMs, aloneMs);
+      assertThat(Cli.PLAIN.ok("backup", "--data-dir", data, "--dry-run").out())
+          .contains(
+              "May be missing: any write acknowledged after index %s, from %s on."
+                  .formatted(
+                      reach.get("committedIndex"),
+                      Instant.ofEpochMilli(reach.get("committedMs").asLong())),
+              logHolds(data, "in doubt") ? "May never have been acknowledged" : "reaches term");
+    } finally {
+      lost.discard();
+    }
+  }
+
+  private static long notedIndex(String dataDir) throws IOException {
+    try {
+      return new StoredFile<>("QCOM", CommittedEntry.parser())
+          .read(Path.of(dataDir, "quarry-meta.committed"))
+          .getIndex();
+    } catch (DamagedDataException notYet) {
+      return 0;
     }
   }
 

@@ -57,7 +57,8 @@ public final class Epoch {
   private int heldKeys;
   private long heldBytes;
 
-  public Epoch(long number, AppliedState state, PipelineHost host, WriteLimits limits, LongSupplier random) {
+  public Epoch(
+      long number, AppliedState state, PipelineHost host, WriteLimits limits, LongSupplier random) {
     this.number = number;
     this.state = state;
     this.host = host;

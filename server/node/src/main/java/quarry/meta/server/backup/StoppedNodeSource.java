@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
@@ -48,9 +49,10 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
    * How far a folder goes. Of two, the newer has the higher term, or else the higher index.
    *
    * @param historyId 0 if the log has none. Terms and indexes compare only within one history
-   * @param committedIndex entries after this one may never have been acknowledged
+   * @param committedIndex the last entry that is known to be committed. Those after it may never
+   *     have been acknowledged, and the cluster may have acknowledged others in their place
    * @param changesInDoubt how many changes to buckets and objects those entries make
-   * @param lastWriteMs the time of the last write, or 0 if there was none
+   * @param committedMs the log's time at that entry, or 0 if it had none yet
    * @param problems what was found that could hide later entries
    */
   public record Reach(
@@ -61,7 +63,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
       long index,
       long committedIndex,
       long changesInDoubt,
-      long lastWriteMs,
+      long committedMs,
       List<String> problems) {}
 
   private final Deque<Closeable> opened = new ArrayDeque<>();
@@ -70,7 +72,9 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   private final Reach reach;
   private Totals totals;
   private Settings settings;
-  private long replayedChanges;
+  private long committedIndex;
+  private long committedMs;
+  private long changesInDoubt;
   private long historyId;
 
   /**
@@ -121,24 +125,40 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   }
 
   private Reach replay(StoppedFolder folder, Position stored) throws IOException {
-    StoppedLog log = folder.replayLog(stored, this::apply);
+    // A store holds only committed entries.
+    commit(stored.getIndex());
+    Predicate<Entry> knownCommitted = folder.knownCommitted();
+    StoppedLog log =
+        folder.replayLog(
+            stored,
+            entry -> {
+              apply(entry);
+              if (knownCommitted.test(entry)) {
+                commit(entry.getIndex());
+              }
+            });
     problems.addAll(log.problems());
     Position reached = log.reached();
     if (reached.getIndex() == 0) {
       problems.addFirst(folder.nodeId() + " holds no data that can be read");
       throw new IOException(String.join("; ", problems));
     }
-    // A store holds only committed entries, and so does a listener's log.
     return new Reach(
         folder.clusterId(),
         historyId,
         folder.nodeId(),
         reached.getTerm(),
         reached.getIndex(),
-        folder.isVoter() ? stored.getIndex() : reached.getIndex(),
-        folder.isVoter() ? replayedChanges : 0,
-        totals.timeMs(),
+        committedIndex,
+        changesInDoubt,
+        committedMs,
         List.copyOf(problems));
+  }
+
+  private void commit(long index) {
+    committedIndex = index;
+    committedMs = totals.timeMs();
+    changesInDoubt = 0;
   }
 
   private void apply(Entry entry) {
@@ -148,7 +168,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
         rows.apply(payload.effects());
         totals = payload.totals();
         settings = settings.apply(payload.extension().settings());
-        replayedChanges += payload.effects().size();
+        changesInDoubt += payload.effects().size();
       }
       case MEMBERSHIP -> historyId = HashChain.membershipOf(entry).getHistory().getId();
       case UNRECOGNIZED ->

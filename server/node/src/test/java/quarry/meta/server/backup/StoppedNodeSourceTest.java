@@ -1,6 +1,7 @@
 package quarry.meta.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -83,11 +84,36 @@ class StoppedNodeSourceTest {
       assertThat(survivor.reach())
           .isEqualTo(
               new StoppedNodeSource.Reach(
-                  "c", 0, "node", 1, 40, STORED_INDEX, 60, 40_000, List.of()));
+                  "c", 0, "node", 1, 40, STORED_INDEX, 60, 10_000, List.of()));
       assertBackedUp(survivor, 40);
     }
     assertThat(files()).isEqualTo(before);
     assertThat(Disk.list(temp)).noneMatch(path -> path.toString().contains("replay"));
+  }
+
+  @Test
+  void aVoterVouchesUpToTheEntryThatItNotedAsCommitted() throws IOException {
+    write(true, 40, storage -> note(storage, storage.log().positionAt(30)));
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach())
+          .isEqualTo(new StoppedNodeSource.Reach("c", 0, "node", 1, 40, 30, 20, 30_000, List.of()));
+      assertBackedUp(survivor, 40);
+    }
+  }
+
+  @Test
+  void aNoteOfAnotherEntryAtThatIndexVouchesForNothing() throws IOException {
+    write(
+        true,
+        40,
+        storage -> note(storage, storage.log().positionAt(30).toBuilder().setHash(1).build()));
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach().committedIndex()).isEqualTo(STORED_INDEX);
+    }
+  }
+
+  private static void note(ReplicaStorage storage, Position committed) {
+    assertThatCode(() -> storage.noteCommitted(committed)).doesNotThrowAnyException();
   }
 
   @Test

@@ -65,7 +65,11 @@ public final class FileLog implements Log, AutoCloseable {
 
   /** Creates an empty log. */
   public static void create(Disk disk, Path folder) throws IOException {
-    Position base = Position.getDefaultInstance();
+    create(disk, folder, Position.getDefaultInstance());
+  }
+
+  /** Creates an empty log that follows a committed position. */
+  public static void create(Disk disk, Path folder, Position base) throws IOException {
     disk.createFolder(folder);
     // A failure in the background can only cost the spare segment, which opening discards.
     Consumer<Throwable> ignore = failure -> {};

@@ -34,6 +34,12 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   private static final StoredFile<VoterRecord> FORMAT =
       new StoredFile<>("QVOT", VoterRecord.parser());
 
+  /** That of a file that has been created and never opened. */
+  static final long FIRST_COUNTER = 1;
+
+  private static final VoterRecord FIRST =
+      VoterRecord.newBuilder().setCounter(FIRST_COUNTER).build();
+
   private final quarry.meta.storage.Disk storage;
   private final Path file;
   private final StartMark mark;
@@ -54,9 +60,17 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   /** Writes the file of a new cluster's voter, and the mark that vouches for it. */
   public static void create(quarry.meta.storage.Disk storage, Path file, StartMark mark)
       throws IOException {
-    VoterRecord first = VoterRecord.newBuilder().setCounter(1).build();
-    FORMAT.write(storage, file, first);
-    mark.stateIsDurable(VoterState.getDefaultInstance(), first.getCounter());
+    FORMAT.write(storage, file, FIRST);
+    mark.stateIsDurable(VoterState.getDefaultInstance(), FIRST_COUNTER);
+  }
+
+  /** Whether a file is as {@link #create} left it, so that no voter has run on its folder. */
+  public static boolean isUnused(Path file) throws IOException {
+    try {
+      return FORMAT.read(file).equals(FIRST);
+    } catch (DamagedDataException e) {
+      return false;
+    }
   }
 
   /** Writes the file of a voter that has lost its own. */

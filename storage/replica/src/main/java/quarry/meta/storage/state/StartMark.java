@@ -44,7 +44,7 @@ public final class StartMark implements AutoCloseable {
 
   private static final StoredFile<Mark> FORMAT = new StoredFile<>("QMRK", Mark.parser());
 
-  private final boolean existed;
+  private final boolean hasRun;
   private final long place;
   private final Recovery.@Nullable Mark found;
 
@@ -68,7 +68,7 @@ public final class StartMark implements AutoCloseable {
       LOG.warn(
           "{} cannot be written. This voter will treat every start as a restart of its machine",
           folder);
-      this.existed = false;
+      this.hasRun = false;
       this.found = null;
       this.channel = null;
       return;
@@ -85,7 +85,10 @@ public final class StartMark implements AutoCloseable {
               + " treat every start as a restart of its machine",
           folder);
     }
-    this.existed = stored != null;
+    this.hasRun =
+        stored != null
+            && (stored.getStateCounter() != FileVoterStore.FIRST_COUNTER
+                || !stored.getStartId().isEmpty());
     this.found = stored != null && inMemory ? read(stored) : null;
     this.written = found;
     this.watermark = stored != null && stored.hasWatermark() ? stored.getWatermark() : null;
@@ -126,9 +129,12 @@ public final class StartMark implements AutoCloseable {
         : new Recovery.Mark(latest, mark.getVerifiedStart(), verifiedLog);
   }
 
-  /** Whether an earlier process of this voter left one, for whichever folder. */
-  public boolean existed() {
-    return existed;
+  /**
+   * Whether the one found was left by a start of this voter, on whichever folder. Creating a folder
+   * leaves one too, which every start replaces before it votes or logs.
+   */
+  public boolean hasRun() {
+    return hasRun;
   }
 
   /** Whether the one found was written by a release that keeps no watermark. */

@@ -1,0 +1,45 @@
+package quarry.meta.storage;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Optional;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.format.CommittedEntry;
+
+/**
+ * An entry of a voter's log that is known to be committed, for a rescue. It is never synced: an old
+ * note is still true, and without one the store's own position serves.
+ */
+final class CommitNote {
+  private static final String NAME = "quarry-meta.committed";
+  private static final StoredFile<CommittedEntry> FORMAT =
+      new StoredFile<>("QCOM", CommittedEntry.parser());
+
+  private CommitNote() {}
+
+  static void write(DataFolder folder, Position committed) throws IOException {
+    CommittedEntry note =
+        CommittedEntry.newBuilder()
+            .setIndex(committed.getIndex())
+            .setHash(committed.getHash())
+            .build();
+    folder.disk().requireInPlace();
+    try (FileChannel file = FileChannel.open(folder.path(NAME), CREATE, WRITE, NOFOLLOW_LINKS)) {
+      Disk.write(file, FORMAT.encode(note), 0);
+    }
+  }
+
+  /** Empty if the note is missing or damaged. */
+  static Optional<CommittedEntry> read(Path dataFolder) throws IOException {
+    try {
+      return Optional.of(FORMAT.read(dataFolder.resolve(NAME)));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+}
