@@ -310,6 +310,26 @@ class S3ReadTest extends S3Fixture {
   }
 
   @Test
+  void aHeadGivesTheHeadersThatTheDataLayerRecordedAndNoOthers() {
+    node.answer(
+        ObjectRecord.class,
+        """
+        size:7 etag:'e'
+        user_metadata {name:':content-encoding' value:'gzip'}
+        user_metadata {name:':cache-control' value:'max-age=60'}
+        user_metadata {name:':content-length' value:'1'}
+        """);
+
+    HeadObjectResponse head = s3.headObject(r -> r.bucket(BUCKET).key("k"));
+
+    assertThat(head.contentEncoding()).isEqualTo("gzip");
+    assertThat(head.cacheControl()).isEqualTo("max-age=60");
+    assertThat(head.contentLength()).isEqualTo(7);
+    assertThat(head.missingMeta()).isOne();
+    assertThat(head.metadata()).isEmpty();
+  }
+
+  @Test
   void bucketQuestionsDependOnItsExistence() {
     assertThat(s3.headBucket(r -> r.bucket(BUCKET)).bucketRegion()).isEqualTo("us-east-1");
     assertThat(s3.getBucketLocation(r -> r.bucket(BUCKET)).locationConstraintAsString()).isEmpty();

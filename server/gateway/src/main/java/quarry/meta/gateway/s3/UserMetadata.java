@@ -3,6 +3,7 @@ package quarry.meta.gateway.s3;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.protocol.wire.MetadataEntry;
 
 /**
@@ -11,6 +12,15 @@ import quarry.meta.protocol.wire.MetadataEntry;
  */
 final class UserMetadata {
   static final String PREFIX = "x-amz-meta-";
+
+  /** No S3 caller can send such a name, so the data layer records these headers under them. */
+  private static final Set<String> RECORDED_HEADERS =
+      Set.of(
+          ":cache-control",
+          ":content-disposition",
+          ":content-encoding",
+          ":content-language",
+          ":expires");
 
   private UserMetadata() {}
 
@@ -30,7 +40,10 @@ final class UserMetadata {
     int missing = 0;
     for (MetadataEntry entry : metadata) {
       String name = PREFIX + entry.getName();
-      if (EncodedWords.isPrintableAscii(name) && HttpHeaderValidationUtil.validateToken(name) < 0) {
+      if (RECORDED_HEADERS.contains(entry.getName())) {
+        headers.set(entry.getName().substring(1), EncodedWords.encodeIfNeeded(entry.getValue()));
+      } else if (EncodedWords.isPrintableAscii(name)
+          && HttpHeaderValidationUtil.validateToken(name) < 0) {
         headers.add(name, EncodedWords.encodeIfNeeded(entry.getValue()));
       } else {
         missing++;
