@@ -63,7 +63,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## Tests and fixes that nobody has checked
 
-- `ArchiveFolder.createManifest` does not unlink `manifest.next` first, so after a crash in it, it could rewrite a manifest that was moved away.
 - `TlsAccessTest.revoke` repeats an unconfirmed revocation, so a first attempt that never confirms would pass.
 - `SlowReadTest.aSlowDeletionOfABucketHoldsUpThatBucketAlone` may no longer set up its race, since the search now reads one key first.
 - The cases in `testing/cases/adapted` for a founder's image and for `--trust-disk` are weaker than their originals.

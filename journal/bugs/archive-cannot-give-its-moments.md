@@ -1,7 +1,7 @@
 # An archive, or its copy, cannot give moments that it should hold
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the archive
 - **Cases:** operator/archive-called-whole-cannot-give-its-first-moments, operator/damaged-changes-cost-moments-after-next-base, operator/incremental-copy-of-archive-is-damaged, leads/archive-copy-breaks-when-files-expire, operator/verify-does-not-name-damaged-base
 
@@ -11,12 +11,35 @@ An archive that verified refused its first moments. Damage cost moments after th
 
 ## Cause
 
-The start stays at the first pin though the base is taken from a later one. A file ends where a base's copy ended, not at its index. After a crash the archiver rewrites a file's tail, and it deletes expired files at once. `Verification.replay` reads a base only after the changes.
+- The start stayed at the first pin though the base was taken from a later one, and gaps were counted only where entries were missing.
+- A file ended where a base's copy ended, not at its index, so a replay walked the headers of the whole file before.
+- After a crash the archiver cut a file's unnamed tail and wrote other bytes there. It deleted expired files at once.
+- `Verification.replay` read a base only after the changes.
+- `ArchiveFolder.createManifest` wrote through a `manifest.next` that could be a second name of a manifest that was moved away.
 
 ## Fix
 
-None has been tried. Report a stretch without a base as a gap, never rewrite a byte, and delete files an interval later.
+- `Archive.gaps` is every stretch that no base leads to, in `--status`, `--verify` and the gauges. An archive with no base is not whole.
+- A file starts exactly at each base. The pin is taken on the archiver's own thread, so that nothing is written past it first.
+- `BlockWriter` never changes a byte of a numbered file. Starting a new file only after a torn tail falls short twice: a power cut can take
+  bytes that a copy has, and files are named by their first index, so an empty one has no successor. So each run starts its own file, a file
+  gets its name only with a whole first block, and a later run repeats that block.
+- Expired files are deleted a base interval after the manifest drops them, across restarts too.
+- A base whose replay fails is read by itself. `manifest.next` is unlinked before each use.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`MomentsTest` and `ArchiveCopyTest`. `ArchiveFixture.assertExact` compares the gaps with the bases in every other test, each crash included.
+
+## Cost
+
+One more base interval of disk, and a file for each start. Changes wait while a pin is taken: a moment, or the timeout if no node gives one.
+Failed copies of a base are tried again after 5 s, doubling to 5 minutes. The manifest has three more fields, which 0.2.0 ignores.
+
+## What remains
+
+- Moments before a first base that had to begin again are reported, and not recovered: no node has that namespace any more, and a change does
+  not carry the inline body that it replaced.
+- Bases that 0.2.0 added still need the file before them, until they expire.
+- A copy can hold a first block that is then written otherwise, if it reads the file between its rename and the folder's sync and power fails
+  in that instant, or if 0.2.0 left the block torn. `--verify` of the copy names the file.

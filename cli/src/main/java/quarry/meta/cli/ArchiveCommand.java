@@ -51,7 +51,8 @@ final class ArchiveCommand implements Callable<Integer> {
   @Option(
       names = "--verify",
       description =
-          "Only read and replay all of it, with no cluster. Exits with 1 for damage or a gap.")
+          "Only read and replay all of it, with no cluster. Exits with 1 unless it can give"
+              + " every moment.")
   private boolean verify;
 
   @Mixin private ScratchOption scratch;
@@ -87,12 +88,16 @@ final class ArchiveCommand implements Callable<Integer> {
 
   private int verify(Archive archive) throws IOException {
     List<String> problems = Verification.run(archive, scratch.folder(), output.err()::println);
-    boolean whole = problems.isEmpty() && archive.gaps().isEmpty();
+    boolean whole =
+        problems.isEmpty()
+            && archive.gaps().isEmpty()
+            && archive.baseFor(archive.end().index()).isPresent();
+    String lack = archive.gaps().isEmpty() ? "it has no base yet" : "it has a gap";
     String verdict =
         whole
             ? "The archive is whole."
             : problems.isEmpty()
-                ? "Nothing is damaged, but it has a gap."
+                ? "Nothing is damaged, but " + lack + "."
                 : String.join("\n", problems);
     output.print(
         () -> ArchiveText.describe(archive) + "\n" + verdict,

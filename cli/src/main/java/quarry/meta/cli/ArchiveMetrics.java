@@ -28,7 +28,7 @@ final class ArchiveMetrics {
     gauge("disk_free_bytes", "Room on the archive's disk", folder.toFile()::getUsableSpace);
     stored("index", "The last index that is durable", archive -> archive.end().index());
     stored("bytes", "Of bases and changes", archive -> archive.baseBytes() + archive.changeBytes());
-    stored("gaps", "Stretches of the log that were lost", archive -> archive.gaps().size());
+    stored("gaps", "Stretches of the log that it cannot give", archive -> archive.gaps().size());
     stored(
         "last_gap_timestamp_seconds",
         "The log's time at the end of the newest gap, or 0",

@@ -17,7 +17,7 @@ final class ArchiveText {
   static String describe(Archive archive) {
     List<String> lines = new ArrayList<>();
     lines.add("Archive of cluster " + archive.clusterId());
-    lines.add("From " + archive.start() + " to " + archive.end());
+    lines.add("From " + archive.firstMoment() + " to " + archive.end());
     lines.add(
         String.format(
             Locale.ROOT,
@@ -59,7 +59,7 @@ final class ArchiveText {
             .put("baseBytes", archive.baseBytes())
             .put("retentionMs", archive.retention().toMillis())
             .put("baseIntervalMs", archive.baseInterval().toMillis());
-    put(json.putObject("start"), archive.start());
+    put(json.putObject("start"), archive.firstMoment());
     put(json.putObject("end"), archive.end());
     ArrayNode bases = json.putArray("bases");
     archive.bases().forEach(base -> put(bases.addObject(), base));

@@ -55,6 +55,13 @@ final class ExportCommand implements Callable<Integer> {
       description = "With --deleted: only this credential's deletes.")
   private @Nullable String by;
 
+  @Option(
+      names = "--across-gaps",
+      description =
+          "With --deleted: vouch that none of those keys was written during a later gap of the"
+              + " archive.")
+  private boolean acrossGaps;
+
   @Mixin private ClientOptions cluster;
   @Mixin private Output output;
 
@@ -70,8 +77,8 @@ final class ExportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--bucket needs --archive");
     } else if (deleted && (bucket == null || !past.namesPoint())) {
       throw new IllegalArgumentException("--deleted needs --bucket, and --time or --index");
-    } else if (!deleted && (until != null || by != null)) {
-      throw new IllegalArgumentException("--until and --by need --deleted");
+    } else if (!deleted && (until != null || by != null || acrossGaps)) {
+      throw new IllegalArgumentException("--until, --by and --across-gaps need --deleted");
     }
     Exporter.Result result;
     try (ProgressBar progress = new ProgressBar(output.err())) {
@@ -114,6 +121,6 @@ final class ExportCommand implements Callable<Integer> {
       return archive.bucketAt(index, bucket, beside);
     }
     long last = until == null ? archive.end().index() : archive.indexAt(until.toEpochMilli());
-    return archive.deletedBetween(index, last, bucket, by, beside);
+    return archive.deletedBetween(index, last, bucket, by, acrossGaps, beside);
   }
 }

@@ -21,7 +21,8 @@ public final class ArchiveOfPage {
               .clearEntries()
               .clearTimeEntries()
               .addAllEntries(ChangePages.allEntries(page))
-              .build());
+              .build(),
+          0);
       return writer.current();
     }
   }

@@ -64,8 +64,41 @@ public final class Archive {
     return manifest.getBasesList().stream().map(base -> Point.of(base.getAt())).toList();
   }
 
-  /** In log order. */
+  /**
+   * The first moment that it lists: its start, unless the moments before its first base expired.
+   */
+  public Point firstMoment() {
+    return bases().stream()
+        .findFirst()
+        .filter(
+            base ->
+                base.index() <= manifest.getExpiredBefore()
+                    || end().timeMs() - base.timeMs() >= manifest.getRetentionMs())
+        .orElse(start());
+  }
+
+  /**
+   * Where it cannot give the namespace, in log order: entries are missing, or no base leads there.
+   * The moments that wait for the next base are not counted until that has come.
+   */
   public List<Gap> gaps() {
+    List<Gap> missing = missingEntries();
+    List<Gap> gaps = new ArrayList<>();
+    Point reached = firstMoment();
+    for (Point base : bases()) {
+      if (base.index() > reached.index()) {
+        gaps.add(new Gap(reached, base));
+      }
+      reached = firstAfter(missing, base.index()).map(Gap::from).orElse(end());
+    }
+    if (firstAfter(missing, reached.index()).isPresent()) {
+      gaps.add(new Gap(reached, missing.getLast().to()));
+    }
+    return gaps;
+  }
+
+  /** The stretches that left the log unarchived, in log order. */
+  public List<Gap> missingEntries() {
     List<Gap> gaps = new ArrayList<>();
     Point reached = start();
     for (ChangeFile file : files()) {
@@ -77,9 +110,13 @@ public final class Archive {
     return gaps;
   }
 
-  /** The first gap that lacks any entry after this index. */
+  /** The first stretch of {@link #missingEntries} that lacks any after this index. */
   public Optional<Gap> gapAfter(long index) {
-    return gaps().stream().filter(gap -> gap.to().index() > index).findFirst();
+    return firstAfter(missingEntries(), index);
+  }
+
+  private static Optional<Gap> firstAfter(List<Gap> gaps, long index) {
+    return gaps.stream().filter(gap -> gap.to().index() > index).findFirst();
   }
 
   public long changeCount() {
@@ -104,7 +141,7 @@ public final class Archive {
     return changesBetween(index, reachFrom(index));
   }
 
-  /** There must be no gap between the two. The last page may go beyond the second. */
+  /** Passes over any gap between the two. The last page may go beyond the second. */
   ChangeReader changesBetween(long afterIndex, long throughIndex) {
     List<ChangeFile> later =
         files().stream().filter(file -> file.getEnd().getIndex() > afterIndex).toList();
@@ -161,9 +198,15 @@ public final class Archive {
    * they were just before. Renames, and keys that have been written since, are left out.
    *
    * @param by only the deletes of the credential with this name, or null for all
+   * @param acrossGaps the caller vouches that none of those keys was written in a later gap
    */
   public ArchivedNamespace deletedBetween(
-      long afterIndex, long throughIndex, String bucket, @Nullable String by, Path scratch)
+      long afterIndex,
+      long throughIndex,
+      String bucket,
+      @Nullable String by,
+      boolean acrossGaps,
+      Path scratch)
       throws IOException {
     Point base = requireBase(afterIndex);
     long reach = reachFrom(afterIndex);
@@ -171,9 +214,13 @@ public final class Archive {
       throw new IllegalArgumentException("the deletes would end before they begin");
     } else if (throughIndex > reach) {
       throw notHeld("all of those deletes", whyEndsAt(reach));
+    } else if (reach < end().index() && !acrossGaps) {
+      throw new IllegalArgumentException(
+          "the archive cannot tell which of those keys were written again: %s. If none was written then, add --across-gaps"
+              .formatted(whyEndsAt(reach)));
     }
     Deletions deletions = new Deletions(afterIndex, throughIndex, by);
-    return new ArchivedNamespace(this, base, reach, bucket, deletions, scratch);
+    return new ArchivedNamespace(this, base, end().index(), bucket, deletions, scratch);
   }
 
   private Point requireBase(long index) {
@@ -184,7 +231,7 @@ public final class Archive {
     if (index > end().index()) {
       return "it ends at " + end();
     }
-    Optional<Gap> gap = gapAfter(index).filter(lost -> lost.from().index() < index);
+    Optional<Gap> gap = firstAfter(gaps(), index).filter(lost -> lost.from().index() < index);
     return gap.map(lost -> "it has a gap " + lost + ", and ").orElse("")
         + bases().stream()
             .filter(base -> base.index() > index)
@@ -205,7 +252,7 @@ public final class Archive {
         files().reversed().stream()
             .filter(candidate -> candidate.getStart().getTimeMs() <= timeMs)
             .findFirst()
-            .orElseThrow(() -> notHeld(asked, "it starts at " + start()));
+            .orElseThrow(() -> notHeld(asked, "it starts at " + firstMoment()));
     // A log has no time until its first write. If it holds anything by then, it was restored.
     boolean isKnown = file.getStart().getTimeMs() != 0 || isEmptyAt(file.getStart().getIndex());
     try (BlockReader blocks = new BlockReader(folder, file)) {
@@ -232,7 +279,11 @@ public final class Archive {
 
   private boolean isEmptyAt(long index) {
     return manifest.getBasesList().stream()
-        .anyMatch(base -> base.getAt().getIndex() == index && base.getDigest() == 0);
+        .anyMatch(base -> base.getAt().getIndex() <= index && base.getDigest() == 0);
+  }
+
+  boolean startsFileAt(long index) {
+    return files().stream().anyMatch(file -> file.getStart().getIndex() == index);
   }
 
   private String whyEndsAt(long index) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.archive.wire.LogPoint;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
@@ -49,12 +50,21 @@ record ArchiveFolder(Path path) {
     return bases().resolve("next.backup");
   }
 
+  /** A file of changes has this name until its first block is durable. */
+  Path nextChanges() {
+    return changes().resolve("next.changes");
+  }
+
   Path pathOf(BaseFile base) {
     return bases().resolve(numbered(base.getAt().getIndex(), "backup"));
   }
 
   Path pathOf(ChangeFile file) {
-    return changes().resolve(numbered(file.getStart().getIndex(), "changes"));
+    return changesAfter(file.getStart());
+  }
+
+  private Path changesAfter(LogPoint start) {
+    return changes().resolve(numbered(start.getIndex(), "changes"));
   }
 
   private static String numbered(long index, String kind) {
@@ -102,18 +112,19 @@ record ArchiveFolder(Path path) {
           "an archive has appeared in %s, which was empty. Start the archiver again once all of it is there"
               .formatted(path));
     }
-    disk.createNew(manifest(), nextManifest(), encode(manifest));
+    disk.createNew(manifest(), unusedNextManifest(), encode(manifest));
   }
 
   /** The one step by which anything joins or leaves the archive. */
   void writeManifest(Manifest manifest, DurableFiles disk) throws IOException {
-    // After a crash in createManifest, it is a second name of the manifest.
-    Files.deleteIfExists(nextManifest());
-    disk.replace(manifest(), nextManifest(), encode(manifest));
+    disk.replace(manifest(), unusedNextManifest(), encode(manifest));
   }
 
-  private Path nextManifest() {
-    return path.resolve("manifest.next");
+  /** After a crash in {@link #createManifest}, it is a second name of that manifest. */
+  private Path unusedNextManifest() throws IOException {
+    Path next = path.resolve("manifest.next");
+    Files.deleteIfExists(next);
+    return next;
   }
 
   private static DurableFiles.Contents<Manifest> encode(Manifest manifest) {
@@ -132,6 +143,8 @@ record ArchiveFolder(Path path) {
     Set<Path> named = new HashSet<>();
     manifest.getBasesList().forEach(base -> named.add(pathOf(base)));
     manifest.getFilesList().forEach(file -> named.add(pathOf(file)));
+    // An earlier run may have begun these. See BlockWriter.
+    manifest.getFilesList().forEach(file -> named.add(changesAfter(file.getEnd())));
     for (Path folder : List.of(bases(), changes())) {
       for (Path file : list(folder)) {
         if (nameOf(file).matches("[0-9]{20}\\.(backup|changes)") && !named.contains(file)) {

@@ -1,30 +1,22 @@
 package quarry.meta.archive;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.archive.BlockWriter.Encoded;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
-import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
 /**
@@ -35,24 +27,23 @@ import quarry.meta.protocol.wire.ChangePage;
 final class ArchiveWriter implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
 
-  /** Every file is a line in the manifest, which is written each second. */
-  private static final long MAX_FILE_BYTES = 4L << 30;
-
-  /** As for a backup, since changes hold every key and inline body too. */
-  private static final FileAttribute<?> PRIVATE =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-
   final ArchiveFolder folder;
 
   /** Writes nothing once the path leads to another folder than the one that was locked. */
   final DurableFiles disk;
 
   private final FolderLock lock;
+  private final BlockWriter blocks;
   private final LongSupplier monotonicMs;
   private volatile @Nullable Archive archive;
 
   /** When the manifest was read or last written, by the monotonic clock. */
   private long committedAtMs;
+
+  private @Nullable Point nextBase;
+
+  /** The retention has just been shortened, which is how a filling disk is relieved. */
+  private boolean needsRoom;
 
   /** Takes the folder, and changes nothing in an archive that is there. */
   ArchiveWriter(Path path, DurableFiles disk, LongSupplier monotonicMs) throws IOException {
@@ -66,6 +57,7 @@ final class ArchiveWriter implements Closeable {
         FolderLock.tryLock(folder.lock())
             .orElseThrow(() -> new IOException("another archiver is writing " + path));
     this.disk = lock.guard(disk);
+    this.blocks = new BlockWriter(folder, this.disk, lock);
     this.monotonicMs = monotonicMs;
     this.committedAtMs = monotonicMs.getAsLong();
     try {
@@ -100,10 +92,18 @@ final class ArchiveWriter implements Closeable {
 
   /** Clears away what an earlier run left unfinished. */
   Archive resume(ArchiveOptions options) throws IOException {
+    // A longer retention cannot bring back what has expired.
+    Manifest.Builder next = edit();
+    if (!current().firstMoment().equals(current().start())) {
+      next.setExpiredBefore(current().firstMoment().index());
+    }
+    needsRoom = options.applyTo(next).getRetentionMs() < current().retention().toMillis();
     // Even if it is unchanged: a killed run may have renamed it without making that durable.
-    Archive begun = commit(options.applyTo(edit()));
+    Archive begun = commit(next);
     createSubfolders();
-    folder.deleteLeftovers(begun.manifest, lock);
+    if (begun.manifest.getDroppedAtSteadyMs() == 0) {
+      folder.deleteLeftovers(begun.manifest, lock);
+    }
     return begun;
   }
 
@@ -113,82 +113,79 @@ final class ArchiveWriter implements Closeable {
   }
 
   /**
-   * Adds the entries that follow the archive's end. A search by time needs times that rise within a
-   * file, so an entry of {@code reset-time} is the last of its file.
+   * Adds the entries that follow the archive's end.
+   *
+   * @param completeAtMs by the wall clock: with these, it has every write from before this time
    */
-  void append(ChangePage page) throws IOException {
-    List<ChangeEntry> entries = page.getEntriesList();
-    long timeMs = current().end().timeMs();
-    int from = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      ChangeEntry entry = entries.get(i);
-      if (entry.getTimeMs() < timeMs) {
-        ChangePage.Builder part = withEntries(page, from, i + 1).setLastIndex(entry.getIndex());
-        part.getCursorBuilder().setIndex(entry.getIndex()).setHash(entry.getHash());
-        appendBlock(part.build(), true);
-        from = i + 1;
+  void append(ChangePage page, long completeAtMs) throws IOException {
+    append(current().files().size() - 1, page, nextBase, completeAtMs);
+  }
+
+  /** Adds the entries that follow the start of a gap, as far as it lacks them. */
+  void fill(Gap gap, ChangePage page) throws IOException {
+    int place = current().files().size() - 1;
+    while (current().files().get(place).getEnd().getIndex() != gap.from().index()) {
+      place--;
+    }
+    append(place, Pages.through(page, gap.to()), null, current().manifest.getCompleteAtMs());
+  }
+
+  /**
+   * Adds the entries that follow the file in this place. A search by time needs times that rise
+   * within a file, so an entry of {@code reset-time} is the last of its file.
+   */
+  private void append(int firstPlace, ChangePage page, @Nullable Point cut, long completeAtMs)
+      throws IOException {
+    int place = firstPlace;
+    ChangePage rest = page;
+    while (true) {
+      Manifest.Builder manifest = edit();
+      Point start = Point.of(manifest.getFiles(place).getEnd());
+      if (!blocks.canGrow(manifest.getFiles(place))) {
+        manifest.addFiles(++place, emptyFile(start));
       }
-      timeMs = entry.getTimeMs();
-    }
-    if (from == 0) {
-      appendBlock(page, false);
-    } else if (page.getLastIndex() != current().end().index()) {
-      appendBlock(withEntries(page, from, entries.size()).build(), false);
-    }
-  }
-
-  private static ChangePage.Builder withEntries(ChangePage page, int from, int to) {
-    return page.toBuilder().clearEntries().addAllEntries(page.getEntriesList().subList(from, to));
-  }
-
-  private void appendBlock(ChangePage page, boolean endsFile) throws IOException {
-    Manifest.Builder manifest = edit();
-    ChangeFile.Builder file = manifest.getFilesBuilder(manifest.getFilesCount() - 1);
-    Point start = Point.of(file.getEnd());
-    Point end = endOf(page, start);
-    ByteBuffer block = Block.encode(start.index(), end.timeMs(), page);
-    write(folder.pathOf(file.build()), file.getBytes(), block);
-    file.setEnd(end.toStored())
-        .setBytes(file.getBytes() + block.limit())
-        .setChanges(file.getChanges() + countChanges(page));
-    if (endsFile || file.getBytes() >= MAX_FILE_BYTES) {
-      manifest.addFiles(emptyFile(end));
-    }
-    commit(manifest);
-  }
-
-  private static Point endOf(ChangePage page, Point start) {
-    long index = start.index();
-    long timeMs = start.timeMs();
-    for (ChangeEntry entry : page.getEntriesList()) {
-      if (entry.getIndex() <= index) {
-        throw new IllegalStateException("entry " + entry.getIndex() + " came after " + index);
+      ChangeFile file = manifest.getFiles(place);
+      ChangePage part =
+          Pages.throughFirstReset(
+              cut != null && cut.index() > start.index() ? Pages.through(rest, cut) : rest,
+              start.timeMs());
+      long limit =
+          current().gapAfter(start.index()).map(g -> g.to().index()).orElse(Long.MAX_VALUE);
+      Encoded block =
+          blocks
+              .unnamedFirstBlock(file)
+              .filter(earlier -> earlier.page().getLastIndex() <= limit)
+              .orElseGet(() -> Encoded.of(part, start));
+      Point end = Pages.endOf(block.page(), start);
+      blocks.write(file, block.bytes());
+      manifest
+          .getFilesBuilder(place)
+          .setEnd(end.toStored())
+          .setBytes(file.getBytes() + block.bytes().limit())
+          .setChanges(file.getChanges() + Pages.countChanges(block.page()));
+      boolean endsFile =
+          Pages.endsWithReset(block.page(), start.timeMs())
+              || (cut != null && cut.index() == end.index());
+      if (endsFile && !current().startsFileAt(end.index())) {
+        manifest.addFiles(++place, emptyFile(end));
       }
-      index = entry.getIndex();
-      timeMs = entry.getTimeMs();
+      if (end.index() >= page.getLastIndex()) {
+        commit(manifest.setCompleteAtMs(completeAtMs));
+        return;
+      }
+      commit(manifest);
+      rest = Pages.after(rest, end.index());
     }
-    if (page.getLastIndex() < Math.max(index, start.index() + 1)) {
-      throw new IllegalStateException("a page ends at " + page.getLastIndex() + ", after " + index);
-    }
-    return new Point(page.getLastIndex(), page.getCursor().getHash(), timeMs);
   }
 
-  private void write(Path path, long durableBytes, ByteBuffer block) throws IOException {
-    lock.requireInPlace();
-    if (durableBytes > 0 && Files.size(path) < durableBytes) {
-      throw new IOException(path + " is damaged: it is shorter than the manifest says");
-    }
-    try (FileChannel channel = FileChannel.open(path, Set.of(CREATE, WRITE), PRIVATE)) {
-      lock.requireInPlace();
-      // Anything beyond is from a run that ended before the manifest named it.
-      channel.truncate(durableBytes).position(durableBytes);
-      while (block.hasRemaining()) {
-        channel.write(block);
-      }
-      disk.sync(path, channel);
-    }
-    if (durableBytes == 0) {
-      disk.syncFolder(folder.changes());
+  /**
+   * Has a file start where the next base will be, now or once the changes get there. Nothing before
+   * a base is then needed after it, whether it is damaged or has expired.
+   */
+  void startFileAt(Point base) throws IOException {
+    nextBase = base;
+    if (base.index() == current().end().index() && !current().startsFileAt(base.index())) {
+      commit(edit().addFiles(emptyFile(current().end())));
     }
   }
 
@@ -207,22 +204,36 @@ final class ArchiveWriter implements Closeable {
     lock.requireInPlace();
     disk.rename(folder.nextBase(), folder.pathOf(base));
     long steadyMs = steadyMs(monotonicMs.getAsLong());
-    Manifest.Builder manifest = edit().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs));
-    // Retention deletes whole files.
-    if (current().files().getLast().getBytes() > 0) {
-      manifest.addFiles(emptyFile(current().end()));
-    }
-    commit(manifest);
+    commit(edit().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs)));
   }
 
-  /** Deletes what is not needed to give the moments within the retention. */
+  /**
+   * Drops what is not needed to give the moments within the retention. Its files are deleted a base
+   * interval later, since a copy or an export may have begun with a manifest that names them.
+   */
   void deleteExpired(long nowMs) throws IOException {
+    if (needsRoom || current().manifest.getDroppedAtSteadyMs() == 0) {
+      dropExpired(nowMs);
+    }
+    long droppedAtMs = current().manifest.getDroppedAtSteadyMs();
+    long keptMs = steadyMs(monotonicMs.getAsLong()) - droppedAtMs;
+    if (droppedAtMs != 0 && (needsRoom || keptMs >= current().baseInterval().toMillis())) {
+      folder.deleteLeftovers(current().manifest, lock);
+      disk.syncFolder(folder.bases());
+      disk.syncFolder(folder.changes());
+      commit(edit().clearDroppedAtSteadyMs());
+      dropExpired(nowMs);
+    }
+    needsRoom = false;
+  }
+
+  private void dropExpired(long nowMs) throws IOException {
     List<Point> bases = current().bases();
     int oldest = Retention.oldestBaseNeeded(current(), nowMs);
     if (oldest < 0) {
       return;
     }
-    Manifest.Builder manifest = edit();
+    Manifest.Builder manifest = edit().setExpiredBefore(bases.get(oldest).index());
     for (int i = 0; i < oldest; i++) {
       manifest.removeBases(0);
     }
@@ -231,13 +242,9 @@ final class ArchiveWriter implements Closeable {
       manifest.removeFiles(0);
     }
     if (oldest > 0 || manifest.getFilesCount() < current().files().size()) {
-      LOG.info("Deleting the history before {}, which is past the retention", bases.get(oldest));
-      folder.deleteLeftovers(commit(manifest).manifest, lock);
+      LOG.info("Dropping the history before {}, which is past the retention", bases.get(oldest));
+      commit(manifest.setDroppedAtSteadyMs(steadyMs(monotonicMs.getAsLong())));
     }
-  }
-
-  static long countChanges(ChangePage page) {
-    return page.getEntriesList().stream().mapToLong(ChangeEntry::getChangesCount).sum();
   }
 
   private static ChangeFile emptyFile(Point at) {

@@ -56,7 +56,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     try {
       readBaseHeader();
       replay();
-      if (onlyBucket != null && buckets.isEmpty()) {
+      if (onlyBucket != null && !buckets.containsKey(onlyBucket)) {
         throw new IllegalArgumentException(
             "there was no bucket '" + onlyBucket + "' at index " + index);
       }
@@ -80,7 +80,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
 
           @Override
           public void bucket(BucketRecord bucket) {
-            if (includes(bucket.getName())) {
+            if (isReplayed(bucket.getName())) {
               buckets.put(bucket.getName(), bucket);
             }
           }
@@ -106,7 +106,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       settings.compute(setting.getName(), (_, _) -> setting.hasValue() ? setting.getValue() : null);
     }
     for (Change change : entry.getChangesList()) {
-      if (onlyBucket == null || includes(change.getBucket())) {
+      if (isReplayed(change.getBucket())) {
         apply(entry.getIndex(), change);
       }
     }
@@ -135,6 +135,11 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     }
   }
 
+  /** Only all buckets together can be compared with the log. */
+  private boolean isReplayed(String bucket) {
+    return overlay.keepsUnchanged() || includes(bucket);
+  }
+
   private boolean includes(String bucket) {
     return onlyBucket == null || onlyBucket.equals(bucket);
   }
@@ -148,13 +153,16 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
         new BaseMerge(
             changed.sorted(),
             overlay,
-            this::includes,
+            this::isReplayed,
             run -> {
               tally.add(run);
-              runs.accept(run);
+              if (includes(run.getBucket())) {
+                runs.accept(run);
+              }
             });
     merge.over(archive, base);
-    if (isWhole() && (tally.objects() != loggedObjects || tally.digest() != loggedDigest)) {
+    if (overlay.keepsUnchanged()
+        && (tally.objects() != loggedObjects || tally.digest() != loggedDigest)) {
       throw new IOException(
           "the archive is damaged: the base at %s and the later changes do not lead to the log's count and digest at index %d"
               .formatted(base, index));
@@ -198,7 +206,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
 
   @Override
   public List<BucketRecord> buckets() {
-    return List.copyOf(buckets.values());
+    return buckets.values().stream().filter(bucket -> includes(bucket.getName())).toList();
   }
 
   @Override

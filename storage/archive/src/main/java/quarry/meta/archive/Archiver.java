@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.LogSource.Pinned;
@@ -42,12 +43,18 @@ public final class Archiver implements Closeable {
 
   static final long BASE_RETRY_MS = 5_000;
 
+  /** Each try with a new pin starts a file, and so adds a line to the manifest. */
+  private static final long LONGEST_BASE_RETRY_MS = 300_000;
+
   private final ArchiveWriter writer;
   private final LogSource source;
   private final ArchiveOptions options;
   private final InstantSource clock;
+  private final LongSupplier monotonicMs;
   private final Executor baseThread;
   private final BaseCopier bases;
+  private final Backoff baseRetry;
+  private final Lag lag;
 
   /** The entries after the archive's end, if it has a last index. */
   private ChangePage.Builder unwritten = ChangePage.newBuilder();
@@ -56,12 +63,6 @@ public final class Archiver implements Closeable {
   private boolean begun;
   private boolean unavailable;
   private long writtenAtMs;
-  private long baseFailedAtMs;
-
-  /** What was acknowledged before these times has been read, and is durable. */
-  private long readAsOfMs;
-
-  private volatile long durableAsOfMs;
 
   Archiver(
       Path folder,
@@ -78,9 +79,17 @@ public final class Archiver implements Closeable {
     this.clock = clock;
     this.baseThread = baseThread;
     this.bases = new BaseCopier(writer.folder, source, writer.disk, baseThread);
-    this.readAsOfMs =
-        Math.min(clock.millis(), archive().map(a -> a.end().timeMs()).orElse(Long.MAX_VALUE));
-    this.durableAsOfMs = readAsOfMs;
+    this.monotonicMs = monotonicMs;
+    this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
+    this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
+    this.writtenAtMs = monotonicMs.getAsLong() - BLOCK_MS;
+  }
+
+  /** By the log's time, or by this machine's clock at the last write, whichever says more. */
+  private long lagAtStartMs(Archive archive) {
+    long storedMs = archive.manifest.getCompleteAtMs();
+    long asOfMs = Math.min(archive.end().timeMs(), storedMs == 0 ? Long.MAX_VALUE : storedMs);
+    return Math.max(0, clock.millis() - asOfMs);
   }
 
   /** Takes a folder that is missing, empty or an archive. It does not yet reach the cluster. */
@@ -103,7 +112,7 @@ public final class Archiver implements Closeable {
 
   /** The archive holds every write that was acknowledged this long ago. */
   public Duration lag() {
-    return Duration.ofMillis(Math.max(0, clock.millis() - durableAsOfMs));
+    return lag.get();
   }
 
   /** Follows the log until {@code stopping} holds, and waits for a cluster that is down. */
@@ -129,9 +138,10 @@ public final class Archiver implements Closeable {
       waitOut(e);
     }
     if (begun) {
-      if (unwrittenBytes >= BLOCK_BYTES || hasPassed(BLOCK_MS, writtenAtMs)) {
+      if (unwrittenBytes >= BLOCK_BYTES || monotonicMs.getAsLong() - writtenAtMs >= BLOCK_MS) {
         write();
       }
+      writer.deleteExpired(clock.millis());
       tendBases();
     }
     return behind;
@@ -163,7 +173,7 @@ public final class Archiver implements Closeable {
     if (writer.archive() == null) {
       create();
     }
-    long askedAtMs = clock.millis();
+    long askedAtMs = monotonicMs.getAsLong();
     Cursor cursor = cursor();
     Indexed<ChangePage> reply;
     try {
@@ -182,13 +192,8 @@ public final class Archiver implements Closeable {
       unwritten.setLastIndex(page.getLastIndex()).setCursor(page.getCursor());
       unwrittenBytes += page.getSerializedSize();
     }
-    boolean behind = page.getLastIndex() < reply.index();
-    if (!behind) {
-      readAsOfMs = askedAtMs;
-    } else if (page.getEntriesCount() > 0) {
-      readAsOfMs = Math.min(askedAtMs, page.getEntriesList().getLast().getTimeMs());
-    }
-    return behind;
+    lag.onRead(askedAtMs, page.getLastIndex(), reply.index());
+    return page.getLastIndex() < reply.index();
   }
 
   private void create() throws IOException {
@@ -198,7 +203,7 @@ public final class Archiver implements Closeable {
       throw new IllegalStateException("an archive needs format level 2; run 'quarry-meta upgrade'");
     }
     announce(writer.create(pinned.cursor(), pinned.point(), options));
-    bases.start(pinned.cursor(), pinned);
+    startBase(pinned);
   }
 
   /** Not before the cluster has taken the cursor, so that a mistaken start changes nothing. */
@@ -226,7 +231,7 @@ public final class Archiver implements Closeable {
     LOG.error(
         "The archive fell behind the log, and has a gap {}. It goes on from a new base",
         writer.skipTo(pinned.point()));
-    bases.start(pinned.cursor(), pinned);
+    startBase(pinned);
   }
 
   static void requireSameHistory(Cursor archived, Pinned pinned) {
@@ -239,37 +244,52 @@ public final class Archiver implements Closeable {
 
   private void write() throws IOException {
     if (unwritten.getLastIndex() > 0) {
-      writer.append(unwritten.build());
+      writer.append(unwritten.build(), clock.millis() - lag.ofReadMs());
       unwritten = ChangePage.newBuilder();
       unwrittenBytes = 0;
-      writtenAtMs = clock.millis();
-      writer.deleteExpired(writtenAtMs);
+      writtenAtMs = monotonicMs.getAsLong();
     }
-    durableAsOfMs = readAsOfMs;
+    lag.onWritten();
   }
 
   private void tendBases() throws IOException {
-    Optional<BaseFile> copied = copiedBase();
+    Optional<BaseFile> copied = tryForBase(bases::result);
     if (copied.isPresent() && copied.get().getAt().getIndex() <= cursor().index()) {
       write();
       writer.addBase(copied.get());
       bases.cancel();
+      baseRetry.reset();
       LOG.info(
           "Added a base of {} objects at {}",
           copied.get().getObjects(),
           Point.of(copied.get().getAt()));
-    } else if (bases.isIdle() && !unavailable && hasPassed(BASE_RETRY_MS, baseFailedAtMs)) {
-      BaseCopier.nextDue(writer.current()).ifPresent(earliest -> bases.start(earliest, null));
+    } else if (bases.isIdle() && !unavailable && baseRetry.isDue()) {
+      Optional<Pinned> pinned = tryForBase(this::pinIfDue);
+      if (pinned.isPresent()) {
+        startBase(pinned.get());
+      }
     }
   }
 
-  private Optional<BaseFile> copiedBase() {
+  private Optional<Pinned> pinIfDue() throws IOException {
+    Optional<Cursor> earliest = BaseCopier.nextDue(writer.current());
+    return earliest.isEmpty()
+        ? Optional.empty()
+        : Optional.of(bases.pin(earliest.get(), writer.current()));
+  }
+
+  private void startBase(Pinned pinned) throws IOException {
+    writer.startFileAt(pinned.point());
+    bases.start(pinned);
+  }
+
+  private <T> Optional<T> tryForBase(IOSupplier<Optional<T>> step) {
     try {
-      return bases.result();
+      return step.get();
     } catch (IOException | QuarryException e) {
       LOG.warn("A base could not be copied, and will be tried again: {}", e.getMessage());
       bases.cancel();
-      baseFailedAtMs = clock.millis();
+      baseRetry.failed();
       return Optional.empty();
     }
   }
@@ -280,11 +300,6 @@ public final class Archiver implements Closeable {
     return unwritten.getLastIndex() > 0
         ? archive.cursorAt(unwritten.getLastIndex(), unwritten.getCursor().getHash())
         : archive.cursorAt(archive.end().index(), archive.end().hash());
-  }
-
-  /** A clock that is set back must not stall anything. */
-  private boolean hasPassed(long millis, long sinceMs) {
-    return Math.abs(clock.millis() - sinceMs) >= millis;
   }
 
   /** Keeps the lock until the copy of a base has stopped writing. */

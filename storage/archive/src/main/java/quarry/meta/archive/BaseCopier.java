@@ -2,6 +2,7 @@ package quarry.meta.archive;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,8 @@ final class BaseCopier {
     Point end = archive.end();
     Optional<Point> newest = archive.baseFor(end.index());
     if (newest.isEmpty()) {
-      Point since = archive.gaps().isEmpty() ? archive.start() : archive.gaps().getLast().to();
+      List<Gap> missing = archive.missingEntries();
+      Point since = missing.isEmpty() ? archive.start() : missing.getLast().to();
       return Optional.of(archive.cursorAt(since.index(), 0));
     }
     // After `reset-time`, the newest base is in the future.
@@ -59,18 +61,43 @@ final class BaseCopier {
   }
 
   /**
-   * Starts a copy, in place of any other.
+   * Takes up the pin of an unfinished copy, or a new one. Only while it {@link #isIdle}. This
+   * blocks, so that no changes are written past the base before a file can be started there.
    *
    * @param earliest the base must be of this history, and at this index or later
-   * @param pinned the namespace to copy, or null to find one
    */
-  void start(Cursor earliest, @Nullable Pinned pinned) {
+  Pinned pin(Cursor earliest, Archive archive) throws IOException {
+    Files.deleteIfExists(folder.nextBase());
+    Optional<String> token;
+    try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
+      token = partial.token();
+    }
+    Pinned pinned = source.pin(token);
+    if (!fits(pinned, earliest, archive)) {
+      pinned.release().run();
+      pinned = source.pin(Optional.empty());
+    }
+    Archiver.requireSameHistory(earliest, pinned);
+    if (!fits(pinned, earliest, archive)) {
+      pinned.release().run();
+      throw new IOException("the node that was asked is behind the archive");
+    }
+    return pinned;
+  }
+
+  private static boolean fits(Pinned pinned, Cursor earliest, Archive archive) {
+    long index = pinned.cursor().index();
+    return index >= earliest.index()
+        && (index >= archive.end().index() || archive.startsFileAt(index));
+  }
+
+  /** Starts a copy, in place of any other. */
+  void start(Pinned pinned) {
     cancel();
     AtomicBoolean cancelled = new AtomicBoolean();
     copy =
         new Copy(
-            CompletableFuture.supplyAsync(
-                () -> Uncheck.get(() -> copy(earliest, pinned, cancelled)), thread),
+            CompletableFuture.supplyAsync(() -> Uncheck.get(() -> copy(pinned, cancelled)), thread),
             cancelled);
   }
 
@@ -92,11 +119,9 @@ final class BaseCopier {
     }
   }
 
-  private BaseFile copy(Cursor earliest, @Nullable Pinned given, AtomicBoolean cancelled)
-      throws IOException {
+  private BaseFile copy(Pinned pinned, AtomicBoolean cancelled) throws IOException {
     Files.deleteIfExists(folder.nextBase());
     try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
-      Pinned pinned = given != null ? given : pin(earliest, partial);
       try {
         LOG.info("Copying a base at {}", pinned.point());
         BackupInfo written =
@@ -121,16 +146,6 @@ final class BaseCopier {
         }
       }
     }
-  }
-
-  private Pinned pin(Cursor earliest, PartialBackup partial) {
-    Pinned pinned = source.pin(partial.token());
-    if (pinned.cursor().index() < earliest.index()) {
-      pinned.release().run();
-      pinned = source.pin(Optional.empty());
-    }
-    Archiver.requireSameHistory(earliest, pinned);
-    return pinned;
   }
 
   /** Retention will delete older bases on the strength of this one. */

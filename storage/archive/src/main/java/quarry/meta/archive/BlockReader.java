@@ -41,6 +41,12 @@ final class BlockReader implements Closeable {
     return () -> namingTheFile(() -> block.decode(packed));
   }
 
+  /** The block that {@link #next} has just returned, as it is stored. */
+  ByteBuffer bytesOf(Block block) throws IOException {
+    int length = Block.HEADER_BYTES + block.packedBytes();
+    return ByteBuffer.wrap(namingTheFile(() -> readAt(offset - length, length)));
+  }
+
   private @Nullable Block readHeader() throws IOException {
     if (offset >= file.getBytes()) {
       if (offset != file.getBytes() || index != file.getEnd().getIndex()) {

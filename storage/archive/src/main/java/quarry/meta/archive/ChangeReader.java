@@ -38,7 +38,14 @@ public final class ChangeReader implements Closeable {
     this.folder = folder;
     this.files = new ArrayDeque<>(files);
     this.afterIndex = afterIndex;
-    this.throughIndex = throughIndex;
+    // Nothing may have been archived since the last gap.
+    long lastHeld =
+        files.stream()
+            .filter(file -> file.getBytes() > 0)
+            .mapToLong(file -> file.getEnd().getIndex())
+            .max()
+            .orElse(0);
+    this.throughIndex = Math.min(throughIndex, lastHeld);
     this.readIndex = afterIndex;
   }
 
@@ -64,7 +71,10 @@ public final class ChangeReader implements Closeable {
           readIndex = block.lastIndex();
           IOSupplier<ChangePage> page = blocks.read(block);
           IOSupplier<ChangePage> wanted =
-              () -> block.afterIndex() < afterIndex ? withoutEarlier(page.get()) : page.get();
+              () ->
+                  block.afterIndex() < afterIndex
+                      ? Pages.after(page.get(), afterIndex)
+                      : page.get();
           if (block.pageBytes() > MAX_BYTES_AHEAD) {
             return wanted;
           }
@@ -78,14 +88,6 @@ public final class ChangeReader implements Closeable {
         throw e;
       };
     }
-  }
-
-  private ChangePage withoutEarlier(ChangePage page) {
-    return page.toBuilder()
-        .clearEntries()
-        .addAllEntries(
-            page.getEntriesList().stream().filter(entry -> entry.getIndex() > afterIndex).toList())
-        .build();
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IORunnable;
 import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.backup.BackupFile;
 import quarry.meta.protocol.wire.ChangePage;
 
 /**
@@ -42,14 +43,19 @@ public final class Verification {
       long next = i + 1 < bases.size() ? bases.get(i + 1).index() : Long.MAX_VALUE;
       long end = Math.min(next, archive.reachFrom(base.index()));
       progress.accept("Replaying from the base at " + base + " to index " + end);
-      verification.check(base.index(), () -> verification.replay(base, end, scratch));
+      if (!verification.check(base.index(), () -> verification.replay(base, end, scratch))) {
+        // The replay may have stopped before it had read the base.
+        verification.check(base.index(), () -> archive.readBase(base, new BackupFile.Visitor() {}));
+      }
     }
     return List.copyOf(verification.problems);
   }
 
-  private void check(long index, IORunnable step) throws IOException {
+  /** Returns whether the step got to its end. */
+  private boolean check(long index, IORunnable step) throws IOException {
     try {
       step.run();
+      return true;
     } catch (NoSuchFileException missing) {
       // A running archiver may have ended its retention meanwhile.
       Archive now = Archive.open(archive.folder.path());
@@ -63,6 +69,7 @@ public final class Verification {
     } catch (IOException damage) {
       problems.add(String.valueOf(damage.getMessage()));
     }
+    return false;
   }
 
   private void read(ChangeFile file) throws IOException {
@@ -73,7 +80,7 @@ public final class Verification {
         if (page.getCursor().getHistoryId() != archive.historyId()) {
           throw new IOException(archive.folder.pathOf(file) + " is of another history");
         }
-        changes += ArchiveWriter.countChanges(page);
+        changes += Pages.countChanges(page);
       }
     }
     if (changes != file.getChanges()) {

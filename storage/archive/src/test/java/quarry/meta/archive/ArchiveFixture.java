@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.ModelCluster.State;
 import quarry.meta.files.DurableFiles;
@@ -32,8 +33,21 @@ abstract class ArchiveFixture {
   }
 
   Archiver archiver(ArchiveOptions options) throws IOException {
-    return new Archiver(
-        folder(), cluster, options, NO_SYNCS, cluster, cluster::monotonicMs, Runnable::run);
+    return archiver(folder(), options, NO_SYNCS);
+  }
+
+  Archiver archiver(Path folder, ArchiveOptions options, DurableFiles disk) throws IOException {
+    return archiver(folder, options, disk, Runnable::run);
+  }
+
+  Archiver archiver(ArchiveOptions options, Executor baseThread) throws IOException {
+    return archiver(folder(), options, NO_SYNCS, baseThread);
+  }
+
+  private Archiver archiver(
+      Path folder, ArchiveOptions options, DurableFiles disk, Executor baseThread)
+      throws IOException {
+    return new Archiver(folder, cluster, options, disk, cluster, cluster::monotonicMs, baseThread);
   }
 
   Archiver archiver() throws IOException {
@@ -75,15 +89,27 @@ abstract class ArchiveFixture {
     return entries;
   }
 
-  /** It holds each entry once, except in the gaps that it owns to, and verifies. */
+  /** It holds each entry once and has a base for each moment, but for its gaps, and verifies. */
   void assertExact(Archive archive) throws IOException {
     long from = archive.start().index();
-    for (Gap gap : archive.gaps()) {
+    for (Gap gap : archive.missingEntries()) {
       assertHolds(archive, from, gap.from().index());
       from = gap.to().index();
     }
     assertHolds(archive, from, archive.end().index());
     assertThat(Verification.run(archive, temp, _ -> {})).isEmpty();
+
+    long newestBase = archive.bases().stream().mapToLong(Point::index).max().orElse(0);
+    for (long index = archive.firstMoment().index() + 1; index <= newestBase; index++) {
+      assertThat(archive.baseFor(index).isEmpty())
+          .as("no base leads to %d", index)
+          .isEqualTo(isInGap(archive, index));
+    }
+  }
+
+  private static boolean isInGap(Archive archive, long index) {
+    return archive.gaps().stream()
+        .anyMatch(gap -> gap.from().index() < index && index < gap.to().index());
   }
 
   private void assertHolds(Archive archive, long after, long through) throws IOException {

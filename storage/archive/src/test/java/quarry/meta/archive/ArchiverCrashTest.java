@@ -1,6 +1,7 @@
 package quarry.meta.archive;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,13 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.archive.CrashingDisk.Image;
+import quarry.meta.archive.wire.ChangeFile;
 
 class ArchiverCrashTest extends ArchiveFixture {
   private static final ArchiveOptions SHORT = new ArchiveOptions(ofSeconds(3), ofSeconds(2));
@@ -43,23 +47,38 @@ class ArchiverCrashTest extends ArchiveFixture {
       }
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
-      try (Archiver again =
-          new Archiver(
-              folder, cluster, keepAll, NO_SYNCS, cluster, cluster::monotonicMs, Runnable::run)) {
+      try (Archiver again = archiver(folder, keepAll, NO_SYNCS)) {
         catchUp(again);
+        // Files that had just expired are kept this long.
+        cluster.nowMs += 2_000;
         Archive resumed = catchUp(again);
-        assertThat(resumed.gaps()).isSubsetOf(realGap);
+        assertThat(resumed.missingEntries()).isSubsetOf(realGap);
         assertThat(resumed.baseFor(cluster.index())).isPresent();
         assertExact(resumed);
-        try (Stream<Path> files = Files.walk(folder)) {
-          assertThat(files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum())
-              .as("nothing is left over after %s number %d", crashed.image.crash(), i)
-              .isEqualTo(
-                  resumed.baseBytes()
-                      + resumed.changeBytes()
-                      + Files.size(folder.resolve("manifest")));
-        }
+        assertNothingIsLeftOver(resumed, crashed.image);
       }
+    }
+  }
+
+  /** A block that the manifest never named stays at the end of its file, for copies' sake. */
+  private static void assertNothingIsLeftOver(Archive archive, Image crashed) throws IOException {
+    ArchiveFolder folder = archive.folder;
+    Map<Path, Long> expected = new HashMap<>();
+    archive.manifest.getBasesList().forEach(b -> expected.put(folder.pathOf(b), b.getBytes()));
+    for (ChangeFile file : archive.files()) {
+      Path path = folder.pathOf(file);
+      byte[] left = crashed.files().getOrDefault(folder.path().relativize(path), new byte[0]);
+      if (file.getBytes() > 0) {
+        expected.put(path, Math.max(file.getBytes(), left.length));
+      }
+    }
+    expected.put(folder.manifest(), Files.size(folder.manifest()));
+    expected.put(folder.lock(), 0L);
+    try (Stream<Path> files = Files.walk(folder.path())) {
+      assertThat(
+              files.filter(Files::isRegularFile).collect(toMap(f -> f, f -> f.toFile().length())))
+          .as("after %s", crashed.crash())
+          .isEqualTo(expected);
     }
   }
 
@@ -68,8 +87,7 @@ class ArchiverCrashTest extends ArchiveFixture {
     CrashingDisk disk =
         new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
     cluster.churn(10);
-    try (Archiver archiver =
-        new Archiver(folder, cluster, SHORT, disk, cluster, cluster::monotonicMs, Runnable::run)) {
+    try (Archiver archiver = archiver(folder, SHORT, disk)) {
       Archive archive = catchUp(archiver);
       long start = archive.start().index();
       for (int round = 0; round < 7; round++) {

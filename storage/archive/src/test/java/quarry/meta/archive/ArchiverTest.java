@@ -108,6 +108,37 @@ class ArchiverTest extends ArchiveFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowClockHidesNoLag(boolean restarts) throws IOException {
+    cluster.logTimeMs += 600_000;
+    cluster.commit();
+    try (Archiver first = archiver()) {
+      catchUp(first);
+      churn(first, 3);
+      cluster.churn(300);
+      if (!restarts) {
+        assertLagCoversWhatIsMissing(first);
+      }
+    }
+    try (Archiver second = archiver()) {
+      assertLagCoversWhatIsMissing(second);
+    }
+  }
+
+  /** The log gets ten entries a second, and the archiver reads five. */
+  private void assertLagCoversWhatIsMissing(Archiver archiver) throws IOException {
+    for (int second = 0; second < 20; second++) {
+      cluster.churn(10);
+      archiver.step();
+      long missing = cluster.index() - archiver.archive().orElseThrow().end().index();
+      assertThat(archiver.lag()).isGreaterThanOrEqualTo(Duration.ofMillis(100 * (missing - 1)));
+    }
+    catchUp(archiver);
+    archiver.step();
+    assertThat(archiver.lag()).isZero();
+  }
+
   @Test
   void entriesThatLeftTheLogAreRecordedAsAGapWithABaseAtItsEnd() throws IOException {
     try (Archiver archiver = archiver()) {
@@ -130,7 +161,10 @@ class ArchiverTest extends ArchiveFixture {
       }
       assertThatThrownBy(() -> archive.indexAt(before.timeMs() + 500))
           .hasMessageContaining("a gap from index 10");
-      assertThatThrownBy(() -> archive.deletedBetween(5, 35, "logs", null, temp))
+      assertThatThrownBy(() -> archive.deletedBetween(5, 35, "logs", null, false, temp))
+          .hasMessageContaining("a gap from index 10");
+      assertThatThrownBy(() -> archive.deletedBetween(5, 8, "logs", null, false, temp))
+          .as("the keys may have been written again in the gap")
           .hasMessageContaining("a gap from index 10");
     }
   }
@@ -138,15 +172,7 @@ class ArchiverTest extends ArchiveFixture {
   @Test
   void changesAreFollowedWhileABaseIsCopiedAndABaseFromBeforeAGapIsDropped() throws IOException {
     Queue<Runnable> copies = new ArrayDeque<>();
-    try (Archiver archiver =
-        new Archiver(
-            folder(),
-            cluster,
-            ArchiveOptions.UNCHANGED,
-            NO_SYNCS,
-            cluster,
-            cluster::monotonicMs,
-            copies::add)) {
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
       catchUp(archiver);
       Archive early = churn(archiver, 9);
       assertThatThrownBy(() -> stateAt(early, 10)).hasMessageContaining("not complete yet");
@@ -213,11 +239,11 @@ class ArchiverTest extends ArchiveFixture {
     Archive archive = Archive.open(folder());
     assertThat(archive.retention()).as("kept by a start without options").isEqualTo(ofSeconds(5));
     assertThat(archive.bases()).extracting(Point::index).containsExactly(141L, 161L, 181L, 201L);
-    assertThat(archive.start().index()).as("of the file that holds that base").isEqualTo(126);
+    assertThat(archive.start()).isEqualTo(archive.bases().getFirst());
     try (Stream<?> bases = Files.list(folder().resolve("bases"));
         Stream<?> changes = Files.list(folder().resolve("changes"))) {
       assertThat(bases).hasSize(4);
-      assertThat(changes).hasSize(4);
+      assertThat(changes).hasSize(3);
     }
     assertExact(archive);
   }

@@ -34,7 +34,7 @@ public final class ReplayBenchmark {
   private void read(Archive archive) throws IOException {
     try (ChangeReader reader = archive.changesAfter(archive.bases().getLast().index())) {
       for (ChangePage page; (page = reader.next()) != null; ) {
-        changes += ArchiveWriter.countChanges(page);
+        changes += Pages.countChanges(page);
       }
     }
   }

@@ -137,10 +137,38 @@ class ReplayTest extends ArchiveFixture {
           .isEqualTo(at(whole, "changed", "new", "old"));
       assertThat(deleted(archive, from, until + 1, null))
           .isEqualTo(at(whole, "changed", "late", "new", "old", "theirs"));
-      try (ArchivedNamespace gone = archive.deletedBetween(from, until, "logs-2", null, temp)) {
+      try (ArchivedNamespace gone =
+          archive.deletedBetween(from, until, "logs-2", null, false, temp)) {
         assertThat(gone.buckets()).extracting(BucketRecord::getName).containsExactly("logs-2");
         assertThat(State.of(gone).objects()).isEqualTo(at(whole, "other"));
       }
+    }
+  }
+
+  @Test
+  void acrossAGapThatIsVouchedForKeysThatWereWrittenAfterItAreLeftOut() throws IOException {
+    Stream.of("a", "b", "c").forEach(key -> cluster.put("logs", key));
+    long from = cluster.commit();
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Stream.of("a", "b", "c").forEach(key -> cluster.delete("logs", key, ""));
+      long until = cluster.commit();
+      catchUp(archiver);
+      cluster.trimmedThrough = cluster.put("logs-2", "other").commit();
+      assertThat(deletedAcrossGaps(catchUp(archiver), from, until))
+          .isEqualTo(at(from, "a", "b", "c"));
+
+      cluster.put("logs", "b").put("logs", "c").commit();
+      cluster.delete("logs", "c", "").commit();
+      assertThat(deletedAcrossGaps(catchUp(archiver), from, until)).isEqualTo(at(from, "a"));
+    }
+  }
+
+  private List<BucketObjects> deletedAcrossGaps(Archive archive, long after, long until)
+      throws IOException {
+    assertThat(archive.gaps()).hasSize(1);
+    try (ArchivedNamespace gone = archive.deletedBetween(after, until, "logs", null, true, temp)) {
+      return State.of(gone).objects();
     }
   }
 
@@ -178,6 +206,9 @@ class ReplayTest extends ArchiveFixture {
       Archive archive = catchUp(archiver);
 
       assertThatThrownBy(() -> stateAt(archive, 2)).hasMessageContaining("count and digest");
+      try (ArchivedNamespace bucket = archive.bucketAt(2, "logs", temp)) {
+        assertThatThrownBy(() -> State.of(bucket)).hasMessageContaining("count and digest");
+      }
       assertThat(Verification.run(archive, temp, _ -> {})).hasSize(1);
     }
   }
@@ -204,7 +235,8 @@ class ReplayTest extends ArchiveFixture {
 
   private List<BucketObjects> deleted(Archive archive, long after, long until, @Nullable String by)
       throws IOException {
-    try (ArchivedNamespace deleted = archive.deletedBetween(after, until, "logs", by, temp)) {
+    try (ArchivedNamespace deleted =
+        archive.deletedBetween(after, until, "logs", by, false, temp)) {
       return State.of(deleted).objects();
     }
   }

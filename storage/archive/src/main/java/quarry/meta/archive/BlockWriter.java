@@ -1,0 +1,110 @@
+package quarry.meta.archive;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.files.DurableFiles;
+import quarry.meta.files.FolderLock;
+import quarry.meta.files.Presence;
+import quarry.meta.protocol.wire.ChangePage;
+
+/**
+ * Writes blocks so that no byte of a numbered file ever changes: a copy may have it already, even
+ * if the manifest never named it, or a power cut took it. So a file grows only in the run that made
+ * it, and gets its name only with a whole first block, which a later run repeats. For one thread.
+ */
+final class BlockWriter {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
+  /** Every file is a line in the manifest, which is written each second. */
+  private static final long MAX_FILE_BYTES = 4L << 30;
+
+  /** As for a backup, since changes hold every key and inline body too. */
+  private static final FileAttribute<?> PRIVATE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+  /** A block, and the page that it holds. */
+  record Encoded(ChangePage page, ByteBuffer bytes) {
+    static Encoded of(ChangePage page, Point start) {
+      return new Encoded(
+          page, Block.encode(start.index(), Pages.endOf(page, start).timeMs(), page));
+    }
+  }
+
+  private final ArchiveFolder folder;
+  private final DurableFiles disk;
+  private final FolderLock lock;
+  private final Set<Path> made = new HashSet<>();
+
+  BlockWriter(ArchiveFolder folder, DurableFiles disk, FolderLock lock) {
+    this.folder = folder;
+    this.disk = disk;
+    this.lock = lock;
+  }
+
+  /** Whether it takes another block. Throws if it has lost any that it had. */
+  boolean canGrow(ChangeFile file) throws IOException {
+    Path path = folder.pathOf(file);
+    lock.requireInPlace();
+    if (file.getBytes() > 0 && Files.size(path) < file.getBytes()) {
+      throw new IOException(path + " is damaged: it is shorter than the manifest says");
+    }
+    return file.getBytes() == 0 || (made.contains(path) && file.getBytes() < MAX_FILE_BYTES);
+  }
+
+  /** The first block that an earlier run gave a file, if the manifest does not name it yet. */
+  Optional<Encoded> unnamedFirstBlock(ChangeFile file) throws IOException {
+    Path path = folder.pathOf(file);
+    if (file.getBytes() > 0 || !Presence.exists(path)) {
+      return Optional.empty();
+    }
+    try (BlockReader blocks =
+        new BlockReader(folder, file.toBuilder().setBytes(Files.size(path)).build())) {
+      Block block = blocks.next();
+      return block == null
+          ? Optional.empty()
+          : Optional.of(new Encoded(blocks.read(block).get(), blocks.bytesOf(block)));
+    } catch (IOException damaged) {
+      LOG.warn("Writing it anew, so send all of it to any copy: {}", damaged.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Adds a block, durably, to a file that {@link #canGrow}. */
+  void write(ChangeFile file, ByteBuffer block) throws IOException {
+    Path path = folder.pathOf(file);
+    if (file.getBytes() > 0) {
+      write(path, Set.of(APPEND), block);
+      return;
+    }
+    Files.deleteIfExists(folder.nextChanges());
+    write(folder.nextChanges(), Set.of(CREATE_NEW, WRITE), block);
+    disk.rename(folder.nextChanges(), path);
+    made.add(path);
+  }
+
+  private void write(Path path, Set<OpenOption> how, ByteBuffer block) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, how, PRIVATE)) {
+      lock.requireInPlace();
+      while (block.hasRemaining()) {
+        channel.write(block);
+      }
+      disk.sync(path, channel);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package quarry.meta.archive;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quarry.meta.archive.CrashingDisk.Crash;
+import quarry.meta.archive.CrashingDisk.Image;
+
+/** Copies a running archive as the manual says: the manifest, and then the rest of each file. */
+class ArchiveCopyTest extends ArchiveFixture {
+  @Test
+  void aCopyThatSawAnyStepOfAKilledArchiverIsSoundOnceItIsSentTheRest() throws IOException {
+    List<Image> kills = new ArrayList<>();
+    Path folder = temp.toRealPath().resolve("archive");
+    CrashingDisk disk =
+        new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), kills::add);
+    try (Archiver archiver = archiver(folder, new ArchiveOptions(null, ofSeconds(1)), disk)) {
+      catchUp(archiver);
+      kills.clear();
+      for (int round = 0; round < 4; round++) {
+        churn(archiver, 7);
+      }
+    }
+    kills.removeIf(image -> image.crash() != Crash.KILL);
+    assertThat(kills).hasSizeGreaterThan(20);
+    cluster.churn(3);
+
+    for (int i = 0; i < kills.size(); i++) {
+      Path killed = kills.get(i).writeTo(temp.resolve("killed-" + i));
+      Path copy = temp.resolve("copy-" + i);
+      copyManifest(killed, copy);
+      copyTheRest(killed, copy);
+      try (Archiver again = archiver(killed, ArchiveOptions.UNCHANGED, NO_SYNCS)) {
+        assertExact(catchUp(again));
+      }
+      copyManifest(killed, copy);
+      copyTheRest(killed, copy);
+      assertExact(Archive.open(copy));
+    }
+  }
+
+  @Test
+  void bytesThatACopyGotAndAPowerCutTookAreNotWrittenAnew() throws IOException {
+    Path copy = temp.resolve("copy");
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 3);
+    }
+    copyManifest(folder(), copy);
+    copyTheRest(folder(), copy);
+    Archive copied = Archive.open(copy);
+    Files.write(copied.folder.pathOf(copied.files().getLast()), new byte[20], APPEND);
+
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 3);
+    }
+    copyManifest(folder(), copy);
+    copyTheRest(folder(), copy);
+    assertExact(Archive.open(copy));
+  }
+
+  @Test
+  void whatExpiresDuringACopyIsThereForABaseIntervalEvenAcrossARestart() throws IOException {
+    Path copy = temp.resolve("copy");
+    Path oldest;
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(20), ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      oldest = archive.folder.pathOf(archive.manifest.getBases(0));
+      while (archive.bases().getFirst().index() == 1) {
+        copyManifest(folder(), copy);
+        archive = churn(archiver, 20);
+      }
+    }
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 1);
+      copyTheRest(folder(), copy);
+      assertExact(Archive.open(copy));
+
+      cluster.nowMs += 10_000;
+      churn(archiver, 1);
+      assertThat(oldest).doesNotExist();
+    }
+  }
+
+  @Test
+  void aShorterRetentionGivesRoomAtOnce() throws IOException {
+    Path oldest;
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      oldest = archive.folder.pathOf(archive.manifest.getBases(0));
+      for (int round = 0; round < 8; round++) {
+        churn(archiver, 20);
+      }
+    }
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(1), null))) {
+      assertExact(churn(archiver, 1));
+      assertThat(oldest).doesNotExist();
+    }
+  }
+
+  @Test
+  void aManifestThatWasMovedAwayAfterACrashIsNotWrittenThroughItsSecondName() throws IOException {
+    Path moved = Files.writeString(temp.resolve("moved"), "a manifest");
+    Files.createLink(Files.createDirectory(folder()).resolve("manifest.next"), moved);
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+    }
+    assertThat(Files.size(moved)).isEqualTo("a manifest".length());
+  }
+
+  private static void copyManifest(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    Files.copy(from.resolve("manifest"), to.resolve("manifest"), REPLACE_EXISTING);
+  }
+
+  /** As {@code rsync --append} does. */
+  private static void copyTheRest(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (!from.equals(file.getParent())) {
+          Path target = to.resolve(from.relativize(file));
+          Files.createDirectories(target.resolveSibling("."));
+          byte[] bytes = Files.readAllBytes(file);
+          int sent = (int) Math.min(bytes.length, target.toFile().length());
+          Files.write(target, Arrays.copyOfRange(bytes, sent, bytes.length), CREATE, APPEND);
+        }
+      }
+    }
+  }
+}

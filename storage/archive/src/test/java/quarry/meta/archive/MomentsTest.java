@@ -1,0 +1,110 @@
+package quarry.meta.archive;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import quarry.meta.archive.wire.ChangeFile;
+
+/** An archive gives every moment that it lists, and damage costs no more of them than it must. */
+class MomentsTest extends ArchiveFixture {
+  @Test
+  void theMomentsBeforeAFirstBaseThatHadToStartAgainAreAGap() throws IOException {
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Archive archive = loseThePin(archiver);
+
+      assertThat(archive.bases()).extracting(Point::index).containsExactly(10L);
+      assertThat(archive.gaps())
+          .containsExactly(new Gap(archive.start(), archive.bases().getFirst()));
+      assertThatThrownBy(() -> stateAt(archive, 5)).hasMessageContaining("a gap from index 1 ");
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void aGapLastsUntilTheBaseAfterIt() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Point before = churn(archiver, 4).end();
+      cluster.churn(10);
+      cluster.trimmedThrough = 12;
+      cluster.failingRange = 1;
+      catchUp(archiver);
+      Archive archive = loseThePin(archiver);
+
+      assertThat(archive.bases()).extracting(Point::index).containsExactly(1L, 24L);
+      assertThat(archive.gaps()).containsExactly(new Gap(before, archive.bases().getLast()));
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void noChangesFromBeforeABaseAreNeededAfterIt() throws IOException {
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(2)), copies::add)) {
+      catchUp(archiver);
+      copies.remove().run();
+      churn(archiver, 8);
+      // The base falls due while the archiver is behind, and the log goes on during the copy.
+      cluster.churn(43);
+      while (copies.isEmpty()) {
+        archiver.step();
+        cluster.nowMs += Archiver.BLOCK_MS;
+      }
+      churn(archiver, 7);
+      copies.remove().run();
+      assertExact(churn(archiver, 3));
+    }
+    Archive archive = Archive.open(folder());
+    Point base = archive.bases().get(1);
+    assertThat(base.index()).isEqualTo(52);
+    for (ChangeFile file : archive.files()) {
+      if (file.getStart().getIndex() < base.index()) {
+        Files.delete(archive.folder.pathOf(file));
+      }
+    }
+    for (long index = base.index(); index <= cluster.index(); index++) {
+      assertThat(stateAt(archive, index)).isEqualTo(cluster.stateAt(index));
+    }
+    assertThat(archive.indexAt(base.timeMs() + 100)).isEqualTo(base.index() + 1);
+  }
+
+  @Test
+  void aDamagedBaseIsNamedThoughTheChangesAfterItAreDamagedToo() throws IOException {
+    cluster.churn(40);
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 9);
+    }
+    Archive archive = Archive.open(folder());
+    List<Path> damaged =
+        List.of(
+            archive.folder.pathOf(archive.manifest.getBases(0)),
+            archive.folder.pathOf(archive.files().getFirst()));
+    for (Path file : damaged) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 10] ^= 1;
+      Files.write(file, bytes);
+    }
+    assertThat(String.join("\n", Verification.run(archive, temp, _ -> {})))
+        .contains(damaged.stream().map(Path::toString).toList());
+  }
+
+  private Archive loseThePin(Archiver archiver) throws IOException {
+    cluster.failingRange = -1;
+    cluster.pinsFrom = cluster.index() + 1;
+    cluster.churn(9);
+    cluster.nowMs += Archiver.BASE_RETRY_MS;
+    catchUp(archiver);
+    return churn(archiver, 3);
+  }
+}
