@@ -26,7 +26,8 @@ import quarry.meta.launcher.DurationConverter;
       "'export', 'backup' and 'restore' read any point of it with --archive."
     })
 final class ArchiveCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  /** Within this, the client waits its full 15 s for a node that may have the next entry. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   @Parameters(paramLabel = "FOLDER", description = "Missing, empty, or this cluster's archive.")
   private Path folder;

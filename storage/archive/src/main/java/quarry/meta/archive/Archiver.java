@@ -41,6 +41,9 @@ public final class Archiver implements Closeable {
   /** Asking again at once would cost the node and this process a request for every entry. */
   private static final long PAUSE_MS = 100;
 
+  /** After a read that failed or took this long, the next one is given more time. */
+  private static final long QUICK_MS = 1_500;
+
   static final long BASE_RETRY_MS = 5_000;
 
   /** Each try with a new pin starts a file, and so adds a line to the manifest. */
@@ -53,6 +56,8 @@ public final class Archiver implements Closeable {
   private final LongSupplier monotonicMs;
   private final Executor baseThread;
   private final BaseCopier bases;
+  private final Executor gapThread;
+  private final GapFiller gaps;
   private final Backoff baseRetry;
   private final Lag lag;
 
@@ -62,6 +67,7 @@ public final class Archiver implements Closeable {
   private int unwrittenBytes;
   private boolean begun;
   private boolean unavailable;
+  private boolean wasQuick;
   private long writtenAtMs;
 
   Archiver(
@@ -71,7 +77,8 @@ public final class Archiver implements Closeable {
       DurableFiles disk,
       InstantSource clock,
       LongSupplier monotonicMs,
-      Executor baseThread)
+      Executor baseThread,
+      Executor gapThread)
       throws IOException {
     this.writer = new ArchiveWriter(folder, disk, monotonicMs);
     this.source = source;
@@ -79,6 +86,8 @@ public final class Archiver implements Closeable {
     this.clock = clock;
     this.baseThread = baseThread;
     this.bases = new BaseCopier(writer.folder, source, writer.disk, baseThread);
+    this.gapThread = gapThread;
+    this.gaps = new GapFiller(writer, source, gapThread, monotonicMs);
     this.monotonicMs = monotonicMs;
     this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
     this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
@@ -102,7 +111,8 @@ public final class Archiver implements Closeable {
         new DurableFiles(),
         InstantSource.system(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()));
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()),
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("gaps").daemon().factory()));
   }
 
   /** What is durable. A new archive has nothing until the cluster has been reached. */
@@ -143,6 +153,7 @@ public final class Archiver implements Closeable {
       }
       writer.deleteExpired(clock.millis());
       tendBases();
+      behind |= gaps.step();
     }
     return behind;
   }
@@ -176,8 +187,11 @@ public final class Archiver implements Closeable {
     long askedAtMs = monotonicMs.getAsLong();
     Cursor cursor = cursor();
     Indexed<ChangePage> reply;
+    boolean patient = !wasQuick;
+    wasQuick = false;
     try {
-      reply = source.changesAfter(cursor);
+      reply = source.changesAfter(cursor, patient);
+      wasQuick = monotonicMs.getAsLong() - askedAtMs < QUICK_MS;
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.CURSOR_COMPACTED) {
         throw e;
@@ -229,8 +243,10 @@ public final class Archiver implements Closeable {
     }
     resume();
     LOG.error(
-        "The archive fell behind the log, and has a gap {}. It goes on from a new base",
+        "The archive fell behind the log, and has a gap {}. It goes on from a new base, and fills"
+            + " the gap if a node with the entries returns",
         writer.skipTo(pinned.point()));
+    gaps.onNewGap();
     startBase(pinned);
   }
 
@@ -307,6 +323,9 @@ public final class Archiver implements Closeable {
   public void close() throws IOException {
     try (writer) {
       bases.cancel();
+      if (gapThread instanceof ExecutorService service) {
+        service.shutdownNow();
+      }
       if (baseThread instanceof ExecutorService service) {
         service.shutdownNow();
         service.close();

@@ -7,7 +7,9 @@ import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
 
-/** The cluster, as an archiver sees it. Calls block, and throw {@link QuarryException}. */
+/**
+ * The cluster, as an archiver sees it. Calls block, and throw {@link QuarryException}. Thread-safe.
+ */
 interface LogSource {
   /**
    * A namespace that a node holds still.
@@ -26,6 +28,8 @@ interface LogSource {
   /**
    * Returns a page of full entries, with the index that the node had reached. Fails with
    * CURSOR_COMPACTED only if no node can be found that has them.
+   *
+   * @param patient whether to wait long enough for a slow link, or for a node to restart
    */
-  Indexed<ChangePage> changesAfter(Cursor cursor);
+  Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient);
 }

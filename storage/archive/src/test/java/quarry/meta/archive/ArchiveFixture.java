@@ -27,6 +27,7 @@ abstract class ArchiveFixture {
 
   @TempDir Path temp;
   ModelCluster cluster = new ModelCluster();
+  Executor gapThread = Runnable::run;
 
   Path folder() {
     return temp.resolve("archive");
@@ -47,7 +48,8 @@ abstract class ArchiveFixture {
   private Archiver archiver(
       Path folder, ArchiveOptions options, DurableFiles disk, Executor baseThread)
       throws IOException {
-    return new Archiver(folder, cluster, options, disk, cluster, cluster::monotonicMs, baseThread);
+    return new Archiver(
+        folder, cluster, options, disk, cluster, cluster::monotonicMs, baseThread, gapThread);
   }
 
   Archiver archiver() throws IOException {

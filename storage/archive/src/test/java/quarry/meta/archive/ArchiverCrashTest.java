@@ -32,10 +32,8 @@ class ArchiverCrashTest extends ArchiveFixture {
 
   @Test
   void aCrashAtAnyStepLosesNothingDurableAndIsResumedWithNoGapOrRepeat() throws IOException {
-    Gap realGap = liveThroughBasesRetentionAndAGap();
+    liveThroughBasesRetentionAndAGap();
     assertThat(crashes).hasSizeGreaterThan(150);
-    // The log is whole again, so that any gap after a restart would be the archiver's fault.
-    cluster.trimmedThrough = 0;
 
     for (int i = 0; i < crashes.size(); i++) {
       Crashed crashed = crashes.get(i);
@@ -52,7 +50,7 @@ class ArchiverCrashTest extends ArchiveFixture {
         // Files that had just expired are kept this long.
         cluster.nowMs += 2_000;
         Archive resumed = catchUp(again);
-        assertThat(resumed.missingEntries()).isSubsetOf(realGap);
+        assertThat(resumed.missingEntries()).isEmpty();
         assertThat(resumed.baseFor(cluster.index())).isPresent();
         assertExact(resumed);
         assertNothingIsLeftOver(resumed, crashed.image);
@@ -82,7 +80,7 @@ class ArchiverCrashTest extends ArchiveFixture {
     }
   }
 
-  private Gap liveThroughBasesRetentionAndAGap() throws IOException {
+  private void liveThroughBasesRetentionAndAGap() throws IOException {
     Path folder = temp.toRealPath().resolve("archive");
     CrashingDisk disk =
         new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
@@ -100,7 +98,11 @@ class ArchiverCrashTest extends ArchiveFixture {
         archive = catchUp(archiver);
       }
       assertThat(archive.start().index()).as("retention has run").isGreaterThan(start);
-      return archive.gaps().getFirst();
+      assertThat(archive.gaps()).hasSize(1);
+
+      cluster.trimmedThrough = 0;
+      cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
+      assertThat(catchUp(archiver).gaps()).isEmpty();
     }
   }
 

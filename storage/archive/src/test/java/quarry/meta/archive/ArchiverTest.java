@@ -140,6 +140,19 @@ class ArchiverTest extends ArchiveFixture {
   }
 
   @Test
+  void aLinkThatTakesLongForEachPageCostsOneRead() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.churn(20);
+      cluster.pageMs = 5_000;
+      for (int read = 0; read < 1 + 4; read++) {
+        archiver.step();
+      }
+      assertThat(archiver.archive().orElseThrow().end().index()).isEqualTo(cluster.index());
+    }
+  }
+
+  @Test
   void entriesThatLeftTheLogAreRecordedAsAGapWithABaseAtItsEnd() throws IOException {
     try (Archiver archiver = archiver()) {
       catchUp(archiver);

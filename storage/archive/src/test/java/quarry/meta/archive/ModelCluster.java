@@ -32,6 +32,7 @@ final class ModelCluster implements LogSource, InstantSource {
   static final long START_MS = 1_800_000_000_000L;
   private static final int PAGE_ENTRIES = 5;
   private static final int RANGES = 3;
+  private static final long IMPATIENT_MS = 3_000;
 
   /** Objects are one to a run, in key order. */
   record State(
@@ -64,6 +65,9 @@ final class ModelCluster implements LogSource, InstantSource {
   long historyId = 7;
   long trimmedThrough;
   boolean down;
+
+  /** How long a page of changes takes to arrive. */
+  long pageMs;
 
   /** A scan of this range fails. */
   int failingRange = -1;
@@ -214,8 +218,9 @@ final class ModelCluster implements LogSource, InstantSource {
   }
 
   @Override
-  public Indexed<ChangePage> changesAfter(Cursor cursor) {
-    refuseIf(down, ErrorCode.UNAVAILABLE);
+  public Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient) {
+    nowMs += patient ? pageMs : Math.min(pageMs, IMPATIENT_MS);
+    refuseIf(down || (!patient && pageMs > IMPATIENT_MS), ErrorCode.UNAVAILABLE);
     refuseIf(cursor.historyId() != historyId, ErrorCode.WRONG_CLUSTER);
     refuseIf(cursor.hash() != 31 * cursor.index(), ErrorCode.WRONG_CLUSTER);
     refuseIf(cursor.index() < trimmedThrough, ErrorCode.CURSOR_COMPACTED);

@@ -1,0 +1,104 @@
+package quarry.meta.archive;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ChangePage;
+
+/**
+ * Keeps asking for the entries that an archive lacks, since a node that has them may return. It
+ * asks on another thread, as each question waits for the nodes that are down. For one thread.
+ */
+final class GapFiller {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
+  private static final long RETRY_MS = 5_000;
+
+  /** Each question goes to every node. */
+  static final long LONGEST_RETRY_MS = 60_000;
+
+  private record Question(Gap gap, CompletableFuture<ChangePage> page) {}
+
+  private final ArchiveWriter writer;
+  private final LogSource source;
+  private final Executor thread;
+  private final Backoff retry;
+  private @Nullable Question question;
+
+  /** A round goes from the newest gap to the oldest. Those that end here or later are done. */
+  private long askedDownTo = Long.MAX_VALUE;
+
+  GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs) {
+    this.writer = writer;
+    this.source = source;
+    this.thread = thread;
+    this.retry = new Backoff(RETRY_MS, LONGEST_RETRY_MS, monotonicMs);
+  }
+
+  /** Starts again with the newest gap, and with short waits. */
+  void onNewGap() {
+    retry.reset();
+    askedDownTo = Long.MAX_VALUE;
+  }
+
+  /** Returns whether it added entries. */
+  boolean step() throws IOException {
+    askIfDue();
+    if (question == null || !question.page.isDone()) {
+      return false;
+    }
+    Gap gap = question.gap;
+    Optional<ChangePage> page = answerTo(question);
+    question = null;
+    // Retention may have dropped it meanwhile.
+    if (page.isEmpty() || !writer.current().missingEntries().contains(gap)) {
+      askedDownTo = gap.to().index();
+      return false;
+    }
+    writer.fill(gap, page.get());
+    if (writer.current().reachFrom(gap.from().index()) >= gap.to().index()) {
+      LOG.info("A node still had the entries up to {}, and that gap is filled", gap.to());
+    }
+    retry.reset();
+    askIfDue();
+    return true;
+  }
+
+  private void askIfDue() {
+    if (question != null || !retry.isDue()) {
+      return;
+    }
+    Archive archive = writer.current();
+    Optional<Gap> next =
+        archive.missingEntries().reversed().stream()
+            .filter(gap -> gap.to().index() < askedDownTo)
+            .findFirst();
+    if (next.isEmpty()) {
+      askedDownTo = Long.MAX_VALUE;
+      retry.failed();
+      return;
+    }
+    Cursor cursor = archive.cursorAt(next.get().from().index(), next.get().from().hash());
+    question =
+        new Question(
+            next.get(),
+            CompletableFuture.supplyAsync(() -> source.changesAfter(cursor, true).value(), thread));
+  }
+
+  /** The archiver's own reads report whatever is wrong with the cluster or the credential. */
+  private static Optional<ChangePage> answerTo(Question asked) throws IOException {
+    try {
+      return Optional.of(Background.await(asked.page))
+          .filter(page -> page.getLastIndex() > asked.gap.from().index());
+    } catch (QuarryException e) {
+      return Optional.empty();
+    }
+  }
+}

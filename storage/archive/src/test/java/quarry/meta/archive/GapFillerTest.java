@@ -1,0 +1,110 @@
+package quarry.meta.archive;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.wire.ChangeEntry;
+
+class GapFillerTest extends ArchiveFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gapsAreFilledAsFarBackAsANodeThatReturnsHasTheEntries(boolean restarts) throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 4);
+      miss(archiver, 13);
+      churn(archiver, 2);
+      miss(archiver, 7);
+      // This gap follows a file that is still empty.
+      assertThat(miss(archiver, 11).gaps()).hasSize(3);
+      if (!restarts) {
+        assertFilled(archiver);
+        return;
+      }
+    }
+    try (Archiver archiver = archiver()) {
+      assertFilled(archiver);
+    }
+  }
+
+  private void assertFilled(Archiver archiver) throws IOException {
+    Archive partly = withLogAfter(archiver, 10);
+    assertThat(partly.gaps()).extracting(gap -> gap.from().index()).containsExactly(5L);
+    assertExact(partly);
+
+    Archive whole = withLogAfter(archiver, 5);
+    assertThat(whole.gaps()).isEmpty();
+    assertEveryMoment(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aResetOfTheLogsTimeInAGapOrAtItsEndIsFound(int entriesAfter) throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.logTimeMs += 1_000_000;
+      cluster.churn(2);
+      cluster.logTimeMs -= 1_000_000;
+      miss(archiver, 1 + entriesAfter);
+      churn(archiver, 3);
+      Archive archive = withLogAfter(archiver, 0);
+
+      assertThat(archive.gaps()).isEmpty();
+      assertExact(archive);
+      for (ChangeEntry entry : cluster.entries.subList(3, cluster.entries.size() - 1)) {
+        assertThat(archive.indexAt(entry.getTimeMs())).isEqualTo(entry.getIndex());
+      }
+    }
+  }
+
+  @Test
+  void changesAreFollowedWhileAQuestionWaitsAndItsGapMayExpire() throws IOException {
+    Queue<Runnable> questions = new ArrayDeque<>();
+    gapThread = questions::add;
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(3), ofSeconds(2)))) {
+      catchUp(archiver);
+      miss(archiver, 9);
+      for (int round = 0; round < 5; round++) {
+        churn(archiver, 20);
+      }
+      assertThat(questions).hasSize(1);
+      cluster.trimmedThrough = 0;
+      questions.remove().run();
+
+      Archive archive = churn(archiver, 1);
+      assertThat(archive.start().index()).isGreaterThan(10);
+      assertExact(archive);
+    }
+  }
+
+  /** Lets this many entries leave every log before the archiver has read them. */
+  private Archive miss(Archiver archiver, int entries) throws IOException {
+    cluster.churn(entries);
+    cluster.trimmedThrough = cluster.index();
+    return catchUp(archiver);
+  }
+
+  private Archive withLogAfter(Archiver archiver, long index) throws IOException {
+    cluster.trimmedThrough = index;
+    // The rest of the round that is under way, and then a whole one.
+    for (int step = 0; step < 10; step++) {
+      cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
+      archiver.step();
+    }
+    return churn(archiver, 1);
+  }
+
+  private void assertEveryMoment(Archive archive) throws IOException {
+    assertExact(archive);
+    for (ChangeEntry entry : cluster.entries.subList(0, cluster.entries.size() - 1)) {
+      assertThat(stateAt(archive, entry.getIndex())).isEqualTo(cluster.stateAt(entry.getIndex()));
+      assertThat(archive.indexAt(entry.getTimeMs())).isEqualTo(entry.getIndex());
+    }
+  }
+}
