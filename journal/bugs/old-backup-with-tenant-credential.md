@@ -1,7 +1,7 @@
 # The `backup` of 0.1.0 makes a short backup with a tenant's credential
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of credentials
 - **Cases:** security/old-backup-with-tenant-credential
 
@@ -15,8 +15,12 @@ Only the new tool knows that a credential can be limited.
 
 ## Fix
 
-None has been tried. Have nodes refuse such tools.
+`NativePort` refuses pins, scans and changes to a limited credential whose greeting names no format level of 2 or more. That covers the old `backup`, `export` and mirror.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`RightsTest.aClientThatCannotKnowOfLimitsGetsNoPartOfTheNamespaceForTheWhole`.
+
+## Cost
+
+A tenant needs a client of 0.2.0 or later to scan or follow its own buckets.

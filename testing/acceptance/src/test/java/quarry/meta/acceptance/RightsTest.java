@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
 import quarry.meta.client.PutOp;
@@ -187,6 +189,18 @@ class RightsTest {
       assertThat(snapshot.estimatedObjects()).isZero();
       assertThat(snapshot.digest()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open_pin {lease_ms: 1}", "scan {}", "read_changes {}"})
+  void aClientThatCannotKnowOfLimitsGetsNoPartOfTheNamespaceForTheWhole(String text)
+      throws IOException {
+    Request request = TextFormat.parse("id: 1 " + text, Request.class);
+
+    Reply refusal = cluster.askAsFirstRelease("limited-reader", request);
+    assertThat(refusal.getError()).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(refusal.getMessage()).contains("limited to some buckets");
+    assertThat(cluster.askAsFirstRelease("admin", request).getError()).isEqualTo(ErrorCode.OK);
   }
 
   @Test

@@ -38,6 +38,8 @@ import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.security.Authority;
 import quarry.meta.security.Holder;
@@ -277,6 +279,22 @@ final class SecureCluster implements AutoCloseable {
       hello.writeTo(out);
       DataInputStream in = new DataInputStream(socket.getInputStream());
       return Welcome.parseFrom(in.readNBytes(in.readInt()));
+    }
+  }
+
+  /** Asks the listener as a client of release 0.1.0 does, which names no format level. */
+  Reply askAsFirstRelease(String name, Request request) throws IOException {
+    try (Socket socket =
+        jdkTls(name).getSocketFactory().createSocket("127.0.0.1", listenerPort())) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      Hello hello = Hello.newBuilder().setProtocolVersion(1).build();
+      out.writeInt(hello.getSerializedSize());
+      hello.writeTo(out);
+      in.skipNBytes(in.readInt());
+      out.writeInt(request.getSerializedSize());
+      request.writeTo(out);
+      return Reply.parseFrom(in.readNBytes(in.readInt()));
     }
   }
 

@@ -49,6 +49,9 @@ public interface Access extends AutoCloseable {
   /** Whether an admitted client is known to be a node. */
   boolean isNode(Channel channel);
 
+  /** Whether an admitted client's credential is limited to some buckets. */
+  boolean isLimited(Channel channel);
+
   /** Whether a caller that {@link #admit} refused is a client whose credential is revoked. */
   boolean isRevokedClient(Channel channel);
 

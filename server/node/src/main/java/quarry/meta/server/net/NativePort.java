@@ -26,6 +26,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
@@ -108,12 +109,30 @@ public final class NativePort {
   /** An old node forwards its callers' writes as a client, having judged them by old rules. */
   private RequestHandler handlerFor(Channel channel, Hello hello) {
     RequestHandler allowed = access.restrict(channel, requests);
+    if (hello.getNewestLevel() < FormatLevel.SECOND && access.isLimited(channel)) {
+      return withoutWholeNamespace(allowed);
+    }
     if (hello.getNewestLevel() >= FormatLevel.NEWEST || !access.isNode(channel)) {
       return allowed;
     }
     return (request, done) -> {
       if (isOutdated(hello)) {
         done.accept(Replies.unavailable(outdated()));
+      } else {
+        allowed.handle(request, done);
+      }
+    };
+  }
+
+  /** The tools of release 0.1.0 would take a tenant's buckets for all that there are. */
+  private static RequestHandler withoutWholeNamespace(RequestHandler allowed) {
+    return (request, done) -> {
+      if (request.hasOpenPin() || request.hasScan() || request.hasReadChanges()) {
+        done.accept(
+            Replies.error(
+                ErrorCode.ACCESS_DENIED,
+                "this credential is limited to some buckets, which a client of release 0.1.0"
+                    + " cannot know. Snapshots and changes need a newer client"));
       } else {
         allowed.handle(request, done);
       }
