@@ -4,7 +4,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## The core
 
-- A restored sole voter whose store is damaged before its first start has an empty log at base 0, so it may serve an empty namespace.
 - EIO while listing a folder is an `UncheckedIOException` (`Disk.list`), which `Node.live` does not catch: the process should exit.
 - Power cuts in the second half of a large conversion, at its switch, and in the conversion of a 0.1.0 listener's own store.
 - A bad sector under a compaction, and under the source of a voter's checkpoint.
