@@ -106,6 +106,29 @@ class StorageClassesTest {
     assertThat(put("c", "GLACEIR")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void thousandsOfStoredClassesDoNotShutOutOneThatIsInUse(int thousands) {
+    node.formatLevel = FormatLevel.FIRST;
+    node.write(Requests.createBucket());
+    for (int i = 0; i < thousands; i++) {
+      Batch.Builder batch = Batch.newBuilder();
+      for (int j = 0; j < 1000; j++) {
+        batch.addOps(BatchOp.newBuilder().setPut(of(i + "/" + j, "JOB-" + i + "-" + j)));
+      }
+      node.write(write().setBatch(batch));
+    }
+    put("z", "TAPE");
+
+    node.formatLevel = FormatLevel.SECOND;
+    node.settle();
+    finishSurvey();
+
+    assertThat(known().contains("TAPE")).isEqualTo(thousands == 1);
+    assertThat(node.edit(KnownClasses.add("TAPE")).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(put("y", "TAPE")).isEqualTo(ErrorCode.OK);
+  }
+
   private void finishSurvey() {
     while (!node.scans.isEmpty()) {
       node.scans.removeFirst().run();

@@ -28,7 +28,10 @@ public final class Limits {
   public static final int STORAGE_CLASS_BYTES = 64;
 
   /** Besides S3's. Each is a line on some bill. */
-  public static final int STORAGE_CLASSES = 1000;
+  public static final int STORAGE_CLASSES = 5000;
+
+  /** Of those, how many the survey after an upgrade may add. The rest are left to admins. */
+  public static final int SURVEYED_CLASSES = 4000;
 
   public static final int LOCATION_BYTES = 1024;
 

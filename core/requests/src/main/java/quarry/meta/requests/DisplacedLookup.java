@@ -90,8 +90,11 @@ final class DisplacedLookup {
   }
 
   private void read(long index, Consumer<List<Entry>> done) {
-    if (index <= log.base().getIndex() || index > log.last().getIndex()) {
+    if (index <= log.coldBaseIndex() || index > log.last().getIndex()) {
       done.accept(List.of());
+      return;
+    } else if (index <= log.base().getIndex()) {
+      log.fetchCold(index, 1, done);
       return;
     }
     List<Entry> recent = log.recent(index, index, 1);

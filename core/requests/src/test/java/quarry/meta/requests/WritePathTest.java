@@ -126,6 +126,18 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   }
 
   @Test
+  void aRetryGetsThePreviousRecordFromTheColdLog() throws Exception {
+    Reply first = send(put(2, "second")).join();
+    log.coldAfter = 0;
+    log.compact(first.getIndex(), 0);
+
+    WriteResult again = WriteResult.parseFrom(send(put(2, "second")).join().getBody());
+
+    assertThat(again.getPreviousList()).isNotEmpty();
+    assertThat(again).isEqualTo(WriteResult.parseFrom(first.getBody()));
+  }
+
+  @Test
   void aRetryIsToldWhenThePreviousRecordHasLeftTheLog() throws Exception {
     Reply first = send(put(2, "second")).join();
     log.compact(first.getIndex(), 0);

@@ -3,6 +3,7 @@ package quarry.meta.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.gateway.ScriptedNode.request;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -162,6 +164,16 @@ class S3WriteTest extends S3Fixture {
             request("write {bucket:'logs' create_bucket {}}"),
             request("write {bucket:'logs' delete {key:'k' if_match:'e'}}"),
             request("write {bucket:'logs' delete_bucket {}}"));
+  }
+
+  @Test
+  void aNewBucketsNameHasNoDotNextToAHyphen() throws IOException {
+    for (String name : List.of("foo.-bar", "foo-.bar")) {
+      String create =
+          S3Signer.sign(SdkHttpMethod.PUT, "127.0.0.1/" + name, "", S3Signer.Framing.PLAIN);
+      assertThat(ScriptedNode.raw(endpoint, create)).contains("<Code>InvalidBucketName</Code>");
+    }
+    assertThat(node.requests).isEmpty();
   }
 
   @Test

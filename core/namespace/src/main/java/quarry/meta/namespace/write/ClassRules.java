@@ -54,7 +54,7 @@ final class ClassRules {
       if (record != null && effect.key().bytes()[0] == Keys.OBJECT) {
         String name = Records.storageClass(record, record.length);
         if (!KnownClasses.has(settings.decided(), name)) {
-          settings.set(KnownClasses.with(settings.decided(), Set.of(name)), draft);
+          settings.set(KnownClasses.withStored(settings.decided(), Set.of(name)), draft);
         }
       }
     }

@@ -70,7 +70,8 @@ final class ClassSurvey {
   private void log(ByteString position) {
     submit.accept(
         new PendingWrite(
-            settings -> KnownClasses.withSurveyAt(KnownClasses.with(settings, found), position),
+            settings ->
+                KnownClasses.withSurveyAt(KnownClasses.withStored(settings, found), position),
             reply -> {
               if (reply.getError() == ErrorCode.OK) {
                 loggedIndex = reply.getIndex();

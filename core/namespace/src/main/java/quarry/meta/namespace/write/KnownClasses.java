@@ -3,9 +3,10 @@ package quarry.meta.namespace.write;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
@@ -30,7 +31,7 @@ public final class KnownClasses {
 
   public static SettingsEdit add(String name) {
     return settings -> {
-      Settings next = with(settings, Set.of(name));
+      Settings next = with(settings, Set.of(name), Limits.STORAGE_CLASSES);
       if (!has(next, name)) {
         throw new SettingsEdit.Refusal(
             "the cluster already has " + Limits.STORAGE_CLASSES + " storage classes of its own");
@@ -53,14 +54,19 @@ public final class KnownClasses {
     return StorageClasses.OF_S3.contains(name) || settings.get(PREFIX + name) != null;
   }
 
-  /** Adds as many as there is room for. */
-  static Settings with(Settings settings, Collection<String> names) {
-    for (String name : names) {
-      if (!has(settings, name) && added(settings).size() < Limits.STORAGE_CLASSES) {
-        settings = settings.with(PREFIX + name, ByteString.EMPTY);
-      }
-    }
-    return settings;
+  /** Adds as many stored classes as leaves room for an admin to add any that matter. */
+  static Settings withStored(Settings settings, Set<String> names) {
+    return with(settings, names, Limits.SURVEYED_CLASSES);
+  }
+
+  private static Settings with(Settings settings, Set<String> names, int most) {
+    List<PayloadExtension.Setting> changes =
+        names.stream()
+            .filter(name -> !has(settings, name))
+            .limit(Math.max(0, most - added(settings).size()))
+            .map(name -> new PayloadExtension.Setting(PREFIX + name, ByteString.EMPTY))
+            .toList();
+    return changes.isEmpty() ? settings : settings.apply(changes);
   }
 
   /** Until it has, a class may be stored without being known, so none is refused. */

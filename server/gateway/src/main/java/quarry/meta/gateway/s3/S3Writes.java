@@ -42,6 +42,10 @@ final class S3Writes {
   }
 
   void createBucket(byte[] body) {
+    // Other interfaces take such names, so that a bucket that has one can be restored or imported.
+    if (request.bucket().contains(".-") || request.bucket().contains("-.")) {
+      throw new Refusal(400, "InvalidBucketName", "a dot must not be next to a hyphen");
+    }
     CreateBucket create =
         body.length == 0
             ? CreateBucket.getDefaultInstance()
