@@ -20,6 +20,8 @@ An archive that verified refused its first moments. Damage cost moments after th
 ## Fix
 
 - `Archive.gaps` is every stretch that no base leads to, in `--status`, `--verify` and the gauges. An archive with no base is not whole.
+- Those gaps showed that a kill in a base's first range, or between its last and the manifest, lost the base too. The manifest now names the
+  pin from the start, and a whole copy is read back and taken up though its pin is gone.
 - A file starts exactly at each base. The pin is taken on the archiver's own thread, so that nothing is written past it first.
 - `BlockWriter` never changes a byte of a numbered file. Starting a new file only after a torn tail falls short twice: a power cut can take
   bytes that a copy has, and files are named by their first index, so an empty one has no successor. So each run starts its own file, a file
@@ -34,7 +36,7 @@ An archive that verified refused its first moments. Damage cost moments after th
 ## Cost
 
 One more base interval of disk, and a file for each start. Changes wait while a pin is taken: a moment, or the timeout if no node gives one.
-Failed copies of a base are tried again after 5 s, doubling to 5 minutes. The manifest has three more fields, which 0.2.0 ignores.
+Failed copies of a base are tried again after 5 s, doubling to 5 minutes. The manifest has four more fields, which 0.2.0 ignores.
 
 ## What remains
 

@@ -2,6 +2,7 @@ package quarry.meta.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import quarry.meta.archive.wire.NextBase;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
@@ -15,7 +16,7 @@ public final class ArchiveOfPage {
   public static Archive write(Path folder, String clusterId, ChangePage page) throws IOException {
     try (ArchiveWriter writer = new ArchiveWriter(folder, new DurableFiles(), () -> 0)) {
       Cursor identity = new Cursor(clusterId, page.getCursor().getHistoryId(), 0, 0);
-      writer.create(identity, new Point(0, 0, 0), ArchiveOptions.UNCHANGED);
+      writer.create(identity, NextBase.getDefaultInstance(), ArchiveOptions.UNCHANGED);
       writer.append(
           page.toBuilder()
               .clearEntries()

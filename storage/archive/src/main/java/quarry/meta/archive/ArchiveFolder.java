@@ -56,7 +56,11 @@ record ArchiveFolder(Path path) {
   }
 
   Path pathOf(BaseFile base) {
-    return bases().resolve(numbered(base.getAt().getIndex(), "backup"));
+    return baseAt(base.getAt());
+  }
+
+  Path baseAt(LogPoint at) {
+    return bases().resolve(numbered(at.getIndex(), "backup"));
   }
 
   Path pathOf(ChangeFile file) {
@@ -143,7 +147,8 @@ record ArchiveFolder(Path path) {
     Set<Path> named = new HashSet<>();
     manifest.getBasesList().forEach(base -> named.add(pathOf(base)));
     manifest.getFilesList().forEach(file -> named.add(pathOf(file)));
-    // An earlier run may have begun these. See BlockWriter.
+    // An earlier run may have begun these. See BlockWriter and BaseCopier.
+    named.add(baseAt(manifest.getNextBase().getAt()));
     manifest.getFilesList().forEach(file -> named.add(changesAfter(file.getEnd())));
     for (Path folder : List.of(bases(), changes())) {
       for (Path file : list(folder)) {

@@ -14,6 +14,7 @@ import quarry.meta.archive.BlockWriter.Encoded;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
+import quarry.meta.archive.wire.NextBase;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
@@ -39,8 +40,6 @@ final class ArchiveWriter implements Closeable {
 
   /** When the manifest was read or last written, by the monotonic clock. */
   private long committedAtMs;
-
-  private @Nullable Point nextBase;
 
   /** The retention has just been shortened, which is how a filling disk is relieved. */
   private boolean needsRoom;
@@ -73,14 +72,15 @@ final class ArchiveWriter implements Closeable {
     return archive;
   }
 
-  Archive create(Cursor identity, Point start, ArchiveOptions options) throws IOException {
+  Archive create(Cursor identity, NextBase first, ArchiveOptions options) throws IOException {
     Manifest.Builder empty =
         Manifest.newBuilder()
             .setClusterId(identity.clusterId())
             .setHistoryId(identity.historyId())
             .setRetentionMs(ArchiveOptions.DEFAULT_RETENTION.toMillis())
             .setBaseIntervalMs(ArchiveOptions.DEFAULT_BASE_INTERVAL.toMillis())
-            .addFiles(emptyFile(start));
+            .setNextBase(first)
+            .addFiles(emptyFile(Point.of(first.getAt())));
     Archive created = new Archive(folder, options.applyTo(empty).build());
     lock.requireInPlace();
     folder.createManifest(created.manifest, disk);
@@ -118,7 +118,7 @@ final class ArchiveWriter implements Closeable {
    * @param completeAtMs by the wall clock: with these, it has every write from before this time
    */
   void append(ChangePage page, long completeAtMs) throws IOException {
-    append(current().files().size() - 1, page, nextBase, completeAtMs);
+    append(current().files().size() - 1, page, completeAtMs);
   }
 
   /** Adds the entries that follow the start of a gap, as far as it lacks them. */
@@ -127,15 +127,15 @@ final class ArchiveWriter implements Closeable {
     while (current().files().get(place).getEnd().getIndex() != gap.from().index()) {
       place--;
     }
-    append(place, Pages.through(page, gap.to()), null, current().manifest.getCompleteAtMs());
+    append(place, Pages.through(page, gap.to()), current().manifest.getCompleteAtMs());
   }
 
   /**
    * Adds the entries that follow the file in this place. A search by time needs times that rise
    * within a file, so an entry of {@code reset-time} is the last of its file.
    */
-  private void append(int firstPlace, ChangePage page, @Nullable Point cut, long completeAtMs)
-      throws IOException {
+  private void append(int firstPlace, ChangePage page, long completeAtMs) throws IOException {
+    Point cut = Point.of(current().manifest.getNextBase().getAt());
     int place = firstPlace;
     ChangePage rest = page;
     while (true) {
@@ -147,8 +147,7 @@ final class ArchiveWriter implements Closeable {
       ChangeFile file = manifest.getFiles(place);
       ChangePage part =
           Pages.throughFirstReset(
-              cut != null && cut.index() > start.index() ? Pages.through(rest, cut) : rest,
-              start.timeMs());
+              cut.index() > start.index() ? Pages.through(rest, cut) : rest, start.timeMs());
       long limit =
           current().gapAfter(start.index()).map(g -> g.to().index()).orElse(Long.MAX_VALUE);
       Encoded block =
@@ -164,8 +163,7 @@ final class ArchiveWriter implements Closeable {
           .setBytes(file.getBytes() + block.bytes().limit())
           .setChanges(file.getChanges() + Pages.countChanges(block.page()));
       boolean endsFile =
-          Pages.endsWithReset(block.page(), start.timeMs())
-              || (cut != null && cut.index() == end.index());
+          Pages.endsWithReset(block.page(), start.timeMs()) || cut.index() == end.index();
       if (endsFile && !current().startsFileAt(end.index())) {
         manifest.addFiles(++place, emptyFile(end));
       }
@@ -179,23 +177,25 @@ final class ArchiveWriter implements Closeable {
   }
 
   /**
-   * Has a file start where the next base will be, now or once the changes get there. Nothing before
-   * a base is then needed after it, whether it is damaged or has expired.
+   * Records the next base, so that a later run can go on with it. A file starts there, now or once
+   * the changes get there, so nothing before a base is needed after it.
    */
-  void startFileAt(Point base) throws IOException {
-    nextBase = base;
-    if (base.index() == current().end().index() && !current().startsFileAt(base.index())) {
-      commit(edit().addFiles(emptyFile(current().end())));
+  void beginBase(NextBase base) throws IOException {
+    Manifest.Builder manifest = edit().setNextBase(base);
+    long index = base.getAt().getIndex();
+    if (index == current().end().index() && !current().startsFileAt(index)) {
+      manifest.addFiles(emptyFile(current().end()));
     }
+    commit(manifest);
   }
 
-  /** Records that the entries up to a point are lost, and goes on from there. */
-  Gap skipTo(Point point) throws IOException {
-    Gap gap = new Gap(current().end(), point);
-    if (point.index() <= gap.from().index()) {
+  /** Records that the entries up to the next base are missing, and goes on from there. */
+  Gap skipTo(NextBase base) throws IOException {
+    Gap gap = new Gap(current().end(), Point.of(base.getAt()));
+    if (gap.to().index() <= gap.from().index()) {
       throw new IllegalStateException("a gap cannot go " + gap);
     }
-    commit(edit().addFiles(emptyFile(point)));
+    commit(edit().setNextBase(base).addFiles(emptyFile(gap.to())));
     return gap;
   }
 
@@ -204,7 +204,7 @@ final class ArchiveWriter implements Closeable {
     lock.requireInPlace();
     disk.rename(folder.nextBase(), folder.pathOf(base));
     long steadyMs = steadyMs(monotonicMs.getAsLong());
-    commit(edit().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs)));
+    commit(edit().clearNextBase().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs)));
   }
 
   /**

@@ -216,8 +216,8 @@ public final class Archiver implements Closeable {
       pinned.release().run();
       throw new IllegalStateException("an archive needs format level 2; run 'quarry-meta upgrade'");
     }
-    announce(writer.create(pinned.cursor(), pinned.point(), options));
-    startBase(pinned);
+    announce(writer.create(pinned.cursor(), pinned.toStored(), options));
+    bases.start(pinned);
   }
 
   /** Not before the cluster has taken the cursor, so that a mistaken start changes nothing. */
@@ -245,9 +245,9 @@ public final class Archiver implements Closeable {
     LOG.error(
         "The archive fell behind the log, and has a gap {}. It goes on from a new base, and fills"
             + " the gap if a node with the entries returns",
-        writer.skipTo(pinned.point()));
+        writer.skipTo(pinned.toStored()));
     gaps.onNewGap();
-    startBase(pinned);
+    bases.start(pinned);
   }
 
   static void requireSameHistory(Cursor archived, Pinned pinned) {
@@ -280,23 +280,20 @@ public final class Archiver implements Closeable {
           copied.get().getObjects(),
           Point.of(copied.get().getAt()));
     } else if (bases.isIdle() && !unavailable && baseRetry.isDue()) {
-      Optional<Pinned> pinned = tryForBase(this::pinIfDue);
+      Optional<Pinned> pinned = tryForBase(this::pinIfNeeded);
       if (pinned.isPresent()) {
-        startBase(pinned.get());
+        writer.beginBase(pinned.get().toStored());
+        bases.start(pinned.get());
       }
     }
   }
 
-  private Optional<Pinned> pinIfDue() throws IOException {
-    Optional<Cursor> earliest = BaseCopier.nextDue(writer.current());
-    return earliest.isEmpty()
+  private Optional<Pinned> pinIfNeeded() throws IOException {
+    Archive archive = writer.current();
+    Optional<Cursor> earliest = BaseCopier.nextDue(archive);
+    return earliest.isEmpty() || bases.takeUpFinished(earliest.get(), archive)
         ? Optional.empty()
-        : Optional.of(bases.pin(earliest.get(), writer.current()));
-  }
-
-  private void startBase(Pinned pinned) throws IOException {
-    writer.startFileAt(pinned.point());
-    bases.start(pinned);
+        : Optional.of(bases.pin(earliest.get(), archive));
   }
 
   private <T> Optional<T> tryForBase(IOSupplier<Optional<T>> step) {

@@ -8,18 +8,21 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.LogSource.Pinned;
 import quarry.meta.archive.wire.BaseFile;
+import quarry.meta.archive.wire.LogPoint;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.BackupWriter;
 import quarry.meta.backup.PartialBackup;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.Presence;
 
 /**
  * Copies a base into {@link ArchiveFolder#nextBase} on another thread, so that the changes are
@@ -68,37 +71,61 @@ final class BaseCopier {
    */
   Pinned pin(Cursor earliest, Archive archive) throws IOException {
     Files.deleteIfExists(folder.nextBase());
-    Optional<String> token;
-    try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
-      token = partial.token();
+    Optional<String> token = Optional.of(archive.manifest.getNextBase().getToken());
+    if (token.get().isEmpty()) {
+      // Release 0.2.0 kept it only here.
+      try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
+        token = partial.token();
+      }
     }
     Pinned pinned = source.pin(token);
-    if (!fits(pinned, earliest, archive)) {
+    if (!fits(pinned.cursor().index(), earliest, archive)) {
       pinned.release().run();
       pinned = source.pin(Optional.empty());
     }
     Archiver.requireSameHistory(earliest, pinned);
-    if (!fits(pinned, earliest, archive)) {
+    if (!fits(pinned.cursor().index(), earliest, archive)) {
       pinned.release().run();
       throw new IOException("the node that was asked is behind the archive");
     }
     return pinned;
   }
 
-  private static boolean fits(Pinned pinned, Cursor earliest, Archive archive) {
-    long index = pinned.cursor().index();
+  private static boolean fits(long index, Cursor earliest, Archive archive) {
     return index >= earliest.index()
         && (index >= archive.end().index() || archive.startsFileAt(index));
   }
 
+  /**
+   * Starts to read back the manifest's next base, if an earlier run has written all of it. Its pin
+   * may be gone, and no later base would lead to the same moments. Only while it {@link #isIdle}.
+   */
+  boolean takeUpFinished(Cursor earliest, Archive archive) throws IOException {
+    LogPoint at = archive.manifest.getNextBase().getAt();
+    if (!archive.manifest.hasNextBase() || !fits(at.getIndex(), earliest, archive)) {
+      return false;
+    }
+    if (Presence.exists(folder.baseAt(at))) {
+      disk.rename(folder.baseAt(at), folder.nextBase());
+    } else if (!Presence.exists(folder.nextBase())) {
+      return false;
+    }
+    PartialBackup.discard(folder.nextBase());
+    start(_ -> readFinished(Point.of(at), archive.clusterId()));
+    return true;
+  }
+
   /** Starts a copy, in place of any other. */
   void start(Pinned pinned) {
+    start(cancelled -> copy(pinned, cancelled));
+  }
+
+  private void start(IOFunction<AtomicBoolean, BaseFile> work) {
     cancel();
     AtomicBoolean cancelled = new AtomicBoolean();
     copy =
         new Copy(
-            CompletableFuture.supplyAsync(() -> Uncheck.get(() -> copy(pinned, cancelled)), thread),
-            cancelled);
+            CompletableFuture.supplyAsync(() -> Uncheck.apply(work, cancelled), thread), cancelled);
   }
 
   boolean isIdle() {
@@ -133,26 +160,45 @@ final class BaseCopier {
                     throw new CancellationException();
                   }
                 });
-        return readBack(pinned.point(), written);
+        BaseFile base = readBack(pinned.point(), written);
+        pinned.release().run();
+        return base;
       } catch (IOException e) {
         // On a full disk, the changes need the room more.
         if (!Thread.currentThread().isInterrupted()) {
+          pinned.release().run();
           partial.forget();
         }
         throw e;
-      } finally {
-        if (partial.token().isEmpty()) {
-          pinned.release().run();
-        }
       }
+    }
+  }
+
+  private BaseFile readFinished(Point at, String clusterId) throws IOException {
+    try {
+      BackupInfo found = BackupFile.verify(folder.nextBase());
+      if (!found.clusterId().equals(clusterId) || found.index() != at.index()) {
+        throw new IOException(folder.nextBase() + " is not the base at " + at);
+      }
+      return describe(at, found);
+    } catch (IOException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        Files.deleteIfExists(folder.nextBase());
+      }
+      throw e;
     }
   }
 
   /** Retention will delete older bases on the strength of this one. */
   private BaseFile readBack(Point at, BackupInfo written) throws IOException {
     if (!BackupFile.verify(folder.nextBase()).equals(written)) {
+      Files.delete(folder.nextBase());
       throw new IOException(folder.nextBase() + " does not hold what was written");
     }
+    return describe(at, written);
+  }
+
+  private BaseFile describe(Point at, BackupInfo written) throws IOException {
     return BaseFile.newBuilder()
         .setAt(at.toStored())
         .setBytes(Files.size(folder.nextBase()))

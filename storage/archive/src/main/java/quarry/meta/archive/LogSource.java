@@ -1,6 +1,7 @@
 package quarry.meta.archive;
 
 import java.util.Optional;
+import quarry.meta.archive.wire.NextBase;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
@@ -19,6 +20,13 @@ interface LogSource {
   record Pinned(Cursor cursor, long timeMs, BackupSource namespace, Runnable release) {
     Point point() {
       return new Point(cursor.index(), cursor.hash(), timeMs);
+    }
+
+    NextBase toStored() {
+      return NextBase.newBuilder()
+          .setAt(point().toStored())
+          .setToken(namespace.token().orElse(""))
+          .build();
     }
   }
 

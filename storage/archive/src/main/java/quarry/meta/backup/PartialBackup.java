@@ -55,12 +55,7 @@ public final class PartialBackup implements AutoCloseable {
       throw new IOException(file + " already exists");
     }
     this.file = file;
-    // Resolved first, so that an error names a missing folder and not this one.
-    this.folder =
-        file.toAbsolutePath()
-            .resolveSibling(".")
-            .toRealPath()
-            .resolve(file.getFileName() + ".partial");
+    this.folder = folderOf(file);
     if (Files.notExists(folder)) {
       Files.createDirectory(
           folder,
@@ -148,14 +143,35 @@ public final class PartialBackup implements AutoCloseable {
   public void close() throws IOException {
     try (channel) {
       if (checkpoint == null) {
-        try (Stream<Path> files = Files.list(folder)) {
-          for (Path own : files.filter(PartialBackup::isPart).toList()) {
-            Files.delete(own);
-          }
-        }
-        Files.delete(folder);
+        delete(folder);
       }
     }
+  }
+
+  /** Removes what a crash left beside a finished backup. Nobody may be writing it. */
+  public static void discard(Path file) throws IOException {
+    Path folder = folderOf(file);
+    if (Presence.exists(folder)) {
+      Files.deleteIfExists(folder.resolve("checkpoint"));
+      delete(folder);
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path own : files.filter(PartialBackup::isPart).toList()) {
+        Files.delete(own);
+      }
+    }
+    Files.delete(folder);
+  }
+
+  /** Its parent is resolved first, so that an error names a missing folder and not this one. */
+  private static Path folderOf(Path file) throws IOException {
+    return file.toAbsolutePath()
+        .resolveSibling(".")
+        .toRealPath()
+        .resolve(file.getFileName() + ".partial");
   }
 
   /** A crash in {@link #finish} leaves a second name of the finished backup, wherever it is now. */

@@ -35,8 +35,8 @@ class ArchiverCrashTest extends ArchiveFixture {
     liveThroughBasesRetentionAndAGap();
     assertThat(crashes).hasSizeGreaterThan(150);
 
-    for (int i = 0; i < crashes.size(); i++) {
-      Crashed crashed = crashes.get(i);
+    for (int i = 0; i < 2 * crashes.size(); i++) {
+      Crashed crashed = crashes.get(i / 2);
       Path folder = crashed.image.writeTo(temp.resolve("crash-" + i));
       if (crashed.durableIndex > 0) {
         Archive left = Archive.open(folder);
@@ -51,6 +51,9 @@ class ArchiverCrashTest extends ArchiveFixture {
         cluster.nowMs += 2_000;
         Archive resumed = catchUp(again);
         assertThat(resumed.missingEntries()).isEmpty();
+        if (cluster.pinsFrom == 0) {
+          assertThat(resumed.gaps()).as("after %s", crashed.image.crash()).isEmpty();
+        }
         assertThat(resumed.baseFor(cluster.index())).isPresent();
         assertExact(resumed);
         assertNothingIsLeftOver(resumed, crashed.image);

@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.wire.ChangeFile;
 
 /** An archive gives every moment that it lists, and damage costs no more of them than it must. */
@@ -26,6 +28,44 @@ class MomentsTest extends ArchiveFixture {
       assertThat(archive.gaps())
           .containsExactly(new Gap(archive.start(), archive.bases().getFirst()));
       assertThatThrownBy(() -> stateAt(archive, 5)).hasMessageContaining("a gap from index 1 ");
+      assertExact(archive);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstBaseThatIsWholeOutlivesItsPinAndTheArchiver(boolean wasRenamed) throws IOException {
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      catchUp(archiver);
+      churn(archiver, 5);
+      copies.remove().run();
+    }
+    if (wasRenamed) {
+      Path bases = folder().resolve("bases");
+      Files.move(bases.resolve("next.backup"), bases.resolve("%020d.backup".formatted(1)));
+    }
+    cluster.pinsFrom = Long.MAX_VALUE;
+    try (Archiver archiver = archiver()) {
+      Archive archive = churn(archiver, 5);
+      assertThat(archive.bases()).extracting(Point::index).containsExactly(1L);
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void aBaseThatWasDamagedWhileTheArchiverWasDownIsCopiedAgain() throws IOException {
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      catchUp(archiver);
+      copies.remove().run();
+    }
+    Files.writeString(folder().resolve("bases/next.backup"), "rubbish");
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 5);
+      cluster.nowMs += Archiver.BASE_RETRY_MS;
+      Archive archive = churn(archiver, 5);
+      assertThat(archive.bases()).extracting(Point::index).containsExactly(1L);
       assertExact(archive);
     }
   }
