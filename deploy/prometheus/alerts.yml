@@ -77,7 +77,8 @@ groups:
           summary: "Over a quarter of the last hour's listeners are gone or not ready."
 
       - alert: QuarryMetaNodeDown
-        expr: up{job="quarry-meta"} == 0
+        # Over a minute, here and below, since a process that exits at every start answers at times.
+        expr: min_over_time(up{job="quarry-meta"}[1m]) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -85,7 +86,7 @@ groups:
 
       - alert: QuarryMetaNodeNotReady
         # A node that is copying a checkpoint, and getting on with it, needs nobody.
-        expr: quarry_meta_ready == 0 unless changes(quarry_meta_catch_up_remaining_bytes[2m]) > 0
+        expr: last_over_time(quarry_meta_ready[2m]) == 0 unless changes(quarry_meta_catch_up_remaining_bytes[2m]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -138,14 +139,20 @@ groups:
           summary: "{{ $labels.instance }} keeps falling behind the log. Give it a faster disk, or raise the log retention."
 
       - alert: QuarryLedgerviewNotFollowing
-        expr: max by (view) (quarry_ledgerview_following) == 0
+        # A scrape that no mirror answers must not start the five minutes again.
+        expr: >-
+          max by (view) (quarry_ledgerview_following) == 0
+          or (group by (view) (last_over_time(quarry_ledgerview_following[15m])) unless on () quarry_ledgerview_following)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.view }} is stalled, damaged or unbuilt, so it is no basis for bills. `ledgerview status` says which."
+          summary: "{{ $labels.view }} is stalled, damaged or unbuilt, so it is no basis for bills. `ledgerview status` says which, and the mirror's log why."
 
       - alert: QuarryLedgerviewIncompletePeriod
-        expr: sum(increase(quarry_ledgerview_closed_periods_total{complete="false"}[1d])) > 0
+        # The counter misses what closed before its first scrape, and the gauge what closed a day late.
+        expr: >-
+          sum(increase(quarry_ledgerview_closed_periods_total{complete="false"}[1d])) > 0
+          or max(quarry_ledgerview_last_incomplete_period_timestamp_seconds > 0) > time() - 24 * 3600
         labels: {severity: ticket}
         annotations:
           summary: A billing period was closed incomplete. The mirror's log says why.
@@ -157,6 +164,13 @@ groups:
         annotations:
           summary: No mirror is running. If one has exited, its last line says why.
 
+      - alert: QuarryLedgerviewDown
+        expr: min_over_time(up{job="ledgerview"}[1m]) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mirror on {{ $labels.instance }} does not answer, or keeps exiting. Its last line says why."
+
       - alert: QuarryLedgerviewLagging
         expr: min by (view) (quarry_ledgerview_lag_seconds) > 60
         for: 10m
@@ -165,14 +179,14 @@ groups:
           summary: "{{ $labels.view }} is over a minute behind the log."
 
       - alert: QuarryMetaArchiveDown
-        expr: absent(quarry_archive_lag_seconds)
+        expr: min_over_time(up{job="archive"}[1m]) == 0 or (absent(quarry_archive_lag_seconds) unless on () up{job="archive"} == 0)
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: No archiver is running. Start it before the log moves on, or the archive will have a gap.
+          summary: An archiver is not running, or keeps exiting. Start it before the log moves on, or its archive will have a gap.
 
       - alert: QuarryMetaArchiveBehind
-        expr: quarry_archive_lag_seconds > 60
+        expr: last_over_time(quarry_archive_lag_seconds[2m]) > 60
         for: 1m
         labels: {severity: page}
         annotations:

@@ -1,7 +1,7 @@
 # Gauges and alerts miss four failures
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the manual's steps
 - **Cases:** user/archive-lag-reads-low-while-far-behind, user/crash-looping-mirror-raises-no-alert, user/incomplete-period-raises-no-alert, user/dead-second-archiver-raises-no-alert
 
@@ -11,12 +11,22 @@ No alert fired for a mirror that exits at every start, for one dead archiver of 
 
 ## Cause
 
-The rules go by absence over all targets, and by increases. `Archiver.read` mixes its own clock with the log's.
+The rules went by absence over all targets, and by increases. `Archiver.read` mixed its own clock with the log's.
 
 ## Fix
 
-None has been tried. Alert on progress and on `up`, and time the lag by one clock.
+- `QuarryLedgerviewNotFollowing` stays true through scrapes that no mirror answers. The rules for a node or an archiver that is down, not
+  ready or behind had the same flaw, and look at a window too.
+- Each archiver and mirror has a rule on its own `up`.
+- The mirror reads the end of the newest incomplete period from the database, as a gauge.
+- `Lag` remembers when each of the nodes' indexes was seen, by the monotonic clock. The manifest keeps the figure across a restart, by the
+  archiver's own wall clock.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`deploy/prometheus/alerts-test.yml` under `promtool`, `ArchiverTest.aSlowClockHidesNoLag`, and `BillingTest` for the gauge.
+
+## Cost
+
+A mirror makes one more read of its database every 10 s. While an archiver catches up after a stop, its lag does not fall until it has reached
+the index that it first saw.

@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.host;
 
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
@@ -43,6 +44,13 @@ public final class MirrorMetrics {
           .name(PREFIX + "closed_periods")
           .help("Billing periods that this mirror has closed")
           .labelNames("view", "complete")
+          .register(registry);
+
+  private final Gauge lastIncomplete =
+      Gauge.builder()
+          .name(PREFIX + "last_incomplete_period_timestamp_seconds")
+          .help("The end of the database's newest incomplete billing period, or 0")
+          .labelNames("view")
           .register(registry);
 
   /** Each view shows as not following from the start, so that an alert can fire on that. */
@@ -92,6 +100,10 @@ public final class MirrorMetrics {
   void closed(long complete, long incomplete) {
     closedPeriods.labelValues(PeriodUsage.VIEW, "true").inc(complete);
     closedPeriods.labelValues(PeriodUsage.VIEW, "false").inc(incomplete);
+  }
+
+  void lastIncompletePeriodEnded(long endMs) {
+    lastIncomplete.labelValues(PeriodUsage.VIEW).set(endMs / 1e3);
   }
 
   void failed(String view) {

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.host;
 
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 
@@ -30,6 +32,8 @@ public final class MirrorThreads {
   private interface Loop {
     void run() throws InterruptedException;
   }
+
+  private static final Duration PERIODS_LOOK = Duration.ofSeconds(10);
 
   private MirrorThreads() {}
 
@@ -70,6 +74,7 @@ public final class MirrorThreads {
                 InstantSource.system(),
                 new ViewReporter(PeriodUsage.VIEW, metrics));
         running.add(start(mirror::poll, replies, threads));
+        threads.execute(() -> untilInterrupted(() -> watchPeriods(database, metrics)));
       }
       threads.execute(() -> untilInterrupted(new ChecksumAudit(database, views)::repeat));
       try {
@@ -95,6 +100,19 @@ public final class MirrorThreads {
       replies.drainPermits();
       long dueMs = poll.applyAsLong(nowMs());
       boolean _ = replies.tryAcquire(dueMs - nowMs(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** From the database, since another mirror or an earlier run may have closed them. */
+  private static void watchPeriods(Database database, MirrorMetrics metrics)
+      throws InterruptedException {
+    while (true) {
+      Thread.sleep(PERIODS_LOOK);
+      try (DatabaseSnapshot snapshot = database.read()) {
+        metrics.lastIncompletePeriodEnded(snapshot.lastIncompletePeriodEndMs());
+      } catch (RuntimeException e) {
+        metrics.failed(PeriodUsage.VIEW);
+      }
     }
   }
 

@@ -150,6 +150,20 @@ public final class DatabaseSnapshot implements AutoCloseable {
     return periods;
   }
 
+  /** When the newest incomplete billing period ended, or 0. */
+  public long lastIncompletePeriodEndMs() {
+    String query = "SELECT coalesce(max(end_ms), 0) FROM billing_periods WHERE complete = 0";
+    try {
+      return periods == null
+          ? 0
+          : new Sql(links.getFirst().jdbc(), database)
+              .query(query, row -> row.getLong(1))
+              .getFirst();
+    } catch (SQLException e) {
+      throw new DatabaseException(database, e);
+    }
+  }
+
   public boolean isPublished(String view) {
     ViewState state = states.containsKey(view) ? states.get(view) : states().get(view);
     return state != null && state.published() != null;

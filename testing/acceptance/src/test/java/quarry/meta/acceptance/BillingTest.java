@@ -1,12 +1,16 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -105,8 +109,10 @@ class BillingTest {
       outrunTheLog(cluster, client);
       mirror = startMirror(home);
       awaitClosed(client);
-      checkIncomplete(check().stream().filter(period -> !period.complete()).toList().getFirst());
+      List<Period> incomplete = check().stream().filter(period -> !period.complete()).toList();
+      checkIncomplete(incomplete.getFirst());
       kill(mirror);
+      checkThatANewMirrorReports(home, incomplete.getLast());
       new Cli(home).ok("backup", dir.resolve("backup.qmb"));
     } finally {
       killAll();
@@ -297,6 +303,26 @@ class BillingTest {
         "SELECT 1 FROM billing_periods WHERE complete = 1 AND cluster_id = '%s' AND first_index > %d"
             .formatted(client.clusterId(), client.readIndex());
     await().atMost(PATIENCE).ignoreExceptions().until(() -> !query(query).isEmpty());
+  }
+
+  /** An alert must not depend on a scrape of the mirror that closed the period. */
+  private void checkThatANewMirrorReports(Path home, Period incomplete) throws Exception {
+    int port = LoopbackPorts.findFree(1);
+    Process mirror = startMirror(home, "--metrics-port", port);
+    URL metrics = URI.create("http://127.0.0.1:" + port + "/metrics").toURL();
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () -> {
+              try (InputStream page = metrics.openStream()) {
+                assertThat(new String(page.readAllBytes(), UTF_8).lines())
+                    .filteredOn(line -> line.startsWith("quarry_ledgerview_last_incomplete_period"))
+                    .map(line -> Double.valueOf(line.substring(line.indexOf(' '))))
+                    .containsExactly(incomplete.endMs() / 1e3);
+              }
+            });
+    kill(mirror);
   }
 
   private Process startMirror(Path home, Object... options) throws IOException {
