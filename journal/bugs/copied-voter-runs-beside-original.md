@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** the project's own notes, and shown wider by independent model-run testing of the known bugs
-- **Cases:** known/copied-voter-runs-beside-original, also with `--moved`
+- **Cases:** known/copied-voter-runs-beside-original, also with `--moved`; rules/copied-majority-starts-without-moved
 
 ## How it showed
 
@@ -15,8 +15,10 @@ The copy calls its old address, and takes silence for death. The original has it
 
 ## Fix
 
-To the copy, a dead original and a paused one are the same silence, so only an operator can tell. `CopyGuard` refuses to start a folder that no mark speaks of, if its own address and those of a
-majority of the voters differ from the log's. It says what to check, and `--moved` vouches for that. The runbook now deletes the old folder before the new one starts.
+To the copy, a dead original and a paused one are the same silence, so only an operator can tell. `CopyGuard` refuses to start a folder that no mark speaks of, if its own address
+differs from the log's. It says what to check, and `--moved` vouches for that. The runbook now deletes the old folder before the new one starts.
+
+The first fix asked only when the voter's own `node.json` showed a majority at new addresses. Copies whose `voters` were not corrected each saw a minority, and so would voters that move in turn.
 
 A `move` command that retires the old folder was not built. It cannot serve a disk taken from a dead machine, so the flag is needed anyway.
 
@@ -26,12 +28,11 @@ A `move` command that retires the old folder was not built. It cannot serve a di
 
 ## Cost
 
-One flag when a sole voter, or a majority together, changes both address and machine or boot. A reboot at the same address needs none.
+One flag when a voter changes both address and machine or boot. A reboot at the same address needs none.
 
 ## What remains
 
 A copy that advertises the original's address, such as a name that was repointed, is the original after a reboot in everything that it can see. So is any copy at level 1, where 0.1.0 may have logged
 another address than the voter's own. And the flag can be passed wrongly.
 
-The guard also counts moves only in its own `node.json`. Copies of a majority whose `voters` were not corrected each see a minority, and start without the flag
-(`rules/copied-majority-starts-without-moved` in `testing/cases`). Asking for it at every move of an unmarked folder has not been tried.
+A voter that starts on an empty folder at a new address is not asked, since no log tells it of the old one.

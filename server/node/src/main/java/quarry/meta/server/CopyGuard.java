@@ -8,6 +8,7 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.server.access.Access;
@@ -48,32 +49,24 @@ final class CopyGuard {
   }
 
   /**
-   * An original that is paused, cut off or started later is as silent as a dead one. The others
-   * outvote a minority of those, but a majority would go on beside its copies. Release 0.1.0 did
-   * not log a voter's own address, so a log at level 1 may differ from it with no move.
+   * An original that is paused, cut off or started later is as silent as a dead one. A majority of
+   * those would go on beside their copies, and no copy can tell how many others there are or will
+   * be. Release 0.1.0 did not log a voter's own address, so a log at level 1 may differ from it
+   * with no move.
    */
-  void refuseMovedMajority() throws UnusableFolderException {
-    List<Peer> voters = Memberships.voterPeers(newest);
-    List<Peer> moved = voters.stream().filter(this::isConfiguredElsewhere).toList();
-    Optional<Peer> before = moved.stream().filter(was -> was.id().equals(config.id())).findAny();
-    if (before.isPresent()
-        && 2 * moved.size() > voters.size()
+  void refuseMove() throws UnusableFolderException {
+    Member logged = Memberships.find(newest, config.id());
+    if (logged != null
+        && !logged.getAddress().equals(config.advertise())
         && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {
       throw new UnusableFolderException(
           ("%s last ran at %s, so this folder may be a copy. If the original ever runs again%s,"
-               + " both will acknowledge writes. Stop it and delete its data folder, or make sure"
-               + " that this is the only one. Then start this one once with --moved")
+               + " both sides will acknowledge writes. Stop it and delete its data folder, or make"
+               + " sure that this is the only one. Then start this one once with --moved")
               .formatted(
                   config.id(),
-                  before.get().address(),
-                  voters.size() == 1 ? "" : " with the other voters that have moved"));
+                  logged.getAddress(),
+                  newest.getMembersCount() == 1 ? "" : " with those of other voters that move"));
     }
-  }
-
-  private boolean isConfiguredElsewhere(Peer logged) {
-    return Stream.concat(Stream.of(config.self()), config.voters().stream())
-        .filter(peer -> peer.id().equals(logged.id()))
-        .limit(1)
-        .anyMatch(peer -> !peer.address().equals(logged.address()));
   }
 }

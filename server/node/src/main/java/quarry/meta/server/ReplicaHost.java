@@ -85,7 +85,7 @@ final class ReplicaHost {
               config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
       guard.refuseSecondProcess(access, bulkLoop);
       if (!vouching.moved()) {
-        guard.refuseMovedMajority();
+        guard.refuseMove();
       }
     }
     WriteThreads writeThreads =

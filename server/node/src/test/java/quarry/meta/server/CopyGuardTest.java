@@ -17,14 +17,15 @@ class CopyGuardTest {
     "M, 2, true",
     "-, 2, false",
     "M, 1, false",
-    "M-, 2, false",
-    "M--, 2, false",
+    "M-, 2, true",
+    "M--, 2, true",
     "MM-, 2, true",
     "-MM, 2, false",
-    "MM---, 2, false",
+    "MM---, 2, true",
     "M-M-M, 2, true"
   })
-  void aMajorityAtNewAddressesIsRefused(String letters, int level, boolean refused) {
+  void aFolderAtANewAddressIsRefusedWhateverItKnowsOfTheOthers(
+      String letters, int level, boolean refused) {
     Membership.Builder logged = Membership.newBuilder().setFormatLevel(level);
     List<Peer> configured = new ArrayList<>();
     for (int i = 0; i < letters.length(); i++) {
@@ -49,8 +50,7 @@ class CopyGuardTest {
             List.of(),
             NodeConfig.Tuning.DEFAULTS);
 
-    var outcome =
-        assertThatCode(new CopyGuard(config, logged.build(), List.of())::refuseMovedMajority);
+    var outcome = assertThatCode(new CopyGuard(config, logged.build(), List.of())::refuseMove);
 
     if (refused) {
       outcome.hasMessageContainingAll("v0 last ran at old-0:7100", "--moved");

@@ -25,7 +25,7 @@ public final class Memberships {
     return new Peer(member.getId(), member.getAddress());
   }
 
-  static @Nullable Member find(Membership membership, String id) {
+  public static @Nullable Member find(Membership membership, String id) {
     for (Member member : membership.getMembersList()) {
       if (member.getId().equals(id)) {
         return member;
