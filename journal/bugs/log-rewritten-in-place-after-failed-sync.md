@@ -1,9 +1,9 @@
 # A voter counts entries whose sync failed, which ext4 has not stored
 
 - **Kind:** lost data
-- **State:** fixed, but the fix can keep a node with a full disk down
+- **State:** fixed
 - **Found by:** the fix of review/copy-is-installed-after-its-sync-failed, whose first attempt copied the log's method and failed
-- **Cases:** none
+- **Cases:** stores/full-disk-keeps-node-down, for a fault of the first fix
 
 ## How it showed
 
@@ -18,15 +18,17 @@ ext4 marks new blocks as written only when their first write succeeds. A segment
 
 `LogRecovery.repair` copies the newest segment's records to a new file, and renames that over it.
 
+At first that kept a node with a nearly full disk down, where 0.2.0 served, and the unfinished copy took the last room. Now a disk with less than twice the segment free syncs it in place and reads it
+back with direct I/O. It is copied only if the device's bytes differ, and a failed copy is deleted. Skipping the copy after a clean stop was not enough, since a full disk seldom gives one.
+
 ## Tests
 
-`FileLogTest.entriesWhoseSyncFailedAreInANewFileBeforeTheyCount`.
+`FileLogTest`: `entriesWhoseSyncFailedAreInANewFileBeforeTheyCount`, `aLogOpensOnADiskWithNoRoomToCopyItsNewestSegment` and `onAFullDiskEntriesThatOnlyTheCacheHasDoNotCountAndNoCopyIsLeft`.
 
 ## Cost
 
-Each start copies up to one segment, and needs room for it. The spare segment is deleted first.
+Each start copies up to one segment. The spare segment is deleted first.
 
 ## What remains
 
-A listener with less room than its newest segment, and no ballast, cannot start until room is made, where 0.2.0 served (`stores/full-disk-keeps-node-down` in `testing/cases`).
-The fix stays, since the old bug lost data. Skipping the copy after a clean stop would mend most of this, and has not been tried.
+A node still needs room for the copy after a sync has really failed, on a file system without direct I/O, and under a quota that its free space does not show.

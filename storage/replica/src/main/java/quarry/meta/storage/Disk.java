@@ -15,13 +15,27 @@ import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
 import quarry.meta.files.Presence;
+import quarry.meta.listenerstore.io.DirectRead;
 
 /** A data folder's file operations. Every sync outside RocksDB goes through one. Thread-safe. */
 public class Disk extends DurableFiles {
   /** Replaces a file's contents. What a crash leaves of one attempt, the next overwrites. */
   public final void replace(Path file, ByteBuffer contents) throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-    replace(file, temporary, out -> Channels.newChannel(out).write(contents));
+    replace(file, temporaryOf(file), out -> Channels.newChannel(out).write(contents));
+  }
+
+  /** Where {@link #replace} writes first. */
+  public static Path temporaryOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
+  public long freeBytes(Path folder) throws IOException {
+    return Files.getFileStore(folder).getUsableSpace();
+  }
+
+  /** Whether the device itself has these bytes at the start of a file that was just synced. */
+  public boolean isStored(Path file, ByteBuffer bytes) throws IOException {
+    return DirectRead.matches(file, bytes);
   }
 
   /** Call before deleting or cutting a file by its path. See {@link #guardedBy}. */

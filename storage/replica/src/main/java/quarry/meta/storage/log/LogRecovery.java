@@ -1,8 +1,11 @@
 package quarry.meta.storage.log;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -106,7 +109,8 @@ final class LogRecovery {
   /**
    * Moves the newest segment's records to a new file. After a failed sync the kernel keeps the
    * pages but calls them clean, so a second sync would succeed without storing them. Writing them
-   * again in place is not enough: ext4 goes on counting their blocks as never written.
+   * again in place is not enough: ext4 goes on counting their blocks as never written. A disk with
+   * no room for the copy is spared it if the device proves to have the records.
    */
   private void repair(Disk disk, Path folder) throws IOException {
     // First, since a spare segment makes room for the copy.
@@ -114,6 +118,27 @@ final class LogRecovery {
       Files.delete(file);
     }
     Path newest = SegmentFile.in(folder, index.newest().sequence()).path();
-    disk.replace(newest, Disk.read(newest, 0, index.newest().end()));
+    Files.deleteIfExists(Disk.temporaryOf(newest));
+    ByteBuffer records = Disk.read(newest, 0, index.newest().end());
+    if (disk.freeBytes(folder) < 2L * records.limit() && keepInPlace(disk, newest, records)) {
+      // An earlier copy may have taken the name without that being durable.
+      disk.syncFolder(folder);
+      return;
+    }
+    try {
+      disk.replace(newest, records);
+    } finally {
+      Files.deleteIfExists(Disk.temporaryOf(newest));
+    }
+  }
+
+  private static boolean keepInPlace(Disk disk, Path segment, ByteBuffer records)
+      throws IOException {
+    disk.requireInPlace();
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(records.limit());
+      disk.sync(segment, channel);
+    }
+    return disk.isStored(segment, records);
   }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +193,74 @@ class FileLogTest {
     }
     try (FileLog log = Logs.open(folder)) {
       assertThat(Logs.readAll(log)).containsExactly(entry);
+    }
+  }
+
+  @Test
+  void aLogOpensOnADiskWithNoRoomToCopyItsNewestSegment() throws IOException {
+    List<Entry> entries;
+    try (FileLog log = Logs.create(folder)) {
+      entries = Logs.fill(log, 20);
+    }
+    Files.write(Disk.temporaryOf(SegmentFile.list(folder).get(1).path()), new byte[100]);
+
+    try (FileLog log = Logs.open(folder, Logs.TINY, new FullDisk(true), failure::complete)) {
+      assertThat(Logs.readAll(log)).isEqualTo(entries);
+    }
+    assertThat(folder).isDirectoryNotContaining(FullDisk::isCopy);
+  }
+
+  @Test
+  void onAFullDiskEntriesThatOnlyTheCacheHasDoNotCountAndNoCopyIsLeft() throws IOException {
+    try (FileLog log = Logs.create(folder)) {
+      Logs.fill(log, 20);
+    }
+
+    assertThatThrownBy(() -> Logs.open(folder, Logs.TINY, new FullDisk(false), failure::complete))
+        .hasMessageContaining("No space left");
+    assertThat(folder).isDirectoryNotContaining(FullDisk::isCopy);
+  }
+
+  @Test
+  void theDeviceIsAskedForEveryByte() throws IOException {
+    byte[] bytes = new byte[600_001];
+    random.nextBytes(bytes);
+    Path file = Files.write(folder.resolve("file"), bytes);
+    Disk disk = new Disk();
+
+    assertThat(disk.isStored(file, ByteBuffer.wrap(bytes))).isTrue();
+    assertThat(disk.isStored(file, ByteBuffer.wrap(Arrays.copyOf(bytes, 600_002)))).isFalse();
+    bytes[600_000]++;
+    assertThat(disk.isStored(file, ByteBuffer.wrap(bytes))).isFalse();
+  }
+
+  /** Has room for new segments, and none for a copy of one. */
+  private static final class FullDisk extends Disk {
+    private final boolean stored;
+
+    FullDisk(boolean stored) {
+      this.stored = stored;
+    }
+
+    static boolean isCopy(Path file) {
+      return file.getFileName().toString().matches("\\p{XDigit}{8}.*\\.tmp");
+    }
+
+    @Override
+    public long freeBytes(Path folder) {
+      return 1000;
+    }
+
+    @Override
+    public boolean isStored(Path file, ByteBuffer bytes) {
+      return stored;
+    }
+
+    @Override
+    public void sync(Path file, FileChannel channel) throws IOException {
+      if (isCopy(file)) {
+        throw new IOException("No space left on device");
+      }
     }
   }
 

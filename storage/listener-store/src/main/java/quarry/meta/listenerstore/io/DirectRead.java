@@ -1,0 +1,32 @@
+package quarry.meta.listenerstore.io;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** Asks the device what a file holds, where the page cache may say otherwise. */
+public final class DirectRead {
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private DirectRead() {}
+
+  /** Whether the file begins with these bytes. False if its file system has no direct I/O. */
+  public static boolean matches(Path path, ByteBuffer expected) throws IOException {
+    MemorySegment rest = MemorySegment.ofBuffer(expected);
+    try (DiskFile file = DiskFile.open(path, Libc.O_RDONLY, true);
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment piece = arena.allocate(PIECE_BYTES, DiskFile.ALIGNMENT);
+      for (long at = 0; file.direct && rest.byteSize() > 0; at += PIECE_BYTES) {
+        long length = Math.min(PIECE_BYTES, rest.byteSize());
+        if (Libc.pread(file.fd, piece, at) < length
+            || MemorySegment.mismatch(piece, 0, length, rest, 0, length) >= 0) {
+          return false;
+        }
+        rest = rest.asSlice(length);
+      }
+      return file.direct;
+    }
+  }
+}
