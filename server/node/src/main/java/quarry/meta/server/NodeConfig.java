@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -194,7 +195,12 @@ public record NodeConfig(
 
   /** Rewrites a file with other voters, in one step that a power cut cannot tear. */
   static void replaceVoters(Path file, List<Peer> voters, int votersAdded) throws IOException {
-    ObjectNode settings = JSON.readValue(Files.readAllBytes(file), ObjectNode.class);
+    WholeFile.edit(file, contents -> withVoters(contents, voters, votersAdded));
+  }
+
+  private static byte[] withVoters(byte[] contents, List<Peer> voters, int votersAdded)
+      throws IOException {
+    ObjectNode settings = JSON.readValue(contents, ObjectNode.class);
     settings.set("voters", JSON.valueToTree(voters));
     // Release 0.1.0 would refuse the key, and the count is zero for as long as it may return.
     if (votersAdded == 0) {
@@ -202,7 +208,7 @@ public record NodeConfig(
     } else {
       settings.put("votersAdded", votersAdded);
     }
-    WholeFile.ORDINARY.writeText(file, settings.toPrettyString() + "\n");
+    return (settings.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
   public NodeConfig withTuning(Tuning other) {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.Peer;
 
 class NodeConfigTest {
   @TempDir private Path dir;
@@ -57,6 +60,20 @@ class NodeConfigTest {
         json("voter-1", "one.test:7000").replace("}]", "}, {" + id + "\"address\": \"two:1\"}]");
 
     assertThatIOException().isThrownBy(() -> read(json)).withMessageContaining("of its own");
+  }
+
+  @Test
+  void recordingVotersKeepsALinkAndTheModeOfItsFile() throws IOException {
+    Path real = Files.writeString(dir.resolve("real.json"), json("voter-1", "one.test:7000"));
+    Files.setPosixFilePermissions(real, PosixFilePermissions.fromString("r--r-----"));
+    Path link = Files.createSymbolicLink(dir.resolve("node.json"), real);
+
+    NodeConfig.replaceVoters(link, List.of(new Peer("voter-1", "one.test:7000")), 3);
+
+    assertThat(link).isSymbolicLink();
+    assertThat(NodeConfig.read(real).votersAdded()).isEqualTo(3);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(real)))
+        .isEqualTo("r--r-----");
   }
 
   private NodeConfig read(String id, String listen) throws IOException {

@@ -1,11 +1,16 @@
 package quarry.meta.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Set;
 
 /**
  * Writes a file in a folder that others may use too. The file gets its name, replacing any other,
@@ -17,6 +22,12 @@ public enum WholeFile {
 
   /** The umask decides who can read it. */
   ORDINARY("rw-rw-rw-");
+
+  /** Gives a file's next contents. It may be asked more than once. */
+  @FunctionalInterface
+  public interface Edit {
+    byte[] apply(byte[] contents) throws IOException;
+  }
 
   private final String permissions;
 
@@ -31,6 +42,55 @@ public enum WholeFile {
   /** Unless it may replace, throws if the name is taken by the time that the file is whole. */
   public <T> T write(Path file, boolean mayReplace, DurableFiles.Contents<T> contents)
       throws IOException {
+    Path partial = createPartial(file);
+    try {
+      DurableFiles disk = new DurableFiles();
+      return mayReplace
+          ? disk.replace(file, partial, contents)
+          : disk.createNew(file, partial, contents);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /**
+   * Changes a file that a person may change too, and keeps its mode, the links that lead to it and,
+   * if allowed, its owner. Starts again if the file is no longer as it was read. Only a change in
+   * the microseconds between that look and the rename is lost.
+   */
+  public static void edit(Path path, Edit edit) throws IOException {
+    boolean done;
+    do {
+      done = tryEdit(path, edit);
+    } while (!done);
+  }
+
+  private static boolean tryEdit(Path path, Edit edit) throws IOException {
+    Path file = path.toRealPath();
+    byte[] before = Files.readAllBytes(file);
+    Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+    Path partial = PRIVATE.createPartial(file);
+    try {
+      Files.copy(file, partial, COPY_ATTRIBUTES, REPLACE_EXISTING);
+      Files.setPosixFilePermissions(partial, PosixFilePermissions.fromString(PRIVATE.permissions));
+      Files.write(partial, edit.apply(before));
+      Files.setPosixFilePermissions(partial, mode);
+      DurableFiles disk = new DurableFiles();
+      disk.syncFile(partial);
+      boolean unchanged =
+          path.toRealPath().equals(file)
+              && Files.getPosixFilePermissions(file).equals(mode)
+              && Arrays.equals(Files.readAllBytes(file), before);
+      if (unchanged) {
+        disk.rename(partial, file);
+      }
+      return unchanged;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private Path createPartial(Path file) throws IOException {
     // Resolved first, so that an error names a missing folder and not the temporary file.
     Path folder = DurableFiles.parentOf(file).toRealPath();
     Path partial =
@@ -40,14 +100,7 @@ public enum WholeFile {
             ".partial",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
     partial.toFile().deleteOnExit();
-    try {
-      DurableFiles disk = new DurableFiles();
-      return mayReplace
-          ? disk.replace(file, partial, contents)
-          : disk.createNew(file, partial, contents);
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    return partial;
   }
 
   public void writeText(Path file, String text) throws IOException {

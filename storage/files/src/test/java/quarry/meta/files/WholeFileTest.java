@@ -1,17 +1,44 @@
 package quarry.meta.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WholeFileTest {
+  @Test
+  void anEditKeepsAChangeThatIsMadeMeanwhile(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a"), "old");
+
+    WholeFile.edit(
+        file,
+        contents -> {
+          Files.writeString(file, "by hand");
+          return (new String(contents, UTF_8) + ", edited").getBytes(UTF_8);
+        });
+
+    assertThat(file).hasContent("by hand, edited");
+    assertThat(dir.toFile().list()).containsExactly("a");
+  }
+
+  @Test
+  void anEditDoesNotPutBackAFileThatIsMovedAwayMeanwhile(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a"), "old");
+    WholeFile.Edit moving = _ -> Files.readAllBytes(Files.move(file, dir.resolve("b")));
+
+    assertThatThrownBy(() -> WholeFile.edit(file, moving)).isInstanceOf(NoSuchFileException.class);
+
+    assertThat(dir.toFile().list()).containsExactly("b");
+  }
+
   @Test
   void aFailedWriteKeepsTheOldContentsAndLeavesNothingElse(@TempDir Path dir) throws IOException {
     Path file = Files.writeString(dir.resolve("a"), "old");
