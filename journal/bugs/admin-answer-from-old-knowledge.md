@@ -20,9 +20,13 @@ An answer that logs nothing came from the leader's own membership, with no proof
 follower has answered since or counts as unreachable. `upgrade` requires every member to be reachable. Other handovers do not wait, so that a leader
 that cannot apply can still give way.
 
+At first this kept half of the voters at level 1 from removing one that had just died, as 0.2.0 could in the second before their leader steps down. Such a removal now needs no check,
+since it is answered only at its commit. `QuorumModelTest` never assumed a check before a removal.
+
 ## Tests
 
 `StalledVotersTest`: `aDeposedLeaderDoesNotSayThatAVoterWhichItNeverKnewIsGone` and `aVoterThatDiedJustBeforeARequestDoesNotCountForIt`.
+`OperatorsRequestsTest` has the removal at level 1.
 On real processes, `VoterChangesTest.aLeaderThatMayHaveBeenDeposedDoesNotSayThatAVoterIsGone` and `UpgradeRefusalTest`.
 
 ## Cost

@@ -112,7 +112,7 @@ public final class ControlRequests implements RequestHandler {
         // A leader that cannot confirm anything must still be able to hand over.
         seeThrough(change, change.get(), 0, done);
       } else {
-        confirm(voter.onceConfirmed(change), change, 0, done);
+        confirm(voter.onceConfirmed(admin.getRemoveVoter(), change), change, 0, done);
       }
     }
   }
