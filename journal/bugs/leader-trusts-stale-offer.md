@@ -24,8 +24,3 @@ Offers that were renewed within two heartbeats come first. An old one still coun
 ## Cost
 
 None measured.
-
-## What remains
-
-An independent model-run check of 1,500 other seeds found one, 2203, that still changes its leader, with no handover. The likely cause is an election after
-retransmissions in a row; that was not confirmed.

@@ -18,7 +18,8 @@ admitted all. A voter that has just been restored has none either, and counted a
 ## Fix
 
 1. A voter saves the history beside its term and vote as soon as it knows that the entry naming it is committed. Until that is saved, a follower acknowledges
-   nothing and a leader commits nothing. A write's `Append` carries that commit, so a majority have kept the history of every write. A listener takes it from its log.
+   nothing and a leader commits nothing. A write's `Append` carries that commit, so a majority have kept the history of every write.
+   `upgrade` logs the history among writes, so there the leader commits nothing past it until a quorum has reported that commit. A listener takes it from its log.
 2. Every Raft message says which history its sender's log holds, committed or not. A voter that has kept another gives it no vote, takes no entries from it, and
    ignores the term of its requests. Such a log lacks a committed entry, so this refuses only what Raft would within one history.
 3. A voter with no membership at all, whose disk never ran under the start id that the log names for it, was created again. A candidate that has kept a history counts it as lost.
@@ -34,14 +35,14 @@ admitted all. A voter that has just been restored has none either, and counted a
 
 ## Tests
 
-`VoterOfAnotherHistoryTest`.
+`VoterOfAnotherHistoryTest`, and `OperatorsRequestsTest.noWriteCommitsAfterAnUpgradeUntilAMajorityHasKeptTheHistory`.
 
 ## Cost
 
-One small sync in a voter's life. About ten bytes in each Raft message. The two new fields are ignored by 0.2.0, so there is no new format.
+One small sync in a voter's life. Writes pause once for up to three heartbeats at `upgrade`. About ten bytes in each Raft message. The two new fields are ignored by 0.2.0, so there is no new format.
 
 ## What remains
 
 A disk on which 0.2.0 was killed before its first flush has kept no history. Voters that have kept one refuse it, though its higher term costs one election, and its
 log is then replaced. Voters that have just been restored cannot tell it from a first election that was cut short, and would follow it. A voter that still
-runs 0.2.0 lacks all three rules. Writes that commit in the same step as `upgrade`'s entry are protected only as those of format level 1 are.
+runs 0.2.0 lacks all three rules.

@@ -186,6 +186,54 @@ class GrowthTest {
     story.write();
   }
 
+  @Test
+  void theLeaderOfTwoGoesOnThoughTheFirstEntryOfItsNextTermIsLost() {
+    loseFirstEntryOfNextTerm(false).write();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/lost-disk-during-a-change-stops-the-cluster.md")
+  void theLeaderOfTwoGoesOnThoughOnlyTheEmptiedVoterHasThatEntry() {
+    loseFirstEntryOfNextTerm(true).write();
+  }
+
+  private static Story loseFirstEntryOfNextTerm(boolean delivered) {
+    Story story = new Story(1, 2, 0);
+    Machine leader = story.leader();
+    Machine sick = story.followers().getFirst();
+    emptyDuringRemoval(story, sick, List.of(sick));
+    leader.cutPower();
+    leader.start();
+    story.await(() -> node(leader).raftStatus() != null);
+    node(leader).stallLog(10 * SECONDS);
+    if (!delivered) {
+      story.cluster.network().streams().loseLongerThan(leader.host(), 0);
+    }
+    story.await(() -> status(leader).role().equals("leader"));
+    story.world.runFor(200 * MILLIS);
+    leader.cutPower();
+    story.heal();
+    leader.start();
+    return story;
+  }
+
+  @Test
+  void theLeaderOfTwoNotesItsNextTermBeforeItLogsInIt() {
+    Story story = new Story(1, 2, 0);
+    Machine leader = story.leader();
+    Machine sick = story.followers().getFirst();
+    emptyDuringRemoval(story, sick, List.of(sick));
+    leader.cutPower();
+    leader.start();
+    story.await(() -> node(leader).raftStatus() != null);
+    long deadline = story.world.now() + 5 * SECONDS;
+    while (!status(leader).role().equals("leader") && story.world.now() < deadline) {
+      story.world.runFor(10_000);
+    }
+
+    assertThat(leader.disk().voterState().getLedTerm()).isEqualTo(status(leader).term());
+  }
+
   private static void emptyDuringRemoval(Story story, Machine leaving, List<Machine> sick) {
     Machine leader = story.leader();
     sick.forEach(voter -> node(voter).stallDisk(10 * SECONDS));

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.protocol.FormatLevel;
@@ -95,7 +96,8 @@ class SickVotersTest {
   }
 
   /** Voters measure their losses at different moments, up to 200 ms apart. */
-  @OnManySeeds
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 2203})
   void lossThatTheLeaderNoticesFirstMovesNothing(long seed) {
     Story story = busy(new Story(seed, 5, 0));
     long term = story.term();
@@ -103,6 +105,25 @@ class SickVotersTest {
     story.world.runFor(200 * MILLIS);
     story.followers().forEach(voter -> Sickness.LOSSY.strike(story, voter));
     story.world.runFor(10 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  /** Retransmissions release each voter's answers in a burst, and no two bursts need coincide. */
+  @Test
+  void aLeaderThatHearsItsFollowersInTurnIsNotTakenForDeaf() {
+    Story story = new Story(1, 5, 0);
+    Machine leader = story.leader();
+    List<Machine> followers = story.followers();
+    long term = story.term();
+    // Otherwise it would rightly hand over, for being slow.
+    story.cluster.voters().forEach(Machine::forgetPings);
+    for (int turn = 0; turn < 40; turn++) {
+      followers.forEach(follower -> story.cut(follower, leader));
+      story.world.runFor(50 * MILLIS);
+      story.cluster.network().setCut(followers.get(turn % 4).host(), leader.host(), false);
+      story.world.runFor(50 * MILLIS);
+    }
 
     assertThat(story.term()).isEqualTo(term);
   }

@@ -35,14 +35,21 @@ final class Candidate implements Role {
     if (!voter.record().isSaved()) {
       giveUpAt = voter.now() + timeoutNanos;
     } else if (campaign.meets(rollCall)) {
-      return new Leader(voter, rollCall);
+      return lead(rollCall);
     } else if (campaign.hasMajority()) {
-      return new Leader(voter, RollCall.NONE);
+      return lead(RollCall.NONE);
     } else if (voter.now() >= giveUpAt) {
       return new PreCandidate(voter, Math.min(failedElections + 1, MAX_DOUBLINGS));
     }
     campaign.ask();
     return this;
+  }
+
+  private Role lead(RollCall called) {
+    if (voter.log().membership().getChangeAnnounced()) {
+      voter.record().noteWinning();
+    }
+    return voter.record().isSaved() ? new Leader(voter, called) : this;
   }
 
   @Override

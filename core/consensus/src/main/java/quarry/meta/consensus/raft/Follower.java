@@ -163,6 +163,8 @@ final class Follower implements Role {
     if (append.hasCatchUpTo() && previousIndex > voter.log().commitIndex()) {
       checkpointNeeded = append.getCatchUpTo();
     }
+    // The answer reports the commit index, which may have risen since the last poll.
+    voter.record().keepHistory();
     if (voter.record().isSaved()) {
       acknowledge(
           Ack.newBuilder().setSerial(append.getSerial()).setRetryAfter(retryAfter(previousIndex)));

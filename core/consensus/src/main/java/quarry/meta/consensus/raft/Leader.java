@@ -23,6 +23,7 @@ final class Leader implements Role {
   private final StallTimer storing = new StallTimer();
   private long storedIndex;
   private long heartbeatAt;
+  private long heardQuorumAt;
 
   /**
    * Set during a handover, when the log must stand still so that the successor can reach its end.
@@ -42,6 +43,7 @@ final class Leader implements Role {
     reconfiguration = new Reconfiguration(voter, followers, barrierIndex, this::acceptsProposals);
     reconfiguration.beginTerm();
     electedAt = voter.now();
+    heardQuorumAt = electedAt;
     LOG.info("Leading term {} from index {}", voter.record().term(), barrierIndex);
   }
 
@@ -118,7 +120,7 @@ final class Leader implements Role {
     long quorumIndex = followers.quorumIndex();
     // Counting copies commits only entries of the leader's own term (Raft paper, 5.4.2).
     if (quorumIndex >= barrierIndex && voter.record().isSaved()) {
-      voter.log().commit(quorumIndex);
+      voter.log().commit(Math.min(quorumIndex, commitLimit()));
     }
     if (successor == null) {
       reconfiguration.poll();
@@ -137,7 +139,7 @@ final class Leader implements Role {
         return new Follower(voter, voter.options().patienceNanos());
       }
       followers.sampleCommit();
-      boolean unheard = isUnheard();
+      boolean unheard = judgeUnheard();
       followers.all().forEach(link -> link.heartbeat(unheard));
     }
     followers.all().forEach(Replicator::send);
@@ -151,6 +153,21 @@ final class Leader implements Role {
   @Override
   public long deadline() {
     return heartbeatAt;
+  }
+
+  /**
+   * An upgrade logs the history among writes. Those behind it wait until a quorum has heard of its
+   * commit, and so has kept it. A log that begins with its history takes no write before that
+   * commit.
+   */
+  private long commitLimit() {
+    long since = voter.log().membership().getHistory().getSinceIndex();
+    long commit = voter.log().commitIndex();
+    boolean kept =
+        since == 0
+            || commit > since
+            || (commit == since && followers.isQuorum(link -> link.reportedCommit() >= since));
+    return kept ? Long.MAX_VALUE : since;
   }
 
   private void timeOwnDisk() {
@@ -183,10 +200,17 @@ final class Leader implements Role {
                     && link.undeliveredNanos() < patience);
   }
 
-  /** A leader that can send and not hear would otherwise keep its followers from replacing it. */
-  private boolean isUnheard() {
-    long silence = voter.options().unheardNanos();
-    return hasCommittedInTerm() && !followers.isQuorum(link -> link.answeredWithin(silence));
+  /**
+   * A leader that can send and not hear would otherwise keep its followers from replacing it. On
+   * lossy links answers come in bursts, so all count that have come since it last heard a quorum.
+   */
+  private boolean judgeUnheard() {
+    long silence = Math.max(voter.options().unheardNanos(), voter.now() - heardQuorumAt);
+    if (hasCommittedInTerm() && !followers.isQuorum(link -> link.answeredWithin(silence))) {
+      return true;
+    }
+    heardQuorumAt = voter.now();
+    return false;
   }
 
   private void continueHandover() {

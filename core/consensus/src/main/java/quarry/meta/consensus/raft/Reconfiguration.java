@@ -76,10 +76,6 @@ final class Reconfiguration {
         append(MembershipRules.unname(membership(), member));
       }
     }
-    noteAnnouncement();
-  }
-
-  private void noteAnnouncement() {
     if (membership().getChangeAnnounced()) {
       voter.record().noteLeading();
     }
@@ -87,7 +83,6 @@ final class Reconfiguration {
 
   void beginTerm() {
     append(MembershipRules.beginTerm(membership()));
-    noteAnnouncement();
   }
 
   /** Adds a member that receives the log, and is promoted once it is caught up and verified. */

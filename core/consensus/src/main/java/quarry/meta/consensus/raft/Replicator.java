@@ -84,6 +84,10 @@ final class Replicator {
     return durableIndex;
   }
 
+  long reportedCommit() {
+    return reportedCommit;
+  }
+
   boolean answeredWithin(long nanos) {
     return incarnation != null && silenceNanos() < nanos;
   }

@@ -141,9 +141,24 @@ final class VoterRecord {
     }
   }
 
+  /**
+   * For a candidate that has won under an announcement, and must wait until this is saved. After a
+   * crash, its log may end in the new term or where it ends now.
+   */
+  void noteWinning() {
+    if (state.getLedTerm() != state.getTerm()) {
+      long last = log.last().getTerm();
+      promise(state.toBuilder().setLedTerm(term()).setEarlierLedTerm(hasLed(last) ? last : 0));
+    }
+  }
+
   /** Whether this voter is known to have made the last entry of its log, and has lost nothing. */
   boolean ledLastTerm() {
-    return !state.getLost() && state.getLedTerm() == log.last().getTerm();
+    return !state.getLost() && hasLed(log.last().getTerm());
+  }
+
+  private boolean hasLed(long term) {
+    return term > 0 && (state.getLedTerm() == term || state.getEarlierLedTerm() == term);
   }
 
   boolean isSaved() {

@@ -1,0 +1,86 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.ConfirmedRequest;
+import quarry.meta.consensus.VoterReplica;
+import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
+
+/** Removals and upgrades at format level 1. */
+class OperatorsRequestsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void halfOfTheVotersRemoveOneThatHasJustDied(int voters) {
+    Story story = new Story(1, Setup.plain(voters, 0), FormatLevel.FIRST);
+    Machine leader = story.leader();
+    List<Machine> dead = story.followers().subList(0, voters / 2);
+    dead.forEach(Machine::cutPower);
+
+    assertThat(remove(story, leader, dead.getFirst().id()).outcome())
+        .isEqualTo(AdminResult.Outcome.PENDING);
+    story.write();
+    assertThat(story.cluster.voters()).doesNotContain(dead.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderThatIsCutOffGivesNoVerdictOnARemoval(boolean ofAVoter) {
+    Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
+    Machine leader = story.leader();
+    String id = ofAVoter ? story.followers().getFirst().id() : "nobody";
+    story.isolate(List.of(leader));
+
+    assertThat(remove(story, leader, id).outcome()).isEqualTo(AdminResult.Outcome.NOT_LEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void noWriteCommitsAfterAnUpgradeUntilAMajorityHasKeptTheHistory(int voters) {
+    Story story = new Story(1, Setup.plain(voters, 0), FormatLevel.FIRST);
+    Machine leader = story.leader();
+    // So that one sync stores the history's entry and the writes behind it.
+    story.cluster.voters().forEach(voter -> node(voter).stallLog(100 * MILLIS));
+    story.every(
+        10 * MILLIS,
+        () -> story.workload.writeAt(node(leader), story.workload.putOrCreateBucket(), _ -> {}));
+    story.world.runFor(30 * MILLIS);
+    story.cluster.upgrade();
+    story.await(() -> status(leader).membership().hasHistory());
+    long since = status(leader).membership().getHistory().getSinceIndex();
+    long deadline = story.world.now() + SECONDS;
+    while (status(leader).commitIndex() <= since) {
+      assertThat(story.world.now()).isLessThan(deadline);
+      story.world.runFor(10_000);
+    }
+
+    assertThat(story.cluster.voters())
+        .filteredOn(voter -> voter.disk().voterState().hasHistory())
+        .hasSizeGreaterThan(voters / 2);
+  }
+
+  private static AdminResult remove(Story story, Machine leader, String id) {
+    VoterReplica voter = node(leader).voter();
+    ConfirmedRequest request = voter.onceConfirmed(id, () -> voter.removeVoter(id));
+    List<AdminResult> verdicts = new ArrayList<>();
+    story.await(
+        () -> {
+          node(leader)
+              .process()
+              .run(() -> Optional.ofNullable(request.ask()).ifPresent(verdicts::add));
+          return !verdicts.isEmpty();
+        });
+    return verdicts.getFirst();
+  }
+}
