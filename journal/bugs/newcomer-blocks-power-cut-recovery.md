@@ -29,5 +29,5 @@ An addition takes one more round trip.
 ## What remains
 
 - A power cut within 10 s of the death of a newcomer that had caught up still needs it, or `--trust-disk`. From two voters to three, "never promoted" and "promoted on a voter that was then
-  rolled back" look the same. `NewcomersTest` has this as expected to fail, and the simulator's operator still starts such a machine after the healing.
+  rolled back" look the same. `NewcomersTest` has this as expected to fail.
 - A *voter* that is copying a checkpoint answers no roll call, so the cluster waits for its copy (the second case, with `--emptied`). `--trust-disk` on the others ends the wait.

@@ -11,7 +11,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Node;
-import quarry.meta.simulation.fault.Operator;
+import quarry.meta.simulation.fault.Nemesis;
 import quarry.meta.simulation.load.Requests;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
@@ -21,27 +21,35 @@ import quarry.meta.simulation.world.World;
  * verified, and every node must answer a default read and pass its audit, all within a deadline.
  */
 final class Progress {
+  /** The deadline has passed in a run that left the assumptions, and so had only to be safe. */
+  static final class Excused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final long DEADLINE_NANOS = 30 * World.SECONDS;
   private static final long STEP_NANOS = 50 * World.MILLIS;
 
   private final Cluster cluster;
-  private final Operator operator;
+  private final Nemesis nemesis;
   private final long deadline;
 
-  Progress(Cluster cluster, Operator operator) {
+  Progress(Cluster cluster, Nemesis nemesis) {
     this.cluster = cluster;
-    this.operator = operator;
+    this.nemesis = nemesis;
     this.deadline = cluster.world().now() + DEADLINE_NANOS;
   }
 
   /** Runs the world until the condition holds. */
   void await(String what, BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
+      if (cluster.world().now() >= deadline && nemesis.assumptions().wereLeft()) {
+        throw new Excused();
+      }
       Violation.unless(
           cluster.world().now() < deadline,
           "progress",
           () -> "never saw " + what + cluster.describe());
-      operator.repair();
+      nemesis.operator().repair();
       cluster.world().runFor(STEP_NANOS);
     }
   }
@@ -61,7 +69,7 @@ final class Progress {
   }
 
   void awaitEveryNode() {
-    await("the end of a membership change", () -> !operator.isBusy());
+    await("the end of a membership change", () -> !nemesis.operator().isBusy());
     // A removal that nobody waits for may still commit, so the nodes are counted again each time.
     await(
         "every voter verified",

@@ -6,7 +6,6 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Setup;
-import quarry.meta.simulation.fault.Assumptions;
 import quarry.meta.simulation.fault.Nemesis;
 import quarry.meta.simulation.load.Crowd;
 import quarry.meta.simulation.load.HttpWrites;
@@ -41,7 +40,7 @@ public final class Simulation {
     try {
       run(world, changingVoters);
       return world;
-    } catch (Assumptions.Left outside) {
+    } catch (Progress.Excused stopped) {
       return world;
     } catch (Violation | RuntimeException e) {
       throw new AssertionError(
@@ -98,7 +97,7 @@ public final class Simulation {
     workload.stop();
     crowd.stop();
 
-    Progress progress = new Progress(cluster, nemesis.operator());
+    Progress progress = new Progress(cluster, nemesis);
     progress.awaitSuccess(
         "a write succeed",
         done ->

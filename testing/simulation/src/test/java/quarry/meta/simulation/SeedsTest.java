@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.simulation.world.World;
 
 /**
@@ -28,6 +30,13 @@ class SeedsTest {
     if (seeds >= SEEDS_TO_REACH_EVERY_PATH) {
       assertThat(sweep.unreached()).isEmpty();
     }
+  }
+
+  /** Each once failed. Any change of the product tells other stories with them. */
+  @ParameterizedTest
+  @CsvSource({"148320, false", "428946, false", "931853, true", "932631, true"})
+  void aSeedThatOnceStoppedANodeOrTheClusterPasses(long seed, boolean changingVoters) {
+    assertThat(Simulation.run(seed, changingVoters, null).probes()).isNotEmpty();
   }
 
   @Test

@@ -22,11 +22,6 @@ import quarry.meta.simulation.world.Probe;
  * them is allowed, even if a change of voters that is under way may then take the run outside.
  */
 public final class Assumptions {
-  /** Ends a run in which a committed change of voters has left too many disks harmed. */
-  public static final class Left extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   /**
    * Harm that lasts until the voter is verified under some other start id than these.
    *
@@ -51,6 +46,8 @@ public final class Assumptions {
 
   /** Level 1 announces no removal, so from then on even empty disks need their configurations. */
   private boolean shrankAtFirstLevel;
+
+  private boolean left;
 
   public Assumptions(Cluster cluster) {
     this.cluster = cluster;
@@ -78,13 +75,15 @@ public final class Assumptions {
     return hold(voters, disks, oldCopies, configurations);
   }
 
-  /**
-   * Whether a careful operator would ask for this removal now. A promotion can leave half of the
-   * voters harmed. They recover, but not once a change has been announced.
-   */
+  /** Whether a careful operator would ask for this removal now. */
   boolean allowRemoval(Machine leaving) {
     List<Machine> rest = voters.stream().filter(voter -> !voter.equals(leaving)).toList();
-    return isMinority(harmed(), voters) && hold(rest, harmed(), oldCopies(), oldConfigurations);
+    return hold(rest, harmed(), oldCopies(), oldConfigurations);
+  }
+
+  /** Whether a committed removal has left too many disks harmed. The cluster may then stop. */
+  public boolean wereLeft() {
+    return left;
   }
 
   boolean isAnyHarmed() {
@@ -130,7 +129,7 @@ public final class Assumptions {
       voters = cluster.voters();
       if (fewer && !hold(voters, harmed(), oldCopies(), oldConfigurations)) {
         cluster.world().hit(Probe.ASSUMPTIONS_LEFT, "cluster");
-        throw new Left();
+        left = true;
       }
     }
   }

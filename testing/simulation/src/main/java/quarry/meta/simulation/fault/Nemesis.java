@@ -54,6 +54,7 @@ public final class Nemesis {
   private final Dice dice;
   private final NetworkFaults network;
   private final MachineFaults machines;
+  private final Assumptions assumptions;
   private final DiskFaults disks;
   private final Operator operator;
   private final List<Consumer<Machine>> faults = new ArrayList<>();
@@ -71,7 +72,7 @@ public final class Nemesis {
     world = cluster.world();
     dice = world.dice();
     network = new NetworkFaults(cluster);
-    Assumptions assumptions = new Assumptions(cluster);
+    assumptions = new Assumptions(cluster);
     disks = new DiskFaults(cluster, assumptions);
     operator = new Operator(cluster, assumptions);
     meanGapNanos = dice.scale(40 * World.MILLIS, 600 * World.MILLIS);
@@ -80,6 +81,10 @@ public final class Nemesis {
     runNanos = dice.scale(World.SECONDS, (dice.chance(0.05) ? 60 : 8) * World.SECONDS);
     machines = new MachineFaults(cluster);
     reckless = dice.chance(0.15);
+  }
+
+  public Assumptions assumptions() {
+    return assumptions;
   }
 
   public Operator operator() {

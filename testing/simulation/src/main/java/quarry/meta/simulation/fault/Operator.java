@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.wire.Membership;
@@ -24,7 +23,6 @@ public final class Operator {
   private final World world;
   private final Assumptions assumptions;
   private boolean busy;
-  private @Nullable Machine adding;
 
   Operator(Cluster cluster, Assumptions assumptions) {
     this.cluster = cluster;
@@ -98,21 +96,9 @@ public final class Operator {
     askLeaders(voter -> voter.transferLeadership(target));
   }
 
-  /**
-   * Starts what is down. Restarts with a current configuration a listener that was cut off while
-   * every voter that it knows was replaced, and at level 1 a voter that waits for one that is gone.
-   */
+  /** Starts what is down. */
   public void repair() {
-    if (adding != null) {
-      adding.start(); // An earlier request may have logged it, and then a roll call waits for it.
-    }
-    for (Machine machine : cluster.inService()) {
-      Node node = machine.node();
-      if (node != null && (machine.isVoter() ? awaitsRemovedVoter(node) : knowsNoMember(node))) {
-        reconfigure(machine);
-      }
-      machine.start();
-    }
+    cluster.inService().forEach(Machine::start);
   }
 
   private void reconfigure(Machine machine) {
@@ -125,22 +111,8 @@ public final class Operator {
     return cluster.checkers().history().membership();
   }
 
-  private boolean awaitsRemovedVoter(Node node) {
-    return FormatLevel.of(membership().getFormatLevel()) == FormatLevel.FIRST
-        && !node.isVerified()
-        && !Configuration.of(membership()).voters().containsAll(node.configuredVoters());
-  }
-
-  private boolean knowsNoMember(Node node) {
-    return !node.replica().gate().isServing()
-        && Stream.concat(
-                node.configuredVoters().stream(), node.replica().status().voters().stream())
-            .noneMatch(Configuration.of(membership()).voters()::contains);
-  }
-
   private void add(Machine machine) {
     world.trace("operator adds " + machine.id());
-    adding = machine;
     if (world.dice().chance(0.3)) {
       changeAddress(machine);
     }
@@ -156,10 +128,7 @@ public final class Operator {
           }
         },
         () -> cluster.voters().contains(machine),
-        () -> {
-          adding = null;
-          world.hit(Probe.VOTER_ADDED, machine.id());
-        });
+        () -> world.hit(Probe.VOTER_ADDED, machine.id()));
   }
 
   /** Does by hand what a read-only configuration cannot. */

@@ -2,7 +2,6 @@ package quarry.meta.simulation.load;
 
 import java.util.ArrayList;
 import java.util.List;
-import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -22,7 +21,6 @@ import quarry.meta.simulation.world.World;
 public final class Crowd {
   private static final int MAX_CALLERS = 60;
   private static final int MAX_PADDING_BYTES = 100_000;
-  private static final long STAY_NANOS = 15 * World.SECONDS;
 
   private final World world;
   private final Dice dice;
@@ -45,23 +43,10 @@ public final class Crowd {
     arrive(dice.scale(10 * World.MILLIS, 200 * World.MILLIS));
   }
 
-  /**
-   * No more come, and those that are there mend their manners. If they hold every connection that
-   * the node allows, in the end those that have their answers leave.
-   */
+  /** No more come, and those that are there mend their manners. */
   public void stop() {
     stopped = true;
     callers.forEach(Crowd::behave);
-    world.after(STAY_NANOS, this::leaveIfInTheWay);
-  }
-
-  /** Otherwise they stay, so that memory which an idle connection keeps is still noticed. */
-  private void leaveIfInTheWay() {
-    Node node = machine.node();
-    Budget budget = node == null ? null : node.clients().budget();
-    if (budget != null && budget.connections() >= budget.limits().clientConnections()) {
-      callers.stream().filter(c -> !c.isWaiting()).forEach(c -> c.socket().hangUp());
-    }
   }
 
   public boolean isAnswered() {

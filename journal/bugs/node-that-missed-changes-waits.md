@@ -1,0 +1,23 @@
+# A node that missed changes of voters waits until its `node.json` is corrected
+
+- **Kind:** crash or hang
+- **State:** open
+- **Found by:** the simulator
+- **Cases:** none
+
+## How it showed
+
+A listener was down or cut off while every voter that it knew was replaced and stopped. It never became ready. At format level 1, a voter that had missed two removals kept the others waiting after a power cut.
+
+## Cause
+
+The listener has no address at which a member answers, and nodes do not call listeners. The voter's `voters` names a node that the log does not, which at level 1 is also how an old log looks.
+
+## Fix
+
+None. The simulated operator used to correct both configurations, and no longer does. Storing the last directory would help a listener only if another that it knew is left.
+Letting the voter's roll call pass would let an old, smaller cluster serve. Correct `voters` in the node's `node.json`, and restart it.
+
+## Tests
+
+`MissedChangesTest` has both as expected to fail.
