@@ -1,7 +1,7 @@
 # One `voter add` takes effect twice
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of cut links to the tools
 - **Cases:** tools/cut-off-voter-add-undoes-later-removal
 
@@ -15,8 +15,19 @@ The tool's link was cut after its request. The voter was promoted, and then remo
 
 ## Fix
 
-None has been tried. Send the index of the membership that the first request saw. By the code, a cut-off `voter remove` has the same fault.
+Before its first request the client notes a committed index, and each repeat carries it. The leader refuses to add a node that was a member after that index, or to remove one that was none, and also
+if its log no longer reaches back and the membership has changed. The caller is told that the outcome is unknown. The leader's own repeats, until an entry commits, go by the request's arrival.
+
+Storage classes, `reset-time`, rotations and the JSON port never repeat a request that may have happened. `upgrade` and revocations do, and cannot be undone.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`VoterChangesTest.anAdditionThatIsStillWaitingDoesNotUndoARemoval`, which needs no cut link, and `OperatorsRequestsTest.aLeaderTellsAChangeThatWasUndoneFromOneThatWasNeverMade`.
+
+## Cost
+
+One more round trip. A change that a failover lost is not repeated to a leader of 0.2.0, and ends with an unknown outcome.
+
+## What remains
+
+The tools of 0.2.0 still repeat blindly. A cut-off `voter lead ID` can hand over a second time, which loses nothing.

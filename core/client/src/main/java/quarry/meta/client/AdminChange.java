@@ -5,14 +5,16 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Discover;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 
 /**
  * Sees a change of membership or leadership through. A leader answers when it has begun one, and
- * may be replaced before it commits. So the change is asked for again now and then, which is
- * harmless, until one leader has shown it and has then committed all that it had logged.
+ * may be replaced before it commits. So the change is asked for again now and then, until one
+ * leader has shown it and has then committed all that it had logged. A change of voters that does
+ * not show may also have been undone, so it is repeated only to a leader that can tell.
  */
 final class AdminChange {
   private static final Duration LOOK_GAP = Duration.ofMillis(20);
@@ -36,26 +38,40 @@ final class AdminChange {
 
   void run() {
     long deadline = System.nanoTime() + scope.timeoutNanos();
-    ask(scope, false);
+    Admin repeat =
+        action.hasAddVoter() || action.hasRemoveVoter()
+            ? action.toBuilder().setRepeatSince(committedIndex()).build()
+            : action;
+    ask(scope, action, false);
     long askedAt = System.nanoTime();
-    while (!isCommitted()) {
+    for (NodeStatus leader = look(); !isCommitted(leader); leader = look()) {
       if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
         throw new OutcomeUnknownException(
                 "The change has begun but not ended; the status tells how far it is")
             .withCallersStack();
       }
-      if (shown == null && System.nanoTime() - askedAt > ASK_GAP.toNanos()) {
-        ask(scope.withTimeout(LOOK_TIMEOUT), true);
+      boolean mayRepeat = !repeat.hasRepeatSince() || (leader != null && leader.getJudgesRepeats());
+      if (shown == null && mayRepeat && System.nanoTime() - askedAt > ASK_GAP.toNanos()) {
+        ask(scope.withTimeout(LOOK_TIMEOUT), repeat, true);
         askedAt = System.nanoTime();
       }
       LockSupport.parkNanos(LOOK_GAP.toNanos());
     }
   }
 
+  /** Any node's will do: an old one can only have a repeat refused. */
+  private long committedIndex() {
+    return scope.await(
+        () ->
+            scope.call(
+                scope.request().setDiscover(Discover.getDefaultInstance()),
+                (reply, from) -> reply.getIndex()));
+  }
+
   /** Once the change may have begun, no refusal can show that it will not end. */
-  private void ask(Scope within, boolean begun) {
+  private static void ask(Scope within, Admin request, boolean begun) {
     try {
-      new ClusterAdmin(within).send(action);
+      new ClusterAdmin(within).send(request);
     } catch (QuarryException e) {
       if (!begun && !(e instanceof OutcomeUnknownException)) {
         throw e;
@@ -67,8 +83,7 @@ final class AdminChange {
     }
   }
 
-  private boolean isCommitted() {
-    NodeStatus leader = look();
+  private boolean isCommitted(@Nullable NodeStatus leader) {
     if (leader == null || !isShown.test(leader)) {
       shown = null;
       return false;

@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.RotateSecret;
 /**
  * An operator's calls. Thread-safe. A change returns once it has committed. If its time is up
  * first, it throws {@link OutcomeUnknownException} and may still complete; asking again is
- * harmless.
+ * harmless, unless somebody has undone it meanwhile.
  */
 public final class ClusterAdmin {
   private static final Duration REPEAT_GAP = Duration.ofMillis(50);

@@ -118,6 +118,11 @@ public final class VoterReplica extends AbstractReplica {
     return raft == null ? CATCHING_UP : raft.removeVoter(id);
   }
 
+  /** See {@link Raft#mayBeUndone}. */
+  public boolean mayBeUndone(String id, boolean adding, long sinceIndex) {
+    return raft != null && raft.mayBeUndone(id, adding, sinceIndex);
+  }
+
   /** Hands over to the given voter, or with null to the one that is furthest along. */
   public AdminResult transferLeadership(@Nullable String id) {
     return raft == null ? CATCHING_UP : raft.transferLeadership(id);

@@ -13,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -76,6 +78,22 @@ class VoterChangesTest {
   }
 
   @Test
+  void anAdditionThatIsStillWaitingDoesNotUndoARemoval() throws Exception {
+    admin.removeVoter("voter-3");
+    cluster.process("voter-3").kill();
+    CompletableFuture<Void> addition =
+        CompletableFuture.runAsync(() -> admin.addVoter("voter-3", address("voter-3")));
+    await().atMost(PATIENCE).until(() -> members().contains("voter-3"));
+
+    assertThat(removeByJson("voter-1", "voter-3")).isEqualTo(200);
+
+    assertThatThrownBy(addition::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("voter-3 may have been removed since");
+    assertThat(members()).containsExactly("voter-1", "voter-2");
+  }
+
+  @Test
   void aSoleVoterTakesASecondOnlyOnceItsOldImagesAreVouchedFor() {
     admin.removeVoter("voter-2");
     admin.removeVoter("voter-3");
@@ -108,6 +126,13 @@ class VoterChangesTest {
     for (String id : List.of("voter-1", "voter-2", "voter-3")) {
       await().atMost(PATIENCE).until(() -> NodeConfig.read(config(id)).votersAdded() == 2);
     }
+  }
+
+  private List<String> members() {
+    String leader = admin.directory().getLeader().getAddress();
+    return admin.status(leader.isEmpty() ? address("voter-1") : leader).getVotersList().stream()
+        .map(VoterStatus::getId)
+        .toList();
   }
 
   private int removeByJson(String at, String id) throws Exception {

@@ -18,8 +18,28 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 
-/** Removals and upgrades at format level 1. */
+/** Requests that are repeated, and removals and upgrades at format level 1. */
 class OperatorsRequestsTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderTellsAChangeThatWasUndoneFromOneThatWasNeverMade(boolean adding) {
+    Story story = new Story(1, 3, 0);
+    Machine node = adding ? story.cluster.machine("v4") : story.followers().getFirst();
+    long since = story.committed();
+    story.addVoter(story.cluster.machine("v5"));
+    assertThat(node(story.leader()).voter().mayBeUndone(node.id(), adding, since)).isFalse();
+
+    change(story, node, adding);
+    assertThat(node(story.leader()).voter().mayBeUndone(node.id(), adding, since)).isFalse();
+
+    change(story, node, !adding);
+    story.leader().kill();
+    story.cluster.voters().forEach(Machine::start);
+    VoterReplica next = node(story.leader()).voter();
+    assertThat(next.mayBeUndone(node.id(), adding, since)).isTrue();
+    assertThat(next.mayBeUndone(node.id(), adding, story.committed())).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void halfOfTheVotersRemoveOneThatHasJustDied(int voters) {
@@ -68,6 +88,14 @@ class OperatorsRequestsTest {
     assertThat(story.cluster.voters())
         .filteredOn(voter -> voter.disk().voterState().hasHistory())
         .hasSizeGreaterThan(voters / 2);
+  }
+
+  private static void change(Story story, Machine machine, boolean adding) {
+    if (adding) {
+      story.addVoter(machine);
+    } else {
+      story.removeVoter(machine);
+    }
   }
 
   private static AdminResult remove(Story story, Machine leader, String id) {

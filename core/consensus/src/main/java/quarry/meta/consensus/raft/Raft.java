@@ -212,6 +212,15 @@ public final class Raft {
     return role instanceof Leader leader ? leader.remove(id) : NOT_LEADER;
   }
 
+  /**
+   * Whether a leader must refuse to add or to remove a node, since a request that was first made
+   * after an index may already have done that, and somebody else has undone it.
+   */
+  public boolean mayBeUndone(String id, boolean adding, long sinceIndex) {
+    boolean member = Memberships.find(log.membership(), id) != null;
+    return isLeader() && member != adding && !log.hasStayed(id, member, sinceIndex);
+  }
+
   /** Hands over to the given voter, or with null to the one that is furthest along. */
   public AdminResult transferLeadership(@Nullable String id) {
     return role instanceof Leader leader ? leader.handOver(id) : NOT_LEADER;

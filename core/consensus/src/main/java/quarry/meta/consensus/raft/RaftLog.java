@@ -106,6 +106,16 @@ final class RaftLog {
     return null;
   }
 
+  /** Whether a node is known to have been a member, or none, in each membership after an index. */
+  boolean hasStayed(String id, boolean member, long index) {
+    if (index < log.base().getIndex() && index < membership().getIndex()) {
+      return false;
+    }
+    return log.membershipEntries().stream()
+        .filter(entry -> entry.getIndex() > index)
+        .allMatch(entry -> (Memberships.find(HashChain.membershipOf(entry), id) != null) == member);
+  }
+
   /** How much of the log is both committed and on this voter's disk. */
   long settledIndex() {
     return Math.min(commitIndex, durableIndex);

@@ -106,7 +106,11 @@ public final class ControlRequests implements RequestHandler {
       done.accept(notLeader());
     } else {
       Admin admin = request.getAdmin();
-      Supplier<AdminResult> change = () -> administer(voter, admin);
+      // This node repeats the request too, until it has seen it through.
+      RaftStatus raft = voter.raftStatus();
+      long since =
+          admin.hasRepeatSince() || raft == null ? admin.getRepeatSince() : raft.lastIndex();
+      Supplier<AdminResult> change = () -> administer(voter, admin, since);
       if (admin.hasTransferLeader()
           && !admin.getTransferLeader().equals(voter.status().self().getId())) {
         // A leader that cannot confirm anything must still be able to hand over.
@@ -154,7 +158,15 @@ public final class ControlRequests implements RequestHandler {
         : status;
   }
 
-  private AdminResult administer(VoterReplica voter, Admin admin) {
+  private AdminResult administer(VoterReplica voter, Admin admin, long sinceIndex) {
+    boolean adding = admin.hasAddVoter();
+    String id = adding ? admin.getAddVoter().getId() : admin.getRemoveVoter();
+    if (!id.isEmpty() && voter.mayBeUndone(id, adding, sinceIndex)) {
+      return new AdminResult(
+          AdminResult.Outcome.REFUSED,
+          "%s may have been %s since this was first asked for. Look at the status, and ask again"
+              .formatted(id, adding ? "removed" : "added"));
+    }
     return switch (admin.getActionCase()) {
       case ADD_VOTER -> add(voter, admin);
       case REMOVE_VOTER -> voter.removeVoter(admin.getRemoveVoter());

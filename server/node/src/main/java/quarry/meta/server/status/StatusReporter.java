@@ -50,6 +50,7 @@ public final class StatusReporter {
             .setTerm(status.term())
             .setFormatLevel(replica.formatLevel())
             .setNewestLevel(FormatLevel.NEWEST)
+            .setJudgesRepeats(true)
             .setCommitIndex(status.commitIndex())
             .setAppliedIndex(self.getAppliedIndex())
             .setStalenessMs(TimeUnit.NANOSECONDS.toMillis(replica.gate().stalenessNanos()))
