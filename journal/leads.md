@@ -23,16 +23,13 @@ What independent model-run testing suspected from the code and did not show. The
 - 0.1.0's `export` of a level 2 cluster drops `contentType`, with exit 0 (seen once).
 - `voter replace` should exit 5 ("nothing happened") if its removal is unavailable after the add, and that half ignores `--timeout` (read).
 - `voter replace OLD NEW` with a NEW that already votes should shrink the cluster and say "Replaced" (read).
-- `NodeConfig.replaceVoters` replaces a symbolic link, and the file's mode (read).
 - A second restore with `init` files whose `votersAdded` has since grown, restarted before the first election (read: `RollCall.isOutdated`).
 - Not run: any of this under TLS, power cuts with lost unsynced data, `reset-time` with an archive, moving addresses, and voters restored from different backups with one started late (two of three did not serve alone).
 
 ## Watermarks, histories and progress
 
-- `Leader.poll` can commit the history's entry and a later write in one step, before any voter has saved the history (at `upgrade` under load).
 - A left-out voter that runs 0.2.0 lacks the rule for blank voters, so should still undo a second restore.
 - A flipped bit in never-written space, in the sector after the last record or in the spare's first, now sets the whole log aside (`requireTear`).
-- The copy of the newest segment needs room: a second full disk, once the ballast is gone and with no spare.
 - Bulk reads starved of processor time pass for hung after 2 s, and may move the lead about.
 - Not run: packet loss (tc reported an unknown qdisc kind here), five voters, listeners' parent rule, ConfirmedRequest, the history fence.
 
@@ -55,7 +52,6 @@ What independent model-run testing suspected from the code and did not show. The
 ## Quorum rules
 
 - `CheckpointReceiver.hasHung` may blame the source when the receiver's own disk stalls for 20 s with a full window, and start again elsewhere.
-- `noteLeading` overwrites `led_term` independently of the barrier's sync. A crash between them takes away the leader of two's exception.
 - Level 1: `mayHaveChanged` fires on an emptied voter whose `voters` omits itself, which stops two or four voters.
 - An OpenPin whose answer `BudgetedCall.judge` replaces keeps its pin until the lease ends.
 - With no clock readings `votersMillis` is the log's time. If that is stuck ahead, it ends every overlap.

@@ -19,7 +19,7 @@ It read the file, synced a new one for some milliseconds, and renamed that over 
 
 ## Tests
 
-`WholeFileTest`, `NodeConfigTest.recordingVotersKeepsALinkAndTheModeOfItsFile`, and `VoterChangesTest`, which no longer waits before it hides the file.
+`WholeFileTest`, and `NodeConfigTest.recordingVotersKeepsALinkAndTheModeOfItsFile`.
 
 ## Cost
 

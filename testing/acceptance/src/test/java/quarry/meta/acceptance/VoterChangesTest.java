@@ -111,6 +111,8 @@ class VoterChangesTest {
   void oneVoterGrowsToThreeOnlyOnceItsConfigurationCanRecordTheSecond() throws Exception {
     admin.removeVoter("voter-2");
     admin.removeVoter("voter-3");
+    // A rewrite that was about to rename would put the hidden file back.
+    await().atMost(PATIENCE).until(() -> NodeConfig.read(config("voter-1")).voters().size() == 1);
     // Permissions would not stop root from writing it.
     Path hidden = Files.move(config("voter-1"), dir.resolve("hidden.json"));
     admin.addSecondVoter("voter-2", address("voter-2"));
