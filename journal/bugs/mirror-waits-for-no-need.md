@@ -3,15 +3,15 @@
 - **Kind:** crash or hang
 - **State:** open
 - **Found by:** independent model-run testing of Ledgerview and of its links
-- **Cases:** ledger/standby-without-archive-starves-billing, ledger/sqlite-backup-never-ends-under-writes, links/slow-link-to-postgres-never-commits, links/pooler-keeps-paused-mirrors-lock
+- **Cases:** ledger/sqlite-backup-never-ends-under-writes, links/slow-link-to-postgres-never-commits, links/pooler-keeps-paused-mirrors-lock
 
 ## How it showed
 
-A standby without the archive kept the healthy mirror from closing periods. The manual's live copy of SQLite never ended. At 4 Mbit/s to PostgreSQL the inventory never committed. Behind PgBouncer on a Unix socket, a paused mirror kept the meter's lock.
+The manual's live copy of SQLite never ended. At 4 Mbit/s to PostgreSQL the inventory never committed. Behind PgBouncer on a Unix socket, a paused mirror kept the meter's lock.
 
 ## Cause
 
-The standby keeps taking the meter. SQLite's backup starts again at each write. Statements are cut by rows, and the idle time-out runs while one arrives. `MeterPages.read` fetches every page under the lock.
+SQLite's backup starts again at each write. Statements are cut by rows, and the idle time-out runs while one arrives. `MeterPages.read` fetches every page under the lock.
 
 ## Fix
 

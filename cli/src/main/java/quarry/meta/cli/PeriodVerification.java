@@ -63,7 +63,7 @@ final class PeriodVerification {
       List<StoredPeriod> all = choose(snapshot);
       for (StoredPeriod stored : all) {
         List<ViewRow> own = snapshot.periods().rows(stored.period());
-        PeriodVerifier.Outcome outcome = verifier.verify(stored, own);
+        PeriodVerifier.Outcome outcome = verifier.verify(snapshot.periods(), stored, own);
         String why = outcome.unchecked();
         if (why == null
             && outcome.agrees()

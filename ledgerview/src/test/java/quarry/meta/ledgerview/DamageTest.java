@@ -273,7 +273,9 @@ class DamageTest extends OnEachEngine {
             "periods",
             "period_rows",
             "time_jumps",
-            "time_resets")) {
+            "time_resets",
+            "gaps",
+            "former_logs")) {
       statements.add("DROP TABLE ledgerview_" + table);
     }
     for (String column :

@@ -41,6 +41,11 @@ final class FakeArchive implements LogArchive {
   }
 
   @Override
+  public long endIndex() {
+    return Math.min(endIndex, cluster.head());
+  }
+
+  @Override
   public @Nullable UsageAtIndex usageAfterGap(long index) {
     if (index < gapFrom || index >= gapTo) {
       return null;

@@ -67,7 +67,7 @@ final class FakeCluster implements Source {
   private final List<NavigableMap<ByteString, Item>> states = new CopyOnWriteArrayList<>();
   private final List<Runnable> undelivered = new ArrayList<>();
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
-  private final Map<String, ByteString> settings = new TreeMap<>();
+  final Map<String, ByteString> settings = new TreeMap<>();
   private long compactedIndex;
 
   /** What the clients wrote, for a model to work from. */
@@ -90,7 +90,7 @@ final class FakeCluster implements Source {
   /** The share of reads that fail. */
   double failures;
 
-  /** The share of reads that reach a replica that has just installed a snapshot. */
+  /** The share of reads for which every replica that answers has just installed a snapshot. */
   double freshInstalls;
 
   /** Whether replies wait for {@link #deliver}. */
@@ -116,6 +116,11 @@ final class FakeCluster implements Source {
 
   void compact() {
     compactedIndex = head();
+  }
+
+  /** A node returns whose log has the entries after this index. */
+  void regain(long afterIndex) {
+    compactedIndex = afterIndex;
   }
 
   /** Appends one entry. */

@@ -75,12 +75,11 @@ class FaultTest extends OnEachEngine {
   }
 
   @Test
-  void buildsAndFollowsWhileListenersDieLagAndInstallSnapshots() throws Exception {
+  void buildsAndFollowsWhileListenersDieAndLag() throws Exception {
     cluster.writeRandom(40);
     cluster.delayed = true;
     cluster.maxLag = 10;
-    cluster.failures = 0.15;
-    cluster.freshInstalls = 0.1;
+    cluster.failures = 0.25;
     MirrorProcess mirror = rig.start();
     rig.traffic(100, mirror);
     rig.settle(mirror);

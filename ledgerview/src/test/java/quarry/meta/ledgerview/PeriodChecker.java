@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** P4 for {@code usage_periods}, as one SQL reader sees it over time. */
@@ -32,8 +33,18 @@ final class PeriodChecker {
     List<String> rows = reader.query(ROWS);
     Set<String> newRows = new HashSet<>(rows);
     if (!mayGoBack) {
-      assertThat(newRows.containsAll(seenRows)).as("closed rows never change").isTrue();
-      seenRows.forEach(newRows::remove);
+      // A period that was incomplete may have become complete, and is then checked as a new one.
+      Set<String> filled =
+          periods.stream()
+              .filter(line -> !seenPeriods.contains(line) && cell(line, 2).equals("1"))
+              .map(line -> cell(line, 0))
+              .collect(Collectors.toSet());
+      List<String> kept =
+          seenRows.stream()
+              .filter(row -> cell(row, 4).equals("1") || !filled.contains(cell(row, 0)))
+              .toList();
+      assertThat(newRows.containsAll(kept)).as("closed rows never change otherwise").isTrue();
+      kept.forEach(newRows::remove);
     }
     List<BillModel.Written> log = cluster.writes.stream().filter(w -> w.index() <= index).toList();
     long endMs = -1;
@@ -57,6 +68,10 @@ final class PeriodChecker {
     }
     seenPeriods = new HashSet<>(periods);
     seenRows = rows;
+  }
+
+  private static String cell(String line, int column) {
+    return List.of(line.split("\\|")).get(column);
   }
 
   private static void checkPeriod(List<BillModel.Written> log, long[] period, List<String> rows) {

@@ -62,7 +62,10 @@ class PeriodsTest extends OnEachEngine {
     // The rows that the first has staged are of a period that the second does not have.
     cluster.otherLengthMs = 10_000;
     MirrorProcess second = meter(new PeriodLength(5000), null);
-    rig.step(second);
+    List<String> writes = rig.query("SELECT writes FROM ledgerview_meter");
+    while (rig.query("SELECT writes FROM ledgerview_meter").equals(writes)) {
+      rig.step(second);
+    }
     rig.settlePeriods(paused, second);
 
     assertThat(paused.fenced).isOne();

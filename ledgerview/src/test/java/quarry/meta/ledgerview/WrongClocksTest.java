@@ -129,6 +129,36 @@ class WrongClocksTest extends OnEachEngine {
     assertThatThrownBy(this::bill).hasMessageContaining("checksum");
   }
 
+  @Test
+  void aRestartWhileTheLogCatchesUpWithAResetMakesUpNoOther() throws Exception {
+    at(290);
+    at(255);
+    mirror();
+    at(260);
+    MirrorProcess restarted = start();
+    rig.settlePeriods(restarted);
+
+    assertThat(restarted.warnings).isEmpty();
+    assertThat(rig.query("SELECT 1 FROM ledgerview_time_resets")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapThatHeldAResetIsNeverFilledAsExact(boolean recorded) throws Exception {
+    mirror();
+    at(520);
+    tick(255, 600);
+    if (!recorded) {
+      cluster.settings.clear();
+    }
+    missUpTo(610);
+    cluster.regain(0);
+    rig.pollUnchecked(300, start());
+
+    assertThat(exact("usage_periods")).isSubsetOf(0, 100);
+    assertThat(rig.query("SELECT 1 FROM ledgerview_gaps")).isEmpty();
+  }
+
   private void missUpTo(int second) throws Exception {
     cluster.compact();
     MirrorProcess mirror = start();

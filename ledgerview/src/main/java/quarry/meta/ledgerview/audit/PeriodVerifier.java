@@ -15,6 +15,7 @@ import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.sql.PeriodTables;
 import quarry.meta.ledgerview.sql.StoredPeriod;
 import quarry.meta.protocol.wire.ChangeEntry;
 
@@ -64,9 +65,23 @@ public final class PeriodVerifier implements Closeable {
         || (period.historyId() != 0 && period.historyId() != archive.historyId())) {
       return Outcome.notHeld("it is of another history, of cluster " + stored.clusterId());
     }
-    if (period.complete()) {
-      return compare(stored, rows, period.firstIndex() - 1, period.lastIndex());
-    } else if (stored.closedEarly()) {
+    return period.complete()
+        ? compare(stored, rows, period.firstIndex() - 1, period.lastIndex())
+        : compareByTime(stored, rows);
+  }
+
+  /** The same for a period of a database, whose time may be that of a cluster since replaced. */
+  public Outcome verify(PeriodTables periods, StoredPeriod stored, List<ViewRow> rows)
+      throws IOException {
+    return !stored.period().complete()
+            && periods.isLeftFrom(stored, archive.clusterId(), archive.historyId())
+        ? compareByTime(stored, rows)
+        : verify(stored, rows);
+  }
+
+  private Outcome compareByTime(StoredPeriod stored, List<ViewRow> rows) throws IOException {
+    ClosedPeriod period = stored.period();
+    if (stored.closedEarly()) {
       return Outcome.notHeld(CLOSED_EARLY);
     }
     long afterIndex;

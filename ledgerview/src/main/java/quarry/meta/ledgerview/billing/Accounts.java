@@ -111,6 +111,17 @@ final class Accounts {
     return changed;
   }
 
+  /** Every page that has an account, by number. */
+  Map<Integer, ByteString> allPages() {
+    Map<Integer, ByteString> all = new TreeMap<>();
+    for (int number = 0; number < PAGES; number++) {
+      if (!pages.get(number).buckets().isEmpty()) {
+        all.put(number, pages.get(number).encode());
+      }
+    }
+    return all;
+  }
+
   private Account toChange(String bucket, String storageClass) {
     // By the top bits, so that a page's buckets do not share the low ones that its map goes by.
     int number = (bucket.hashCode() * GOLDEN_RATIO) >>> (Integer.SIZE - PAGE_BITS);

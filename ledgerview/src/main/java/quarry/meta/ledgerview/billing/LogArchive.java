@@ -14,4 +14,7 @@ public interface LogArchive {
    * goes on, or null if there is none.
    */
   @Nullable UsageAtIndex usageAfterGap(long index);
+
+  /** The index of its last entry. */
+  long endIndex();
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -30,11 +31,19 @@ final class Meter {
     this.phase = stored.state().phase();
     this.open = stored.state().open();
     this.nextNumber = stored.closedPeriods() + 1;
-    this.lastEntryMs = open == null ? Long.MIN_VALUE : open.timeMs();
+    this.lastEntryMs =
+        open == null ? Long.MIN_VALUE : Math.min(open.timeMs(), stored.lastEntryMs());
   }
 
   MeterState state() {
     return new MeterState(length, phase, open);
+  }
+
+  /** All that it takes to go on from here. */
+  PeriodStore.Stored save(long index, History history) {
+    PeriodStore.Version version = new PeriodStore.Version(0, index);
+    return new PeriodStore.Stored(
+        version, history, state(), lastEntryMs, accounts.allPages(), nextNumber - 1, false);
   }
 
   Map<Integer, ByteString> takeChangedPages() {

@@ -21,12 +21,7 @@ public final class MeterMirror {
   /** A mirror that is at work writes every second or so. */
   private static final long TAKE_OVER_AFTER_MS = 2500;
 
-  /**
-   * Each goes to some listener. A gap cannot be undone, so the meter asks more than a view does.
-   */
-  private static final int COMPACTED_REPLIES_BEFORE_GAP = 20;
-
-  /** An archive may be 5 s behind the log, so entries that it lacks may still be on their way. */
+  /** An archive that ends before the entries may yet get them, unless it stands still this long. */
   private static final long ARCHIVE_PATIENCE_MS = 10_000;
 
   private final SourceReader source;
@@ -34,8 +29,10 @@ public final class MeterMirror {
   private final MeterOptions options;
   private final InstantSource wallClock;
   private final MeterEvents events;
+  private final GapFiller filler;
 
   private @Nullable MeterUpdater updater;
+  private @Nullable Rewind rewind;
   private long nextLookMs = Long.MIN_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
   private long storeClockOffsetMs;
@@ -45,9 +42,9 @@ public final class MeterMirror {
   private long seenSinceMs;
 
   // Of the index at which the log last had no more entries.
-  private long stuckIndex;
+  private long stuckIndex = -1;
   private long stuckSinceMs;
-  private int compactedReplies;
+  private long archiveEndIndex;
 
   /** The wall clock serves only to report lag. */
   public MeterMirror(
@@ -61,6 +58,7 @@ public final class MeterMirror {
     this.options = options;
     this.wallClock = wallClock;
     this.events = events;
+    this.filler = new GapFiller(source, store.gaps(), options, events, () -> updater = null);
   }
 
   /** As {@link ViewMirror#poll}. It also blocks in the archive. */
@@ -70,7 +68,8 @@ public final class MeterMirror {
         nextLookMs = nowMs + LOOK_INTERVAL_MS;
         look(nowMs);
       }
-      return Math.min(nextLookMs, updater == null ? Long.MAX_VALUE : drive(updater, nowMs));
+      long dueMs = Math.min(nextLookMs, fill(nowMs));
+      return updater == null ? dueMs : Math.min(dueMs, drive(updater, nowMs));
     } catch (MeterUpdater.Fenced e) {
       events.fenced();
       standsBy = true;
@@ -100,8 +99,17 @@ public final class MeterMirror {
       }
       updater = new MeterUpdater(source, store, stored, options, events);
       standsBy = false;
-      compactedReplies = 0;
+      rewind = null;
+      stuckIndex = -1;
     }
+  }
+
+  /** A mirror that stands by does this too, since it may be the only one with the archive. */
+  private long fill(long nowMs) {
+    if (updater != null) {
+      return filler.poll(nowMs, updater.committedIndex());
+    }
+    return seen == null ? Long.MAX_VALUE : filler.poll(nowMs, seen.index());
   }
 
   private long drive(MeterUpdater driven, long nowMs) throws MeterUpdater.Fenced {
@@ -112,7 +120,7 @@ public final class MeterMirror {
       if (driven.state().phase() != MeterState.Phase.LOST) {
         return driven.advance(nowMs, storeClockMs());
       }
-      resume(driven, store.bucketUsage(driven.feed().index()));
+      return findTotals(driven, nowMs);
     } catch (QuarryException e) {
       WrongDatabaseException.checkHistory(PeriodUsage.VIEW, e);
       driven.flush(storeClockMs());
@@ -129,19 +137,36 @@ public final class MeterMirror {
     return retryAtMs;
   }
 
+  /** For a meter that has none, as after an adoption or damage. */
+  private long findTotals(MeterUpdater driven, long nowMs) {
+    if (rewind == null) {
+      long index = driven.feed().index();
+      UsageAtIndex known = store.bucketUsage(index);
+      OpenPeriod open = driven.state().open();
+      if (known == null || open == null) {
+        resume(driven, known);
+        retryAtMs = nowMs + RETRY_MS;
+        return retryAtMs;
+      }
+      rewind = new Rewind(source, options, known, index, open.timeMs());
+    }
+    long dueMs = rewind.advance(nowMs);
+    resume(driven, rewind.result());
+    return dueMs;
+  }
+
   /** An archive that cannot be read throws, so the meter waits for it and gives up nothing. */
   private void onCompacted(MeterUpdater driven, long nowMs) {
     MeterFeed feed = driven.feed();
-    if (compactedReplies == 0 || stuckIndex != feed.index()) {
+    LogArchive archive = options.archive();
+    if (archive != null && feed.readFrom(archive)) {
+      return;
+    }
+    long archiveEnd = archive == null ? 0 : Math.min(feed.index(), archive.endIndex());
+    if (stuckIndex != feed.index() || archiveEnd > archiveEndIndex) {
       stuckIndex = feed.index();
       stuckSinceMs = nowMs;
-      compactedReplies = 0;
-    }
-    compactedReplies++;
-    LogArchive archive = options.archive();
-    if ((archive != null && feed.readFrom(archive))
-        || compactedReplies < COMPACTED_REPLIES_BEFORE_GAP) {
-      return;
+      archiveEndIndex = archiveEnd;
     }
     UsageAtIndex usage = archive == null ? null : archive.usageAfterGap(stuckIndex);
     if (usage == null && (archive == null || nowMs - stuckSinceMs >= ARCHIVE_PATIENCE_MS)) {

@@ -42,6 +42,7 @@ final class MeterUpdater {
   private SourceReader.@Nullable Call<Pin> settings;
 
   // Since the last commit.
+  private @Nullable Gap gap;
   private long closedComplete;
   private long closedIncomplete;
   private boolean isBehindReset;
@@ -75,12 +76,22 @@ final class MeterUpdater {
     return feed;
   }
 
+  long committedIndex() {
+    return version.index();
+  }
+
   MeterState state() {
     return meter.state();
   }
 
   /** Skips to a later index. Only after {@link #flush}. */
   void resume(UsageAtIndex usage) {
+    if (gap != null) {
+      gap = new Gap(gap.meter(), usage.index(), gap.firstNumber(), gap.resets());
+    } else if (state().phase() == MeterState.Phase.MEASURING && state().open() != null) {
+      PeriodStore.Stored before = meter.save(feed.index(), feed.history());
+      gap = new Gap(before, usage.index(), meter.openNumber(), store.resetTimes().size());
+    }
     meter.resume(usage);
     feed = new MeterFeed(source, pacing, usage.index(), usage.history());
     askForSettings();
@@ -131,11 +142,13 @@ final class MeterUpdater {
     committed = progress(wallMs);
     List<TimeStep> steps = timeSteps.take();
     PeriodStore.Commit commit =
-        new PeriodStore.Commit(committed, meter.state(), meter.takeChangedPages(), steps);
+        new PeriodStore.Commit(
+            committed, meter.state(), meter.lastEntryMs(), meter.takeChangedPages(), steps, gap);
     wrote(store.commit(version, commit), committed.index());
     events.committed(before, committed, changes, oldestEntryMs);
     events.closed(closedComplete, closedIncomplete);
     steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
+    gap = null;
     closedComplete = 0;
     closedIncomplete = 0;
     isBehindReset = false;

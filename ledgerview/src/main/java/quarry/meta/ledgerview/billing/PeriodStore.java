@@ -27,6 +27,7 @@ public interface PeriodStore {
   /**
    * The meter at its last commit.
    *
+   * @param lastEntryMs counts only if it is below the open period's time, as after a reset
    * @param pages of its accounts, by number
    * @param closedPeriods the highest number of any closed period
    * @param damaged whether it failed its checksum, and is therefore lost
@@ -35,6 +36,7 @@ public interface PeriodStore {
       Version version,
       History history,
       MeterState state,
+      long lastEntryMs,
       Map<Integer, ByteString> pages,
       long closedPeriods,
       boolean damaged) {}
@@ -49,12 +51,15 @@ public interface PeriodStore {
    * @param pages those that changed
    * @param timeSteps since the last commit, by the number of the period that was open. A reset
    *     marks the periods that it puts in doubt, of those that are closed by the end of this commit
+   * @param gap that it has skipped since the last commit, to be kept among the {@link #gaps}
    */
   record Commit(
       Generation progress,
       MeterState state,
+      long lastEntryMs,
       Map<Integer, ByteString> pages,
-      List<TimeStep> timeSteps) {}
+      List<TimeStep> timeSteps,
+      @Nullable Gap gap) {}
 
   /**
    * Creates what is missing.
@@ -63,7 +68,7 @@ public interface PeriodStore {
    */
   Progress progress(String clusterId);
 
-  /** Also discards whatever is staged, which counts as a write. */
+  /** Whatever is staged is discarded by the next write, so a mirror that only loads harms none. */
   Stored load();
 
   /** Returns false, with nothing changed, unless the store is at that version. */
@@ -74,6 +79,8 @@ public interface PeriodStore {
 
   /** The published rows of {@code bucket_usage}, if their index is at least this one. */
   @Nullable UsageAtIndex bucketUsage(long minIndex);
+
+  GapStore gaps();
 
   /** The times that the committed resets went back to. */
   Set<Long> resetTimes();

@@ -82,6 +82,15 @@ public final class FolderArchive implements LogArchive, Closeable {
     }
   }
 
+  @Override
+  public long endIndex() {
+    try {
+      return open().end().index();
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
   private Archive open() throws IOException {
     Archive archive = Archive.open(folder);
     if (!archive.clusterId().equals(cluster.clusterId())

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ChangePages;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * The log after some index, with no gap and no repeat. Holds one page at a time.
@@ -72,14 +74,23 @@ public final class ChangePrefetcher {
   /**
    * Takes the next page if it has come and the last is used up, and returns whether it did.
    *
-   * @throws quarry.meta.client.QuarryException if the fetch failed; it may be made again
+   * @throws QuarryException if the fetch failed; it may be made again
    */
   public boolean receive() {
     if (!isFetching() || !inFlight.getFirst().call.isDone() || !entries.isEmpty()) {
       return false;
     }
     Fetch done = inFlight.removeFirst();
-    SourceReader.Answer<ChangePage> answer = done.call.get();
+    SourceReader.Answer<ChangePage> answer;
+    try {
+      answer = done.call.get();
+    } catch (QuarryException e) {
+      // A guess that fell short may be outside the log, though the next entry is not.
+      if (done.afterIndex < fetchedIndex && e.code() == ErrorCode.CURSOR_COMPACTED) {
+        return false;
+      }
+      throw e;
+    }
     ChangePage page = answer.body();
     List<ChangeEntry> all = ChangePages.allEntries(page);
     checkOrder(done.afterIndex, all, page.getLastIndex());

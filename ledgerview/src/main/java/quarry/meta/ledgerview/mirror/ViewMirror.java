@@ -21,9 +21,6 @@ public final class ViewMirror {
 
   private static final long RETRY_MS = 100;
 
-  /** One replica may have just installed a snapshot while others still have the entries. */
-  private static final int COMPACTED_REPLIES_BEFORE_REBUILD = 5;
-
   /** Leaves the database to others between two deletions of retired rows. */
   private static final long DELETE_INTERVAL_MS = 20;
 
@@ -49,7 +46,6 @@ public final class ViewMirror {
   private static final class Slot {
     @Nullable GenerationUpdater updater;
     long retryAtMs = Long.MIN_VALUE;
-    int compactedReplies;
   }
 
   /** The wall clock serves only to report lag. */
@@ -155,7 +151,6 @@ public final class ViewMirror {
     } else if (slot.updater == null || !slot.updater.committed().standsWith(stored)) {
       slot.updater = new GenerationUpdater(viewFor(stored), source, pacing, stored);
       slot.retryAtMs = Long.MIN_VALUE;
-      slot.compactedReplies = 0;
     }
   }
 
@@ -182,7 +177,6 @@ public final class ViewMirror {
     try {
       long dueMs = updater.advance(nowMs, storeClockMs());
       if (updater.isDue(nowMs)) {
-        slot.compactedReplies = 0;
         commit(slot, updater, nowMs);
       }
       return dueMs;
@@ -196,7 +190,7 @@ public final class ViewMirror {
         events.failed(e);
       }
       slot.retryAtMs = nowMs + RETRY_MS;
-      if (compacted && ++slot.compactedReplies >= COMPACTED_REPLIES_BEFORE_REBUILD) {
+      if (compacted) {
         replace(slot, updater.committed(), nowMs);
       }
       return slot.retryAtMs;

@@ -78,6 +78,9 @@ final class BillingSchema {
           // A dump of an earlier format that is put back leaves these behind.
           "DROP TABLE IF EXISTS ledgerview_time_jumps",
           "DROP TABLE IF EXISTS ledgerview_time_resets",
+          "DROP TABLE IF EXISTS ledgerview_gaps",
+          "DROP TABLE IF EXISTS ledgerview_former_logs",
+          "ALTER TABLE ledgerview_meter ADD last_entry_ms {number}",
           "ALTER TABLE ledgerview_periods ADD marks_checksum {number}",
           "ALTER TABLE ledgerview_meter ADD closed_periods {number} NOT NULL DEFAULT 0",
           """
@@ -87,6 +90,15 @@ final class BillingSchema {
           """
           CREATE TABLE ledgerview_time_resets (
             period {number} NOT NULL, from_ms {number} NOT NULL, to_ms {number} PRIMARY KEY)
+          """,
+          """
+          CREATE TABLE ledgerview_gaps (
+            last_index {number} PRIMARY KEY, checksum {number} NOT NULL, meter {bytes} NOT NULL)
+          """,
+          """
+          CREATE TABLE ledgerview_former_logs (
+            cluster_id {text} NOT NULL, history_id {number} NOT NULL,
+            PRIMARY KEY (cluster_id, history_id))
           """);
 
   static final String PROGRESS =

@@ -78,6 +78,19 @@ record MeterRow(
         open == null ? null : open.complete() ? 1 : 0);
   }
 
+  /** Kept only while it is below the open period's time. */
+  static void writeLastEntryMs(Sql sql, long timeMs) throws SQLException {
+    sql.update(
+        "UPDATE ledgerview_meter SET last_entry_ms = CASE WHEN time_ms > ? THEN ? END",
+        timeMs,
+        timeMs);
+  }
+
+  static long lastEntryMs(Sql sql) throws SQLException {
+    String query = "SELECT coalesce(last_entry_ms, time_ms, 0) FROM ledgerview_meter";
+    return sql.query(query, row -> row.getLong(1)).getFirst();
+  }
+
   ViewState view(long nowMs) {
     return new ViewState(published, null, false, false, Set.of(), problem, nowMs);
   }

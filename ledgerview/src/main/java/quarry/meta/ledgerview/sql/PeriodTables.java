@@ -10,10 +10,18 @@ import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
 
 /**
- * The periods and their rows. No statement here changes a closed period's amounts, or deletes them.
- * Writers must hold the lock on {@link MeterRow}.
+ * The periods and their rows. No statement here changes a complete period's amounts, or deletes
+ * them. Writers must hold the lock on {@link MeterRow}.
  */
 public final class PeriodTables {
+  private static final String MARK =
+      """
+      UPDATE ledgerview_periods
+      SET closed_early = 1, marks_checksum = coalesce(marks_checksum, %s) + 1
+      WHERE closed_early = 0 AND
+      """
+          .formatted(BillingSchema.MARKS_CHECKSUM);
+
   private final Sql sql;
 
   /** False in a database that no mirror of this version has opened. */
@@ -36,6 +44,32 @@ public final class PeriodTables {
         row -> StoredPeriod.read(row, checksumsMarks),
         fromMs,
         toMs);
+  }
+
+  /**
+   * Whether a period is among those that an adoption left for the new log's first entry to close,
+   * and the database had mirrored this other log before. Its time then belongs to that one.
+   */
+  public boolean isLeftFrom(StoredPeriod stored, String clusterId, long historyId) {
+    String logs =
+        "SELECT cluster_id, history_id FROM ledgerview_periods WHERE period < ?"
+            + (checksumsMarks ? " UNION SELECT * FROM ledgerview_former_logs" : "");
+    ClosedPeriod period = stored.period();
+    return !read(
+            """
+            SELECT 1 FROM (%s) logs WHERE cluster_id = ? AND history_id IN (0, ?) AND NOT EXISTS
+              (SELECT 1 FROM ledgerview_periods
+               WHERE cluster_id = ? AND history_id = ? AND last_index < ?)
+            """
+                .formatted(logs),
+            _ -> true,
+            period.number(),
+            clusterId,
+            historyId,
+            stored.clusterId(),
+            period.historyId(),
+            period.lastIndex())
+        .isEmpty();
   }
 
   /** A period's rows in key order, unchecked. */
@@ -71,11 +105,39 @@ public final class PeriodTables {
         sql.query("SELECT closed_periods FROM ledgerview_meter", row -> row.getLong(1)).getFirst());
   }
 
-  /** Deletes what is staged behind the last closed period, and returns whether anything was. */
-  boolean discardStaged(long last) throws SQLException {
-    return sql.update("DELETE FROM ledgerview_periods WHERE period > ?", last)
-            + sql.update("DELETE FROM ledgerview_period_rows WHERE period > ?", last)
-        > 0;
+  void discardStaged() throws SQLException {
+    long last = closedCount();
+    sql.update("DELETE FROM ledgerview_periods WHERE period > ?", last);
+    sql.update("DELETE FROM ledgerview_period_rows WHERE period > ?", last);
+  }
+
+  @Nullable StoredPeriod closed(long number) throws SQLException {
+    String query = "SELECT * FROM ledgerview_periods WHERE closed = 1 AND period = ?";
+    return sql.query(query, row -> StoredPeriod.read(row, checksumsMarks), number).stream()
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Gives a period that was closed incomplete its exact amounts. Any other stays as it is. */
+  void complete(PeriodUsage usage, long checksum) throws SQLException {
+    ClosedPeriod period = usage.period();
+    int updated =
+        sql.update(
+            """
+            UPDATE ledgerview_periods
+            SET complete = 1, missing_ms = 0, first_index = ?, last_index = ?, checksum = ?,
+              marks_checksum = marks_checksum - checksum + ?
+            WHERE period = ? AND complete = 0
+            """,
+            period.firstIndex(),
+            period.lastIndex(),
+            checksum,
+            checksum,
+            period.number());
+    if (updated == 1) {
+      sql.update("DELETE FROM ledgerview_period_rows WHERE period = ?", period.number());
+      stageRows(period.number(), usage.rows());
+    }
   }
 
   void stageRows(long number, List<ViewRow> rows) throws SQLException {
@@ -136,15 +198,17 @@ public final class PeriodTables {
    */
   void markClosedEarly(long firstNumber, long trueTimeMs) throws SQLException {
     sql.update(
-        """
-        UPDATE ledgerview_periods
-        SET closed_early = 1, marks_checksum = coalesce(marks_checksum, %s) + 1
-        WHERE closed_early = 0 AND (period >= ? OR (history_id, last_index) IN
-          (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?))
-        """
-            .formatted(BillingSchema.MARKS_CHECKSUM),
+        MARK
+            + """
+            (period >= ? OR (history_id, last_index) IN
+              (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?))
+            """,
         firstNumber,
         trueTimeMs);
+  }
+
+  void markClosedEarlyBetween(long firstNumber, long lastNumber) throws SQLException {
+    sql.update(MARK + "period BETWEEN ? AND ?", firstNumber, lastNumber);
   }
 
   private long lastClosedNumber() throws SQLException {

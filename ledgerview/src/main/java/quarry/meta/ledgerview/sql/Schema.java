@@ -33,7 +33,9 @@ final class Schema {
               "periods",
               "period_rows",
               "time_jumps",
-              "time_resets")
+              "time_resets",
+              "gaps",
+              "former_logs")
           .map(name -> "ledgerview_" + name)
           .toList();
 
@@ -179,6 +181,12 @@ final class Schema {
 
   /** Gives the database to a cluster, whose history has no place in format 1. */
   void setCluster(String clusterId) throws SQLException {
+    sql.update(
+        """
+        INSERT INTO ledgerview_former_logs
+        SELECT cluster_id, history_id FROM ledgerview_meta, ledgerview_meter WHERE true
+        ON CONFLICT DO NOTHING
+        """);
     sql.update("UPDATE ledgerview_meta SET format = ?, cluster_id = ?", FORMAT, clusterId);
   }
 

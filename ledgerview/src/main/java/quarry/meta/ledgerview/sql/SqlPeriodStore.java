@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.GapStore;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodStore;
@@ -30,6 +31,9 @@ final class SqlPeriodStore implements PeriodStore {
   private final WriterConnection shared;
   private final Dialect dialect;
   private final MeterPages pages = new MeterPages();
+
+  /** Whether what is staged may be left from before the last load. */
+  private boolean mustDiscard;
 
   /** Views load through {@code shared} too, so that nobody races to create the tables. */
   SqlPeriodStore(WriterConnection own, WriterConnection shared, Dialect dialect) {
@@ -63,6 +67,7 @@ final class SqlPeriodStore implements PeriodStore {
 
   @Override
   public Stored load() {
+    mustDiscard = true;
     return own.transact(sql -> load(sql, pages));
   }
 
@@ -79,19 +84,18 @@ final class SqlPeriodStore implements PeriodStore {
       boolean sameLog = last != null && last.historyId() == row.history().id();
       long index = last != null && sameLog ? last.lastIndex() + 1 : 0;
       MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
-      sql.update("UPDATE ledgerview_meter SET committed_at_ms = NULL");
-    }
-    long closedPeriods = periods.closedCount();
-    if (periods.discardStaged(closedPeriods) || damaged) {
-      sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
+      sql.update(
+          "UPDATE ledgerview_meter"
+              + " SET writes = writes + 1, committed_at_ms = NULL, last_entry_ms = NULL");
       row = MeterRow.lock(sql);
     }
     return new Stored(
         row.version(),
         row.history(),
         row.state(),
+        MeterRow.lastEntryMs(sql),
         damaged ? Map.of() : accounts,
-        closedPeriods,
+        periods.closedCount(),
         damaged);
   }
 
@@ -109,7 +113,17 @@ final class SqlPeriodStore implements PeriodStore {
       Stored stored = load(sql, pages);
       MeterRow.write(sql, 0, new History(historyId, 0), stored.state().lost(), pages.checksum());
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
+      sql.update("DELETE FROM ledgerview_gaps");
     }
+  }
+
+  private boolean claim(Sql sql, Version expected) throws SQLException {
+    boolean claimed = MeterRow.claim(sql, expected);
+    if (claimed && mustDiscard) {
+      new PeriodTables(sql).discardStaged();
+      mustDiscard = false;
+    }
+    return claimed;
   }
 
   @Override
@@ -122,7 +136,7 @@ final class SqlPeriodStore implements PeriodStore {
             part -> finished.put(part.usage().period(), StoredPeriod.checksumOf(part.usage())));
     return own.transact(
         sql -> {
-          if (!MeterRow.claim(sql, expected)) {
+          if (!claim(sql, expected)) {
             return false;
           }
           PeriodTables periods = new PeriodTables(sql);
@@ -143,7 +157,7 @@ final class SqlPeriodStore implements PeriodStore {
     Generation progress = commit.progress();
     return own.transact(
         sql -> {
-          if (!MeterRow.claim(sql, expected)) {
+          if (!claim(sql, expected)) {
             return false;
           }
           pages.write(sql, commit.pages());
@@ -155,7 +169,11 @@ final class SqlPeriodStore implements PeriodStore {
               progress.freshness().sourceIndex(),
               progress.freshness().currentAtMs(),
               progress.freshness().committedAtMs());
+          MeterRow.writeLastEntryMs(sql, commit.lastEntryMs());
           new PeriodTables(sql).closeStaged();
+          if (commit.gap() != null) {
+            SqlGapStore.add(sql, commit.gap());
+          }
           for (TimeStep step : commit.timeSteps()) {
             new TimeTables(sql).add(step);
           }
@@ -178,6 +196,11 @@ final class SqlPeriodStore implements PeriodStore {
           published.history(),
           Stream.generate(rows::next).takeWhile(Objects::nonNull).toList());
     }
+  }
+
+  @Override
+  public GapStore gaps() {
+    return new SqlGapStore(own);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
@@ -15,10 +16,11 @@ import quarry.meta.faults.history.Period;
 /**
  * P4 for bills: the log's time never falls, a period is visible exactly from the entry that closed
  * it and never changes, and its sums are the objects' sizes times their lifetimes in it. An
- * incomplete period may count less, and never more.
+ * incomplete period may count less, and never more, and may once become complete.
  */
 final class ExactPeriods extends Checker {
   private final NavigableMap<Long, Period> byStart = new TreeMap<>();
+  private final List<Period> replaced = new ArrayList<>();
   private final List<Event.Periods> reads = new ArrayList<>();
   private long index;
 
@@ -33,8 +35,13 @@ final class ExactPeriods extends Checker {
       index = read.call().index();
       reads.add(read);
       for (Period period : read.periods()) {
-        Period first = byStart.computeIfAbsent(period.startMs(), _ -> period);
-        require(first.equals(period), "%s had been %s", period, first);
+        Period before = byStart.put(period.startMs(), period);
+        if (before != null && !before.equals(period)) {
+          boolean isFilled =
+              !before.complete() && period.complete() && before.endMs() == period.endMs();
+          require(isFilled, "%s had been %s", period, before);
+          replaced.add(before);
+        }
       }
     }
   }
@@ -42,28 +49,31 @@ final class ExactPeriods extends Checker {
   @Override
   void finish() {
     for (Event.Periods read : reads) {
-      List<Period> closed =
+      List<Long> closed =
           byStart.tailMap(read.afterMs()).values().stream()
               .takeWhile(period -> period.lastIndex() < read.call().index())
+              .map(Period::startMs)
               .toList();
-      require(closed.equals(read.periods()), "the log had closed %s: %s", closed, read);
+      List<Long> seen = read.periods().stream().map(Period::startMs).toList();
+      require(closed.equals(seen), "the log had closed those from %s: %s", closed, read);
     }
     checkTimes();
     Map<Long, Map<String, BigInteger>> owed = integrate();
     Period before = null;
     for (Period period : byStart.values()) {
-      require(
-          before == null
-              || (period.startMs() == before.endMs()
-                  && period.firstIndex() == before.lastIndex() + 1),
-          "%s does not follow %s",
-          period,
-          before);
+      require(before == null || follows(period, before), "%s does not follow %s", period, before);
       before = period;
-      if (period.lastIndex() < facts.log.end()) {
-        checkSums(period, owed.getOrDefault(period.startMs(), Map.of()));
-      }
     }
+    Stream.concat(byStart.values().stream(), replaced.stream())
+        .filter(period -> period.lastIndex() < facts.log.end())
+        .forEach(period -> checkSums(period, owed.getOrDefault(period.startMs(), Map.of())));
+  }
+
+  /** Where the filling of a gap has stopped, the skipped entries belong to no period. */
+  private static boolean follows(Period period, Period before) {
+    long skipped = period.firstIndex() - before.lastIndex() - 1;
+    return period.startMs() == before.endMs()
+        && (skipped == 0 || (skipped > 0 && before.complete() && !period.complete()));
   }
 
   private void checkTimes() {

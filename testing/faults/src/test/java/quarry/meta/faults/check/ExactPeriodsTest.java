@@ -58,6 +58,20 @@ class ExactPeriodsTest {
     assertThat(story.broken()).containsExactly("P4");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "7999, true, 8000, 0",
+    "7999, true, 7999, 1",
+    "8001, true, 8000, 1",
+    "7, false, 8, 1"
+  })
+  void anIncompleteOneMayBecomeOnlyExact(long was, boolean complete, long is, int broken)
+      throws IOException {
+    read(10, period(0, 1, 9, false, was));
+    read(10, period(0, 1, 9, complete, is));
+    assertThat(story.broken()).hasSize(broken);
+  }
+
   @Test
   void aPeriodMayNotShowBeforeTheEntryThatClosesIt() throws IOException {
     read(9, FIRST);

@@ -49,6 +49,12 @@ public final class ExactPeriods {
         NAME,
         () -> period + " was closed at index " + index + ", after " + closedUntilMs);
     closedUntilMs = period.endMs();
+    onFilled(index, usage);
+  }
+
+  /** Checks the amounts of a closed period, which may have been measured a second time. */
+  public void onFilled(long index, PeriodUsage usage) {
+    ClosedPeriod period = usage.period();
     Map<Object, Long> owed = integral(period, index);
     Map<Object, Long> billed = new HashMap<>();
     usage.rows().forEach(row -> billed.put(row.key().getFirst(), (Long) row.values().getFirst()));

@@ -6,8 +6,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.Gap;
+import quarry.meta.ledgerview.billing.GapStore;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodStore;
@@ -35,6 +39,8 @@ final class SimPeriodStore implements PeriodStore {
   private History history = History.UNKNOWN;
   private MeterState state = new MeterState(LENGTH, MeterState.Phase.MEASURING, null);
   private long closedPeriods;
+  private long lastEntryMs;
+  private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
   private final Set<Long> resetTimes = new HashSet<>();
 
   SimPeriodStore(World world, SimViewStore bucketUsage, ExactPeriods checker) {
@@ -55,7 +61,8 @@ final class SimPeriodStore implements PeriodStore {
       stagedRows.clear();
       version = new Version(version.writes() + 1, version.index());
     }
-    return new Stored(version, history, state, Map.copyOf(pages), closedPeriods, false);
+    return new Stored(
+        version, history, state, lastEntryMs, Map.copyOf(pages), closedPeriods, false);
   }
 
   @Override
@@ -82,6 +89,10 @@ final class SimPeriodStore implements PeriodStore {
         () -> {
           history = commit.progress().history();
           state = commit.state();
+          lastEntryMs = commit.lastEntryMs();
+          if (commit.gap() != null) {
+            gaps.put(commit.gap().lastIndex(), commit.gap());
+          }
           pages.putAll(commit.pages());
           commit.timeSteps().stream()
               .filter(TimeStep::isReset)
@@ -120,4 +131,57 @@ final class SimPeriodStore implements PeriodStore {
 
   @Override
   public void setProblem(String problem) {}
+
+  @Override
+  public GapStore gaps() {
+    return new Gaps();
+  }
+
+  /** Checks what is filled in. The length never changes here, and the time never goes back. */
+  private final class Gaps implements GapStore {
+    @Override
+    public List<Long> lastIndexes() {
+      return List.copyOf(gaps.keySet());
+    }
+
+    @Override
+    public @Nullable Gap load(long lastIndex) {
+      return gaps.get(lastIndex);
+    }
+
+    @Override
+    public boolean fill(Gap gap, PeriodUsage usage) {
+      bucketUsage.perhapsFail();
+      checker.onFilled(version.index(), usage);
+      if (usage.period().lastIndex() > gap.lastIndex()) {
+        gaps.remove(gap.lastIndex());
+      }
+      return gaps.containsKey(gap.lastIndex());
+    }
+
+    @Override
+    public boolean takeOver(Gap gap, Stored meter) {
+      long index = meter.version().index();
+      return write(
+          new Version(version.writes(), index),
+          index,
+          () -> {
+            if (gaps.remove(gap.lastIndex()) != null) {
+              state = meter.state();
+              pages.clear();
+              pages.putAll(meter.pages());
+            }
+          });
+    }
+
+    @Override
+    public void narrow(Gap rest) {
+      gaps.replace(rest.lastIndex(), rest);
+    }
+
+    @Override
+    public void distrust(Gap gap, long openNumber) {
+      gaps.remove(gap.lastIndex());
+    }
+  }
 }

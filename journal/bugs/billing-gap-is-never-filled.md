@@ -1,0 +1,43 @@
+# Time stays unbilled though its entries can be had
+
+- **Kind:** lost data
+- **State:** narrowed
+- **Found by:** independent model-run testing of billing and of leads
+- **Cases:** ledger/adopt-leaves-new-cluster-unbilled, leads/verify-cannot-sum-old-clusters-last-period, ledger/standby-without-archive-starves-billing
+
+## How it showed
+
+- A period that closed incomplete stayed so when the node with its entries came back, or when an archiver that was over 10 s behind caught up.
+- After `adopt`, the new cluster's time was not measured until `bucket_usage` had been rebuilt.
+- `verify --archive` would not sum a day that lay whole in the old cluster's archive.
+- A standby whose archive was not mounted kept the healthy mirror from closing a period.
+
+## Cause
+
+The meter threw its state away at a gap. A meter without totals went on only from wherever `bucket_usage` stood. The verifier went by a period's
+cluster id, which is that of the cluster that closed it. Loading the meter discarded the other mirror's staged rows, and a failing mirror loads twice a second.
+
+## Fix
+
+- The commit after a gap stores the meter as it stood before it, in `ledgerview_gaps`. `GapFiller` asks for the entries again, and runs a second meter over them.
+  Its periods replace incomplete ones only. If it reaches the first meter within the open period, it takes that one's place. Taking the one meter back was
+  rejected: its index would fall, and a source that vanished again would cost the later state.
+- The meter waits for as long as an archive that ends too early still advances.
+- `Rewind` takes `bucket_usage` back through the entries' `before` records. It stops short of entries whose time the old cluster has billed, which would pass for a reset.
+- `adopt` notes the former log, whose archive may then give the sums of the periods that the new log's first entry closed.
+- Staged rows are discarded by a mirror's first write, not by its load.
+
+## Tests
+
+`GapsTest`, and `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact`. The seeded tests and the simulator fill gaps too. Their checkers, and that of the fault tests,
+had held that no closed period changes. They now let an incomplete one become complete, and check it as a new one.
+
+## Cost
+
+An incomplete period's amounts may rise once. Each of up to 16 gaps keeps a copy of the meter, about 1 MB for 40,000 accounts, and costs every node a small request a minute.
+After `adopt` the new log is read twice. Two tables and a column join format 3.
+
+## What remains
+
+Nothing is filled that 0.2.0 left incomplete, nor a database's first period, the period of a damaged meter, or a gap with a reset of the time in or after it.
+`verify --archive` gives their sums, unless a wrong clock dated their writes. It needs one archive that holds the whole period, so not that of a restore itself.

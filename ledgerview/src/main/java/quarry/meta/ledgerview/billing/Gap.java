@@ -1,0 +1,21 @@
+package quarry.meta.ledgerview.billing;
+
+/**
+ * Entries that the meter had to skip, with all that it takes to measure them later.
+ *
+ * @param meter as it stood before the first of them
+ * @param lastIndex of the last of them. It names the gap
+ * @param firstNumber of the period that was open when they were skipped
+ * @param resets how many resets of the log's time had been recorded by then
+ */
+public record Gap(PeriodStore.Stored meter, long lastIndex, long firstNumber, int resets) {
+  /** The entries after this one are wanted. */
+  public long index() {
+    return meter.version().index();
+  }
+
+  /** What is left of it for a meter that has got further. */
+  Gap from(PeriodStore.Stored later) {
+    return new Gap(later, lastIndex, firstNumber, resets);
+  }
+}

@@ -1,0 +1,126 @@
+package quarry.meta.ledgerview.billing;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.History;
+import quarry.meta.ledgerview.mirror.RowChanges;
+import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Takes known totals back to an earlier index, by undoing the entries between the two. So a meter
+ * that has lost its totals still measures all that the log or the archive holds. For one thread.
+ */
+final class Rewind {
+  private static final BucketUsage VIEW = new BucketUsage();
+
+  private final SourceReader source;
+  private final MeterOptions options;
+  private final UsageAtIndex known;
+  private final long measuredUntilMs;
+  private final RowChanges undoing = new RowChanges(VIEW);
+  private MeterFeed feed;
+
+  // Where the undone entries begin.
+  private long index;
+  private History history;
+
+  private boolean hasUndone;
+  private @Nullable UsageAtIndex result;
+
+  /** It goes back to the index at most, and to no entry of a time that has been measured. */
+  Rewind(
+      SourceReader source,
+      MeterOptions options,
+      UsageAtIndex known,
+      long index,
+      long measuredUntilMs) {
+    this.source = source;
+    this.options = options;
+    this.known = known;
+    this.measuredUntilMs = measuredUntilMs;
+    this.index = index;
+    this.history = new History(known.history().id(), 0);
+    this.feed = new MeterFeed(source, options.pacing(), index, history);
+  }
+
+  /** Null until {@link #advance} has come to an end. */
+  @Nullable UsageAtIndex result() {
+    return result;
+  }
+
+  /**
+   * Does a bounded amount of work, and returns the time of the next call.
+   *
+   * @throws QuarryException if a read failed; it may be called again
+   */
+  long advance(long nowMs) {
+    for (ChangeEntry entry; (entry = feed.next()) != null && entry.getIndex() <= known.index(); ) {
+      hasUndone |= entry.getTimeMs() >= measuredUntilMs;
+      if (hasUndone) {
+        entry.getChangesList().forEach(change -> undoing.apply(reversed(change)));
+      } else {
+        index = entry.getIndex();
+        history = feed.history();
+      }
+    }
+    if (feed.index() >= known.index()) {
+      result = hasUndone ? new UsageAtIndex(index, history, rewoundRows()) : known;
+      return nowMs;
+    }
+    try {
+      return feed.receive(nowMs) ? nowMs : feed.dueMs();
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+        throw e;
+      }
+      onCompacted();
+      return nowMs;
+    }
+  }
+
+  private void onCompacted() {
+    LogArchive archive = options.archive();
+    if (archive != null && feed.readFrom(archive)) {
+      return;
+    }
+    UsageAtIndex base = archive == null ? null : archive.usageAfterGap(feed.index());
+    if (base == null || base.index() >= known.index()) {
+      result = known;
+      return;
+    }
+    undoing.drain();
+    hasUndone = false;
+    index = base.index();
+    history = base.history();
+    feed = new MeterFeed(source, options.pacing(), index, history);
+  }
+
+  private List<ViewRow> rewoundRows() {
+    Map<List<Object>, ViewRow> rows = new HashMap<>();
+    known.rows().forEach(row -> rows.put(row.key(), row));
+    for (ViewRow change : undoing.drain()) {
+      rows.compute(change.key(), (_, stored) -> change.appliedTo(stored, VIEW.table()));
+    }
+    return new ArrayList<>(rows.values());
+  }
+
+  private static Change reversed(Change change) {
+    Change.Builder reversed = change.toBuilder().clearBefore().clearAfter();
+    if (change.hasAfter()) {
+      reversed.setBefore(change.getAfter());
+    }
+    if (change.hasBefore()) {
+      reversed.setAfter(change.getBefore());
+    }
+    return reversed.build();
+  }
+}
