@@ -41,7 +41,10 @@ public record ObjectInfo(String key, ObjectRecord record) {
     return Collections.unmodifiableList(found);
   }
 
-  /** Whether the object has a location, content type, user metadata or body that was left out. */
+  /**
+   * Whether the object has a location, content type, user metadata or body that was left out. A
+   * node of release 0.1.0 does not tell, so all that it lists is partial.
+   */
   public boolean isPartial() {
     return record.getPartial();
   }

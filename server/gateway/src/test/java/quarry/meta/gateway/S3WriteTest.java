@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -89,7 +90,21 @@ class S3WriteTest extends S3Fixture {
   void beforeTheUpgradeAPutLeavesOutItsContentType() {
     formatLevel.set(FormatLevel.FIRST);
     put(s3, r -> r.contentType("application/x-directory"));
-    assertThat(node.requests.getFirst().getWrite().getPut().getRecord().getContentType()).isEmpty();
+    assertThat(node.requests.getLast().getWrite().hasPut()).isTrue();
+    assertThat(node.requests.getLast().getWrite().getPut().getRecord().getContentType()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasYetToApplyTheUpgradeKeepsAPutsContentType() {
+    formatLevel.set(FormatLevel.FIRST);
+    node.script(
+        request -> {
+          formatLevel.set(FormatLevel.NEWEST); // A read is answered only once the node is current.
+          return Replies.ok(ScriptedNode.INDEX);
+        });
+    put(s3, r -> r.contentType("text/csv"));
+    assertThat(node.requests.getLast().getWrite().getPut().getRecord().getContentType())
+        .isEqualTo("text/csv");
   }
 
   @ParameterizedTest

@@ -50,6 +50,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private final Network.Events events;
   private final Consumer<NettyConnection> flushSoon;
   private final Bootstrap bootstrap;
+  private final UnmarkedPages oldPages = new UnmarkedPages();
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
   private @Nullable NodeCertificate node;
@@ -136,7 +137,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
       throws IOException, InvalidNameException {
     while (!closed && Frames.hasFrame(in, Limits.FRAME_BYTES)) {
       if (welcomed) {
-        onReply(Frames.read(in, Reply.parser()));
+        Reply reply = Frames.read(in, Reply.parser());
+        onReply(oldNode ? oldPages.mark(reply) : reply);
       } else {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         node = tls == null ? null : NodeCertificate.of(tls);
@@ -211,6 +213,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
       Reply reply = refusal.toBuilder().setId(id).build();
       bootstrap.config().group().execute(() -> events.onReply(reply));
       return;
+    }
+    if (oldNode) {
+      oldPages.onRequest(id, request);
     }
     boolean first = pending == null;
     if (pending == null) {

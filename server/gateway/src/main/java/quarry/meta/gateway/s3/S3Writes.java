@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HexFormat;
+import java.util.function.IntSupplier;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
@@ -19,6 +20,7 @@ import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
@@ -74,7 +76,22 @@ final class S3Writes {
         Responses.empty(NO_CONTENT));
   }
 
-  void putObject(RequestBody payload, int formatLevel) {
+  /**
+   * At the first level a put loses its content type. A node that is a moment behind may have missed
+   * the upgrade, so it believes that level only after a read that began after the request.
+   */
+  void putObject(RequestBody payload, IntSupplier formatLevel) {
+    int level = formatLevel.getAsInt();
+    if (level == FormatLevel.FIRST && request.has(RequestField.CONTENT_TYPE)) {
+      call.ask(
+          Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance()),
+          _ -> putAtLevel(payload, formatLevel.getAsInt()));
+    } else {
+      putAtLevel(payload, level);
+    }
+  }
+
+  private void putAtLevel(RequestBody payload, int formatLevel) {
     if (payload.body().length > Limits.INLINE_BODY_BYTES) {
       throw Operation.PUT_OBJECT.tooLarge();
     }
