@@ -17,10 +17,10 @@ final class ClientOptions extends ClusterOptions {
 
   /** A client's settings, with this timeout unless the user gave one. */
   QuarryClient.Builder builder(Duration usualTimeout) throws IOException {
-    return builder()
-        .timeout(
-            timeoutSeconds == null
-                ? usualTimeout
-                : Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
+    return builder().timeout(timeoutOr(usualTimeout));
+  }
+
+  Duration timeoutOr(Duration usual) {
+    return timeoutSeconds == null ? usual : Duration.ofMillis(Math.round(timeoutSeconds * 1000));
   }
 }

@@ -50,9 +50,28 @@ final class CredentialsCommand {
     public Integer call() throws IOException {
       Authority authority = new Authority(folder);
       try (var _ = authority.lock()) {
-        run(authority);
+        List<Authority.Issued> before = authority.issued();
+        try {
+          run(authority);
+        } catch (IOException | RuntimeException e) {
+          noteChanges(before, authority.issued());
+          throw e;
+        }
       }
       return 0;
+    }
+
+    /** The folder changes first, so a later failure does not mean that nothing happened. */
+    private void noteChanges(List<Authority.Issued> before, List<Authority.Issued> after) {
+      List<String> changes =
+          after.stream()
+              .filter(credential -> !before.contains(credential))
+              .map(each -> (each.revoked() ? "revoked " : "issued ") + each.holder().name())
+              .toList();
+      if (!changes.isEmpty() && output.done() == null) {
+        output.noteDone(
+            "In %s it has %s.".formatted(folder, String.join(", ", changes)), Output.object());
+      }
     }
 
     /** The environment may name another cluster than the folder's, such as one before a restore. */

@@ -18,6 +18,9 @@ final class ExitCode {
   static final int OUTCOME_UNKNOWN = 6;
   static final int DENIED = 7;
 
+  /** It failed, for whatever cause, after it had changed something. */
+  static final int PARTLY_DONE = 8;
+
   private ExitCode() {}
 
   static int of(ErrorCode code) {

@@ -51,14 +51,21 @@ final class Failures {
       default -> failure.printStackTrace(line.getErr());
     }
     line.getErr().println("quarry-meta: " + message);
+    Output.Part done = line.getMixins().get("output") instanceof Output out ? out.done() : null;
+    if (done != null) {
+      line.getErr().println("quarry-meta: partly done. " + done.text());
+    }
     if (line.getParseResult().hasMatchedOption("--json")) {
       ObjectNode json = Output.object().put("error", name).put("message", message);
       if (failure instanceof QuarryException refused && refused.index() != 0) {
         json.put("index", refused.index());
       }
+      if (done != null) {
+        json.put("partlyDone", done.text()).setAll(done.json());
+      }
       line.getOut().println(json);
     }
-    return code;
+    return done == null ? code : ExitCode.PARTLY_DONE;
   }
 
   /** NO_SUCH_KEY is NoSuchKey, as in the JSON API. */

@@ -41,21 +41,17 @@ final class FolderBatches {
   /** Goes through the folder once, in order, and prints the result. */
   void run(Function<String, Op> operation) {
     long shownAt = System.nanoTime();
-    try {
-      for (int batches = 1; nextBatch(operation); batches++) {
-        if (batches == 2) {
-          output.err().println("Each batch of up to 1,000 keys is atomic, but the whole is not.");
-        }
-        if (System.nanoTime() - shownAt > PROGRESS_GAP.toNanos()) {
-          output.err().println(done() + " so far");
-          shownAt = System.nanoTime();
-        }
+    for (int batches = 1; nextBatch(operation); batches++) {
+      output.noteDone(
+          done() + ". Run the command again for the rest.",
+          Output.object().put("objects", objects));
+      if (batches == 2) {
+        output.err().println("Each batch of up to 1,000 keys is atomic, but the whole is not.");
       }
-    } catch (QuarryException e) {
-      if (objects > 0) {
-        output.err().println(done() + ", and stopped. Run the command again for the rest.");
+      if (System.nanoTime() - shownAt > PROGRESS_GAP.toNanos()) {
+        output.err().println(done() + " so far");
+        shownAt = System.nanoTime();
       }
-      throw e;
     }
     output.print(
         () ->

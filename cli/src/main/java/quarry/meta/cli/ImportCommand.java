@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.transfer.ImportChanges;
 import quarry.meta.transfer.ImportOptions;
 import quarry.meta.transfer.ImportReport;
 import quarry.meta.transfer.Importer;
@@ -85,13 +86,33 @@ final class ImportCommand extends ClientCommand {
     ImportReport report;
     try (ProgressBar progress = new ProgressBar(output.err())) {
       Importer importer = new Importer(files, options, progress);
-      report = dryRun ? importer.check(stateDir) : importer.load(reached(client), stateDir);
+      try {
+        report = dryRun ? importer.check(stateDir) : importer.load(reached(client), stateDir);
+      } finally {
+        noteDone(importer.changes());
+      }
     }
     output.print(() -> describe(report), () -> json(report));
     if (report.bad() > 0) {
       return ExitCode.BAD_INPUT;
     }
     return report.unsettled() > 0 ? ExitCode.CONFLICT : ExitCode.OK;
+  }
+
+  private void noteDone(ImportChanges changes) {
+    if (changes.isAny()) {
+      output.noteDone(
+          String.format(
+              Locale.ROOT,
+              "Stored %,d objects, removed %,d and made %,d buckets. The same command resumes.",
+              changes.written(),
+              changes.removed(),
+              changes.buckets()),
+          Output.object()
+              .put("written", changes.written())
+              .put("removed", changes.removed())
+              .put("buckets", changes.buckets()));
+    }
   }
 
   private String describe(ImportReport report) {

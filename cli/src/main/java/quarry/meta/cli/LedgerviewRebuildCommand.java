@@ -56,6 +56,15 @@ final class LedgerviewRebuildCommand extends LedgerviewSubcommand {
     ViewStatus status;
     try (ProgressBar bar = new ProgressBar(output.err())) {
       ViewState state = noWait ? state() : awaitBuild(bar);
+      Generation built = state.newest();
+      if (built == null
+          || built.number() <= (old == null ? 0 : old.number())
+          || !built.definition().equals(definition)) {
+        throw new IllegalStateException(
+            view
+                + " was not rebuilt: the database no longer has the request, as after a failover."
+                + " Run this again");
+      }
       status = ViewStatus.of(view, state, state.readAtMs());
     }
     print(

@@ -2,7 +2,6 @@ package quarry.meta.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -74,13 +73,14 @@ public final class Main {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     // Keys are UTF-8 whatever the locale.
-    PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    StandardOutput stdout = new StandardOutput();
+    PrintWriter out = new PrintWriter(stdout, true, UTF_8);
     PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
     int code = run(out, err, args);
-    // A pipe's reader may leave when it has seen enough, but a file must hold everything.
-    if (code == ExitCode.OK && out.checkError() && new File("/dev/stdout").isFile()) {
-      err.println("quarry-meta: the output is incomplete; is the disk full?");
-      code = ExitCode.FAILED;
+    String loss = stdout.loss();
+    if (loss != null) {
+      err.println("quarry-meta: the output is incomplete: " + loss);
+      code = code == ExitCode.OK ? ExitCode.FAILED : code;
     }
     System.exit(code);
   }

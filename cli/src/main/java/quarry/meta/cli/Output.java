@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -16,6 +17,11 @@ final class Output {
 
   @Option(names = "--json", description = "Print JSON, one object a line.")
   private boolean json;
+
+  /** What a command of several steps has changed so far. */
+  record Part(String text, ObjectNode json) {}
+
+  private @Nullable Part done;
 
   static ObjectNode object() {
     return JsonNodeFactory.instance.objectNode();
@@ -53,7 +59,16 @@ final class Output {
         () -> done + " at index " + receipt.index(), () -> object().put("index", receipt.index()));
   }
 
-  /** Flushes, and tells whether the output still has a reader; {@code | head} may have left. */
+  /** Notes all that the command has changed so far, which is told if it then fails. */
+  void noteDone(String text, ObjectNode json) {
+    done = new Part(text, json);
+  }
+
+  @Nullable Part done() {
+    return done;
+  }
+
+  /** Flushes, and tells whether the output can still be written; {@code | head} may have left. */
   boolean isOpen() {
     return !out().checkError();
   }

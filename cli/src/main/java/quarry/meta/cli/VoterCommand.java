@@ -2,6 +2,7 @@ package quarry.meta.cli;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.VoterStatus;
 
 @Command(
     description = "Add, remove or replace a voter, or move leadership.",
@@ -38,15 +40,18 @@ final class VoterCommand {
       return ExitCode.OK;
     }
 
-    static void requireVoter(ClusterAdmin admin, String id) {
+    /** Returns all the voters, if this is one. */
+    static List<VoterStatus> requireVoter(ClusterAdmin admin, String id) {
       // Only the leader's status is sure to name a voter that is still joining.
       String leader = admin.directory().getLeader().getAddress();
       if (leader.isEmpty()) {
         throw QuarryException.of(Replies.unavailable("The cluster has no leader; see 'status'"));
       }
-      if (admin.status(leader).getVotersList().stream().noneMatch(v -> v.getId().equals(id))) {
+      List<VoterStatus> voters = admin.status(leader).getVotersList();
+      if (voters.stream().noneMatch(v -> v.getId().equals(id))) {
         throw new IllegalArgumentException(Texts.quote(id) + " is not a voter");
       }
+      return voters;
     }
   }
 
@@ -163,10 +168,19 @@ final class VoterCommand {
         throw new IllegalArgumentException(
             "The new voter needs an id of its own. For a new disk, just start the voter on it.");
       }
-      requireVoter(client.withTimeout(Patience.LIMIT).admin(), oldId);
+      ClusterAdmin admin = client.withTimeout(cluster.timeoutOr(Patience.LIMIT)).admin();
+      String rest = "'quarry-meta voter remove " + oldId + "'";
+      if (requireVoter(admin, oldId).stream()
+          .anyMatch(voter -> voter.getId().equals(newId) && !voter.getJoining())) {
+        throw new IllegalArgumentException(
+            "%s already votes, so this would leave one voter fewer. To finish a replacement, run %s"
+                .formatted(newId, rest));
+      }
       add(client, newId, address);
+      output.noteDone(
+          "Added " + newId + ". To finish, run " + rest, Output.object().put("added", newId));
       output.err().println("Added " + newId + "; now removing " + oldId + ".");
-      client.withTimeout(Patience.LIMIT).admin().removeVoter(oldId);
+      admin.removeVoter(oldId);
       return "Replaced " + oldId + " with " + newId;
     }
   }

@@ -7,6 +7,6 @@ import java.time.Instant;
  *
  * @param index the log index at which it took effect
  * @param version of the records written, if any
- * @param modified the time that the service gave them
+ * @param modified their time. If they differ, the one that the service gave, or else the latest
  */
 public record Receipt(long index, long version, Instant modified) {}

@@ -49,6 +49,24 @@ class WriteRulesTest {
         version -> batch(BatchOp.newBuilder().setDelete(delete.apply(version))));
   }
 
+  @Test
+  void aBatchNamesATimeThatItStored() {
+    Batch.Builder batch = Batch.newBuilder();
+    for (long time : new long[] {2000, 1000}) {
+      Put.Builder put = putOf("at-" + time, "e").setKeepModified(true);
+      put.getRecordBuilder().setModifiedMs(time);
+      batch.addOpsBuilder().setPut(put);
+    }
+    batch.addOpsBuilder().getDeleteBuilder().setKey(utf8("k"));
+    Reply kept = node.write(write().setBatch(batch));
+    assertThat(Requests.body(kept, WriteResult.parser()).getModifiedMs()).isEqualTo(2000);
+
+    batch.addOpsBuilder().setPut(putOf("now", "e"));
+    Reply mixed = node.write(write().setBatch(batch));
+    assertThat(Requests.body(mixed, WriteResult.parser()).getModifiedMs())
+        .isEqualTo(node.stat("now").getModifiedMs());
+  }
+
   @ParameterizedTest
   @MethodSource("writesIfVersion")
   void ifVersionSeesAWriteThatKeptTheEtag(LongFunction<Write.Builder> write) {

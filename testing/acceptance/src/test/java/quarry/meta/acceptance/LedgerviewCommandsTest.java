@@ -136,6 +136,15 @@ class LedgerviewCommandsTest {
         .containsPattern("bucket_usage +stalled +\\d+ +unknown");
   }
 
+  @Test
+  void aRebuildWhoseRequestIsLostDoesNotSayThatItRebuilt() throws Exception {
+    Path copy =
+        editedCopy(
+            "CREATE TRIGGER lose AFTER INSERT ON ledgerview_generations BEGIN"
+                + " DELETE FROM ledgerview_generations WHERE state = 'building'; END");
+    assertRefused("was not rebuilt", "rebuild", "bucket_usage", "--database", copy);
+  }
+
   private Path editedCopy(String edit) throws Exception {
     long index = cluster.client().put(cluster.newBucket(), PutOp.of("k", 1, "e")).index();
     MirrorWatch.awaitViews(cli, 3, index);

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.AsyncSession;
 import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
@@ -33,6 +34,7 @@ final class ChunkWriter {
   private final AsyncSession cluster;
   private final ClusterAdmin admin;
   private final Consumer<String> onNotice;
+  private final ImportChanges changes;
   private final OwnExports exports;
   private final ImportWriter batches;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
@@ -41,8 +43,13 @@ final class ChunkWriter {
   private ImportCounts tally = new ImportCounts();
 
   ChunkWriter(
-      QuarryClient client, SortedInput input, ImportOptions options, Consumer<String> onNotice) {
+      QuarryClient client,
+      SortedInput input,
+      ImportOptions options,
+      ImportChanges changes,
+      Consumer<String> onNotice) {
     this.admin = client.admin();
+    this.changes = changes;
     this.onNotice = onNotice;
     this.cluster = client.async();
     this.exports =
@@ -116,7 +123,7 @@ final class ChunkWriter {
     if (refused.isEmpty()) {
       return;
     }
-    ClassAdmission classes = new ClassAdmission(admin, onNotice);
+    ClassAdmission classes = new ClassAdmission(admin, onNotice.andThen(_ -> changes.addClass()));
     ImportCounts leftOut = new ImportCounts();
     // A row can still be refused for the class of the stored record that it is merged with.
     batches.setAsideUnknownClasses(false);
@@ -133,6 +140,7 @@ final class ChunkWriter {
 
   private synchronized void count(ImportCounts more) {
     tally.add(more);
+    changes.add(more.report());
   }
 
   private synchronized ImportCounts takeTally() {
@@ -150,9 +158,17 @@ final class ChunkWriter {
     call.get()
         .whenComplete(
             (_, thrown) -> {
-              failure.compareAndSet(null, thrown);
+              if (thrown != null) {
+                failure.updateAndGet(first -> first == null || isUnknown(thrown) ? thrown : first);
+              }
               window.release(cost);
             });
+  }
+
+  /** This outranks the failures of other batches, which may say that nothing happened. */
+  private static boolean isUnknown(Throwable thrown) {
+    return thrown instanceof OutcomeUnknownException
+        || thrown.getCause() instanceof OutcomeUnknownException;
   }
 
   private void awaitAll() {
@@ -166,9 +182,10 @@ final class ChunkWriter {
   private CompletableFuture<?> create(String bucket, long createdMs) {
     return cluster
         .createBucket(bucket, Instant.ofEpochMilli(createdMs))
+        .thenRun(changes::addBucket)
         .exceptionallyCompose(
             thrown ->
-                thrown instanceof QuarryException refused
+                thrown.getCause() instanceof QuarryException refused
                         && refused.code() == ErrorCode.BUCKET_ALREADY_EXISTS
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(thrown));

@@ -21,6 +21,7 @@ public final class Importer {
   private static final int NOTICES_AT_STOP = 1000;
 
   private final List<Input> inputs = new ArrayList<>();
+  private final ImportChanges changes = new ImportChanges();
   private final ImportOptions options;
   private final Observer observer;
 
@@ -88,11 +89,16 @@ public final class Importer {
     }
   }
 
+  /** What {@link #load} has changed, even if it failed. */
+  public ImportChanges changes() {
+    return changes;
+  }
+
   /** One chunk is cut while the one before is stored. */
   private ImportReport store(
       QuarryClient client, SortedInput input, ResumePoint start, Path stateFile)
       throws IOException {
-    ChunkWriter writer = new ChunkWriter(client, input, options, observer::onNotice);
+    ChunkWriter writer = new ChunkWriter(client, input, options, changes, observer::onNotice);
     writer.makeBuckets(input.createdMs);
     CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {

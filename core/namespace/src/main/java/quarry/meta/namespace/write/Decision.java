@@ -110,7 +110,20 @@ final class Decision {
         set(position, op.hasPut() ? attempt.record(i, version, modifiedMs(op.getPut())) : null);
       }
     }
-    return done(version, modifiedMs(write.getPut()));
+    return done(version, storedMs(ops));
+  }
+
+  /** A time that the write has stored: the log's, unless every record brings its own. */
+  private long storedMs(List<BatchOp> ops) {
+    long latest = Long.MIN_VALUE;
+    for (BatchOp op : ops) {
+      if (op.getPut().getKeepModified()) {
+        latest = Math.max(latest, op.getPut().getRecord().getModifiedMs());
+      } else if (!op.hasDelete()) {
+        return draft.timeMs();
+      }
+    }
+    return latest == Long.MIN_VALUE ? draft.timeMs() : latest;
   }
 
   /** Returns what the write's effects would weigh, once its conditions are known to hold. */
