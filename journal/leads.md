@@ -13,7 +13,6 @@ What independent model-run testing suspected from the code and did not show. The
 - Reads whose replies fill the link should jam as in 1.
 - A bad page in `ledgerview_meter_pages` should stop billing for good: only a wrong checksum counts as damage.
 - A zeroed last page of `ledgerview_periods` should make `discardStaged` delete the surviving rows of closed periods.
-- `rebuild` prints "Rebuilt" whenever no build is stored, so also if a failover lost its request.
 - The example's `Collector`, started before the blobs' volume is mounted, should pass its cursor over deletes that did nothing.
 - Read, not run: the examples. Not tried: PostgreSQL over TLS, failed syncs (EIO) under it, and delay or loss (this kernel has no netem).
 
@@ -21,8 +20,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 - A backup whose link was cut after 30 of about 42 MB left no `.partial`, and started again at a new index (seen once; O3). Probably no range was whole yet.
 - 0.1.0's `export` of a level 2 cluster drops `contentType`, with exit 0 (seen once).
-- `voter replace` should exit 5 ("nothing happened") if its removal is unavailable after the add, and that half ignores `--timeout` (read).
-- `voter replace OLD NEW` with a NEW that already votes should shrink the cluster and say "Replaced" (read).
 - A second restore with `init` files whose `votersAdded` has since grown, restarted before the first election (read: `RollCall.isOutdated`).
 - Not run: any of this under TLS, power cuts with lost unsynced data, `reset-time` with an archive, moving addresses, and voters restored from different backups with one started late (two of three did not serve alone).
 
