@@ -3,7 +3,7 @@
 - **Kind:** security
 - **State:** narrowed
 - **Found by:** independent model-run testing of the known bugs
-- **Cases:** known/revoked-listeners-folder-still-writes
+- **Cases:** known/revoked-listeners-folder-still-writes, keys/adopted-key-writes-after-revoke-rotate, keys/adopted-key-outlives-revoke-rotate-on-old-node
 
 ## How it showed
 
@@ -20,8 +20,14 @@ and then rotates with no overlap. The same list revokes the id of the adopted ke
 
 Rotating by default was rejected: it locks every caller out, and replacing a voter ends with a `revoke`.
 
+The first fix checked that id only at a request's head. Independent model-run testing of it showed that a node that was behind still forwarded such keys' writes, that a put whose body came later was stored,
+and that nodes of 0.2.0 took no notice. Now the id is the grant's secret, and is judged wherever a root secret is. A forwarded write with a key id and no secret is of the first set, since 0.2.0 neither sends that id nor accepts it.
+`adopt` refuses a secret of the set that has just ended.
+
 ## Tests
 
+`TlsAccessTest.anAdoptedKeyIsJudgedAgainAfterItsRequestsHeadAndWhereItIsForwarded`, `SettingsTest.noWriteOfAnAdoptedKeyIsDecidedAfterItsSetHasEnded`, `AdoptedKeysTest.aSecretThatHasEndedIsNotAdoptedAgain`,
+`RevokedNodeTest.aRotationNamesTheNodesOfTheSecondReleaseThatKeepTheAdoptedKeys`,
 `RevokedNodeTest.revokingANodeNeedsARotationOrTheOperatorsWord` and `TlsAccessTest.adoptedKeysEndTogetherAndLaterOnesWork`.
 
 ## Cost
@@ -30,7 +36,5 @@ Scripts that revoke a node need one more option.
 
 ## What remains
 
-Nodes of release 0.2.0 do not end adopted keys this way. The leader cannot tell that a forwarded write came with an adopted key, so a node that has not had the list yet still forwards it.
-
-Independent model-run testing of the fix showed both (`keys/adopted-key-outlives-revoke-rotate-on-old-node` and `keys/adopted-key-writes-after-revoke-rotate` in `testing/cases`), and also
-that a put whose body arrives after the command is stored. The set's id is checked only at a request's head. It must travel with the grant and the forwarded write. That has not been tried.
+A node of release 0.2.0 cannot be told, and goes on answering reads for the adopted keys. The command fails and names each that it finds, but cannot find one that is down. The leader refuses their writes.
+Revoking the tenants' credentials would reach such nodes, but would end their certificates too.

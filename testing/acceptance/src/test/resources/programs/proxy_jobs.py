@@ -94,6 +94,9 @@ def routes(style):
     temporary = boto3.client(
         "s3", endpoint_url=PROXY, region_name=REGION, config=Config(s3=addressing),
         aws_access_key_id="ASIAEXPIRED", aws_secret_access_key="expired", aws_session_token="expired")
+    limited = boto3.client(
+        "s3", endpoint_url=PROXY, region_name=REGION, config=Config(s3=addressing, signature_version="s3v4"),
+        aws_access_key_id="AKIAQUARRYLIMITED001", aws_secret_access_key=os.environ["AWS_SECRET_ACCESS_KEY"])
     key = "table/day=0/part-0.parquet"
 
     def report(name, note, status, sent):
@@ -107,10 +110,10 @@ def routes(style):
             response = error.response
         report(name, note, response["ResponseMetadata"]["HTTPStatusCode"], headers(response))
 
-    def presigned(name, method):
-        url = s3.generate_presigned_url(name, {"Bucket": BUCKET, "Key": key})
+    def presigned(name, method, note="presigned", via=s3):
+        url = via.generate_presigned_url(name, {"Bucket": BUCKET, "Key": key})
         with urllib.request.urlopen(urllib.request.Request(url, method=method)) as response:
-            report(name, "presigned", response.status, response.headers)
+            report(name, note, response.status, response.headers)
 
     call("head_object", Key=key)
     call("head_object", "missing", Key="a b+c?uploads/../é")
@@ -121,10 +124,15 @@ def routes(style):
     call("list_objects", Marker="a")
     call("list_object_versions", KeyMarker="a")
     call("list_buckets")
+    call("head_object", "limited key", limited, Key=key)
+    presigned("head_object", "HEAD", "limited key, presigned", limited)
+    call("head_object", "hidden from that key", limited, Key="top")
+    call("list_objects_v2", "hidden from that key", limited)
     call("get_object", Key=key)
     call("get_object", "at the top", Key="top")
     presigned("get_object", "GET")
     call("head_object", "a part", Key=key, PartNumber=1)
+    call("head_object", "with its checksum", Key=key, ChecksumMode="ENABLED")
     call("head_object", "unsigned", anonymous, Key=key)
     call("list_objects_v2", "temporary key", temporary)
     call("list_objects_v2", "expected owner", ExpectedBucketOwner="admin")

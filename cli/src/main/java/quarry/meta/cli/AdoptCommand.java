@@ -16,21 +16,27 @@ final class AdoptCommand extends CredentialsCommand.Action {
   @Parameters(
       index = "1",
       paramLabel = "FILE",
-      description = "Lines of NAME ACCESS_KEY SECRET. They replace all that were adopted before.")
+      description =
+          "Lines of NAME ACCESS_KEY SECRET POLICY. They replace all that were adopted before."
+              + " POLICY is 'whole' if Quarry lets the key list and HEAD all that its credential"
+              + " allows, or else 'limited'.")
   private Path file;
 
   @Override
   void run(Authority authority) throws IOException {
-    int count;
+    AdoptedKeys.Listed keys;
     try {
-      count = authority.adopt(Files.readString(file)).count();
+      keys = authority.adopt(Files.readString(file));
     } catch (CharacterCodingException e) {
       throw new IOException(file + " is not UTF-8", e);
     }
+    int count = keys.adopted().count();
+    int limited = keys.limited().size();
     output.print(
         () ->
-            "Adopted %d keys, and no others. From %s, copy each node its %s."
-                .formatted(count, folder, AdoptedKeys.FILE),
-        () -> Output.object().put("adopted", count));
+            ("Adopted %d keys, and no others. From %s, copy each node its %s. For the %d limited"
+                    + " keys, give the proxy authority/%s.")
+                .formatted(count, folder, AdoptedKeys.FILE, limited, AdoptedKeys.LIMITED_FILE),
+        () -> Output.object().put("adopted", count).put("limited", limited));
   }
 }

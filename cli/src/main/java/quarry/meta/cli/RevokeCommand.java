@@ -46,6 +46,7 @@ final class RevokeCommand extends CredentialsCommand.Action {
       }
       if (rotate) {
         revoker.rotate(Duration.ZERO);
+        revoker.requireAdoptedKeysEnded();
       }
     } catch (QuarryException e) {
       output.err().println("The cluster has not confirmed the revocation. Run this again.");
@@ -79,9 +80,8 @@ final class RevokeCommand extends CredentialsCommand.Action {
     String adopted =
         authority.adoptedKeyCount() == 0
             ? ""
-            : " The adopted keys may still work, on nodes that are behind or run 0.2.0. To be sure,"
-                + " delete adopted-keys.secret on every node, and restart it."
-                + " Change those keys in Quarry, and adopt the new ones.";
+            : " The adopted keys have ended too: change them in Quarry, and adopt the new ones."
+                + " Upgrade any node of 0.2.0 that is down before you start it.";
     return ", and rotated. From %s, copy each node its access-keys.secret, then each client its keys.env.%s"
         .formatted(folder, adopted);
   }

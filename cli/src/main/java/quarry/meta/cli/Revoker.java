@@ -56,6 +56,28 @@ record Revoker(Authority authority, QuarryClient client) {
         !overlap.isZero(), this::mayBeLogged, next -> client.admin().rotateSecret(next, overlap));
   }
 
+  /**
+   * Release 0.2.0 cannot be told that the adopted keys have ended, and goes on reading for them.
+   */
+  void requireAdoptedKeysEnded() throws IOException {
+    if (authority.adoptedKeyCount() == 0) {
+      return;
+    }
+    List<String> old =
+        new Survey(client.admin())
+            .take(List.of(leaderStatus().getAddress())).nodes().stream()
+                .filter(node -> node.status() != null && !node.status().hasKeyId())
+                .map(Survey.Node::id)
+                .toList();
+    if (!old.isEmpty()) {
+      throw new IllegalStateException(
+          "the node is revoked and the secret replaced, but the adopted keys still work at "
+              + String.join(", ", old)
+              + ", on release 0.2.0. Upgrade each, or delete its adopted-keys.secret and restart"
+              + " it. Then hand out the new keys");
+    }
+  }
+
   /** A leader of an older release does not say. */
   private boolean mayBeLogged(String fingerprint) {
     NodeStatus leader = leaderStatus();

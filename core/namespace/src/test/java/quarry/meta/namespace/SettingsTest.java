@@ -83,6 +83,25 @@ class SettingsTest {
   }
 
   @Test
+  void noWriteOfAnAdoptedKeyIsDecidedAfterItsSetHasEnded() {
+    List<ErrorCode> outcomes = new ArrayList<>();
+    node.pipeline.submit(
+        new PendingWrite(
+            now ->
+                now.with(Settings.REVOKED + "adopted-0", ByteString.EMPTY)
+                    .with(Settings.SECRET + "new", utf8(Long.toString(Long.MAX_VALUE))),
+            _ -> {}));
+    for (String set : List.of("adopted-0", "adopted-1")) {
+      Request put =
+          Requests.request(Requests.put("k", set)).toBuilder().setCallerSecret(set).build();
+      node.pipeline.submit(new PendingWrite(put, reply -> outcomes.add(reply.getError())));
+    }
+    node.settle();
+
+    assertThat(outcomes).containsExactly(ErrorCode.ACCESS_DENIED, ErrorCode.OK);
+  }
+
+  @Test
   void noEditOrResetIsDecidedAfterItsAdminsRevocation() {
     List<ErrorCode> outcomes = new ArrayList<>();
     node.pipeline.submit(

@@ -62,6 +62,17 @@ class WriteSessionsTest {
   }
 
   @Test
+  void atTheFirstLevelANewLeaderGivesASessionToNoOtherCredential() {
+    node.formatLevel = FormatLevel.FIRST;
+    long session = open("ann");
+    node.flushAndRestart();
+
+    assertThat(write("bob", session, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
+    assertThat(node.stat("k").getEtag()).isEqualTo("ann");
+  }
+
+  @Test
   void aNewLeaderEvictsTheLongestIdleAndNotTheOldest() {
     long[] ids = {open(""), open(""), open("")};
     write("", ids[1], 1);

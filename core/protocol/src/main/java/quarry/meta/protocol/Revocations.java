@@ -26,6 +26,10 @@ import java.util.stream.Collectors;
  */
 public record Revocations(Set<String> keyIds, String text) {
   public static final String FILE = "revoked.txt";
+
+  /** Begins the id of a set of adopted keys, which is revoked as a key id is. */
+  public static final String ADOPTED = "adopted-";
+
   private static final String HEADER = "quarry-meta revocations 1\n";
 
   public boolean includes(Revocations other) {

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.Revocations;
 
 /**
  * S3 key pairs that another service issued, so that one signature is good there and here. Each has
@@ -39,7 +42,10 @@ public final class AdoptedKeys {
   /** Release 0.2.0's first line, which names no cluster, and stands for the first id. */
   private static final String OLD_HEADER = "quarry-meta-adopted-keys 1";
 
-  private static final String ID_PREFIX = "adopted-";
+  /** For the proxy, which sends these keys' requests to Quarry. It holds no secret. */
+  public static final String LIMITED_FILE = "limited-keys.txt";
+
+  static final String FIRST_ID = Revocations.ADOPTED + 0;
 
   /** A line that a half-finished copy cut short would have lost its bucket limit. */
   private static final String LAST_LINE = "end";
@@ -51,6 +57,14 @@ public final class AdoptedKeys {
   private static final Pattern SECRET = Pattern.compile("[!-~&&[^\"]]{8,256}");
 
   private static final Pattern SEPARATOR = Pattern.compile("[\\s,]+");
+
+  /**
+   * An operator's list.
+   *
+   * @param limited the access keys from which Quarry hides more than a credential can. Nodes do not
+   *     get those, and so answer them nothing
+   */
+  public record Listed(AdoptedKeys adopted, SortedSet<String> limited) {}
 
   private final String id;
   private final Map<String, AccessKeys.Key> keys;
@@ -66,16 +80,23 @@ public final class AdoptedKeys {
 
   /** Returns the first id that is not revoked. */
   static String idAfter(Set<String> revoked) {
-    return ID_PREFIX + revoked.stream().filter(each -> each.startsWith(ID_PREFIX)).count();
+    return Revocations.ADOPTED
+        + revoked.stream().filter(each -> each.startsWith(Revocations.ADOPTED)).count();
   }
 
   static AdoptedKeys none() {
     return new AdoptedKeys(idAfter(Set.of()), Map.of(), List.of());
   }
 
-  /** Reads an operator's lines of {@code NAME ACCESS_KEY SECRET}, given the valid credentials. */
-  static AdoptedKeys parse(String id, String list, Map<String, Holder> holders) {
+  /**
+   * Reads an operator's lines of {@code NAME ACCESS_KEY SECRET POLICY}.
+   *
+   * @param holders the valid credentials
+   * @param leaked keys whose secrets must not come back
+   */
+  static Listed parse(String id, String list, Map<String, Holder> holders, AdoptedKeys leaked) {
     Map<String, AccessKeys.Key> keys = new TreeMap<>();
+    SortedSet<String> limited = new TreeSet<>();
     List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(AdoptedKeys::trim).toList();
     require(
         !lines.stream().allMatch(String::isEmpty),
@@ -85,14 +106,31 @@ public final class AdoptedKeys {
         continue;
       }
       try {
-        AccessKeys.Key key = parseLine(SEPARATOR.split(lines.get(i), -1), holders);
+        String[] words = SEPARATOR.split(lines.get(i), -1);
+        AccessKeys.Key key = parseLine(id, words, holders);
+        AccessKeys.Key earlier = leaked.find(key.accessKey());
+        require(
+            earlier == null || !earlier.secret().equals(key.secret()),
+            "this secret was in a node's folder that may have leaked; change it in Quarry");
+        if (isLimited(words)) {
+          limited.add(key.accessKey());
+        }
         require(keys.put(key.accessKey(), key) == null, "an earlier line has this access key");
         require(keys.size() <= MAX_KEYS, "the limit is " + MAX_KEYS + " keys");
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("line " + (i + 1) + ": " + e.getMessage(), e);
       }
     }
-    return new AdoptedKeys(id, keys, List.of());
+    keys.keySet().removeAll(limited);
+    return new Listed(new AdoptedKeys(id, keys, List.of()), limited);
+  }
+
+  private static boolean isLimited(String[] words) {
+    require(
+        words.length == 4 && Set.of("whole", "limited").contains(words[3]),
+        "end it with 'whole' if Quarry lets this key list and HEAD all that its credential allows,"
+            + " or else with 'limited'");
+    return words[3].equals("limited");
   }
 
   /** A spreadsheet saves its empty cells as commas. */
@@ -100,8 +138,8 @@ public final class AdoptedKeys {
     return line.replaceFirst("[\\s,]+$", "").strip();
   }
 
-  private static AccessKeys.Key parseLine(String[] words, Map<String, Holder> holders) {
-    require(words.length == 3, "expected a credential's name, an access key and a secret");
+  private static AccessKeys.Key parseLine(String id, String[] words, Map<String, Holder> holders) {
+    require(words.length >= 3, "expected a credential's name, an access key and a secret");
     Holder holder = holders.get(words[0]);
     if (holder == null || holder.role().isNode()) {
       throw new IllegalArgumentException("no valid client credential has this name");
@@ -115,7 +153,7 @@ public final class AdoptedKeys {
         "a secret is 8 to 256 printable ASCII characters, without quotes");
     Role role = holder.role() == Role.READ ? Role.READ : Role.WRITE;
     return new AccessKeys.Key(
-        words[1], words[2], new Grant(holder.name(), role, holder.keyId(), holder.buckets(), ""));
+        words[1], words[2], new Grant(holder.name(), role, holder.keyId(), holder.buckets(), id));
   }
 
   private static void require(boolean holds, String rule) {
@@ -144,7 +182,7 @@ public final class AdoptedKeys {
       }
       Role role = Role.valueOf(words.get(3).toUpperCase(Locale.ROOT));
       List<String> buckets = List.copyOf(words.subList(5, words.size()));
-      Grant grant = new Grant(words.get(2), role, words.get(4), buckets, "");
+      Grant grant = new Grant(words.get(2), role, words.get(4), buckets, id);
       keys.put(words.get(0), new AccessKeys.Key(words.get(0), words.get(1), grant));
     }
     return new AdoptedKeys(id, keys, stamp);

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.files.Presence;
@@ -225,14 +226,21 @@ public final class Authority {
   }
 
   /** Replaces the adopted keys, here and in each valid node's folder. A bad line changes none. */
-  public AdoptedKeys adopt(String list) throws IOException {
+  public AdoptedKeys.Listed adopt(String list) throws IOException {
     Map<String, Holder> holders = new HashMap<>();
     issued().stream()
         .filter(credential -> !credential.revoked())
         .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
-    AdoptedKeys keys =
-        AdoptedKeys.parse(AdoptedKeys.idAfter(revocations().keyIds()), list, holders);
-    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.text(clusterId));
+    Set<String> revoked = revocations().keyIds();
+    AdoptedKeys before = AdoptedKeys.read(own, clusterId);
+    AdoptedKeys leaked = revoked.contains(before.id()) ? before : AdoptedKeys.none();
+    AdoptedKeys.Listed keys =
+        AdoptedKeys.parse(AdoptedKeys.idAfter(revoked), list, holders, leaked);
+    PrivateFiles.write(
+        own.path(),
+        AdoptedKeys.LIMITED_FILE,
+        keys.limited().stream().map(key -> key + "\n").collect(Collectors.joining()));
+    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.adopted().text(clusterId));
     for (Holder holder : holders.values()) {
       if (holder.role().isNode()) {
         PrivateFiles.createFolder(root.resolve(holder.name()));

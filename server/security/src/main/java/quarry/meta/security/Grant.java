@@ -9,7 +9,8 @@ import quarry.meta.protocol.wire.Write;
  * What one credential may ask, whether it is shown as a certificate or as an access key.
  *
  * @param buckets the {@link BucketPatterns} that limit it; empty for every bucket
- * @param secret for an access key, the fingerprint of the root secret that it derives from
+ * @param secret for an access key, the fingerprint of the root secret that it derives from, or the
+ *     {@link AdoptedKeys#id} of its set
  */
 public record Grant(String name, Role role, String keyId, List<String> buckets, String secret) {
   public boolean isLimited() {
@@ -58,7 +59,11 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
     if (request.hasWrite()) {
       Request.Builder write = request.toBuilder().setSender(name);
       if (!role.isNode() || request.getCaller().isEmpty()) {
-        write.setCaller(name).setCallerKeyId(keyId).setCallerSecret(secret);
+        // Release 0.2.0 neither sends nor accepts the first set's id, so it is left to be inferred.
+        boolean isFirstSet = secret.equals(AdoptedKeys.FIRST_ID);
+        write.setCaller(name).setCallerKeyId(keyId).setCallerSecret(isFirstSet ? "" : secret);
+      } else if (!request.getCallerKeyId().isEmpty() && request.getCallerSecret().isEmpty()) {
+        write.setCallerSecret(AdoptedKeys.FIRST_ID);
       }
       return write.build();
     }

@@ -31,7 +31,7 @@ class AdoptedKeysTest {
     file = folder.resolve(AdoptedKeys.FILE);
     authority.add("acme", Role.READ, List.of(), List.of("acme-*", "shared"), DAY);
     authority.add("admin", Role.ADMIN, List.of(), DAY);
-    authority.adopt("acme AKIA1 hush/hush+1\n");
+    authority.adopt("acme AKIA1 hush/hush+1 whole\n");
     node = new NodeSecurity(folder);
   }
 
@@ -44,7 +44,8 @@ class AdoptedKeysTest {
     assertThat(key("AKIA1").secret()).isEqualTo("hush/hush+1");
     Grant grant = key("AKIA1").grant();
     assertThat(grant)
-        .isEqualTo(new Grant("acme", Role.READ, grant.keyId(), List.of("acme-*", "shared"), ""));
+        .isEqualTo(
+            new Grant("acme", Role.READ, grant.keyId(), List.of("acme-*", "shared"), "adopted-0"));
     assertThat(authority.revoke("acme").keyIds()).containsExactly(grant.keyId());
     assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1"))
         .hasMessageContaining("no valid client credential");
@@ -54,7 +55,13 @@ class AdoptedKeysTest {
   void aNewListReplacesTheOldOneAndMayComeFromASpreadsheet() throws IOException {
     assertThat(node.reloadAdoptedKeys()).isFalse();
     authority.adopt(
-        "\uFEFF# name,key,secret\r\n\r\nacme,AKIA2,hush-two,\r\n,,,\r\nadmin\tAKIA3\thush-three");
+        """
+        \uFEFF# name,key,secret\r
+        \r
+        acme,AKIA2,hush-two,whole,\r
+        ,,,\r
+        admin\tAKIA3\thush-three\twhole\
+        """);
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(node.adoptedKeys().find("AKIA1")).isNull();
     assertThat(key("AKIA2").secret()).isEqualTo("hush-two");
@@ -62,10 +69,29 @@ class AdoptedKeysTest {
   }
 
   @Test
+  void aKeyThatQuarryLimitsIsListedForTheProxyAndKeptFromNodes() throws IOException {
+    authority.adopt("acme AKIA1 hush-hush limited\nacme AKIA2 hush-hush whole");
+
+    assertThat(node.reloadAdoptedKeys()).isTrue();
+    assertThat(node.adoptedKeys().find("AKIA1")).isNull();
+    assertThat(key("AKIA2").secret()).isEqualTo("hush-hush");
+    assertThat(temp.resolve("c1/authority/limited-keys.txt")).hasContent("AKIA1");
+  }
+
+  @Test
+  void aSecretThatHasEndedIsNotAdoptedAgain() throws IOException {
+    authority.revokeAdoptedKeys();
+
+    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
+        .hasMessageContaining("may have leaked");
+    assertThat(authority.adopt("acme AKIA1 hush/hush+2 whole").adopted().count()).isOne();
+  }
+
+  @Test
   void anEmptyFileDropsNoKeyButACommentAloneDoes() throws IOException {
     assertThatThrownBy(() -> authority.adopt("\n")).hasMessageContaining("the list is empty");
     assertThat(node.reloadAdoptedKeys()).isFalse();
-    assertThat(authority.adopt("# none\n").count()).isZero();
+    assertThat(authority.adopt("# none\n").adopted().count()).isZero();
   }
 
   @Test
@@ -116,11 +142,13 @@ class AdoptedKeysTest {
     "acme hush/hush AKIA2AKIA2, an access key is",
     "acme AKIA2 hush, a secret is",
     "acme AKIA2 \"hush-hush\", without quotes",
-    "acme AKIA9 hush-hush, an earlier line",
+    "acme AKIA9 hush-hush limited, an earlier line",
+    "acme AKIA2 hush-hush, end it with",
+    "acme AKIA2 hush-hush hush, end it with",
     "acme QMW0123456789ABCDEF hush-hush, own keys"
   })
   void aBadLineIsNamedButNotShownAndChangesNothing(String line, String reason) throws IOException {
-    assertThatThrownBy(() -> authority.adopt("acme AKIA9 long-enough\n" + line))
+    assertThatThrownBy(() -> authority.adopt("acme AKIA9 long-enough whole\n" + line))
         .hasMessageStartingWith("line 2: ")
         .hasMessageContaining(reason)
         .hasMessageNotContaining("hush");

@@ -24,13 +24,14 @@ import quarry.meta.storage.StorageOptions;
 /**
  * The HAProxy configuration in deploy/, in front of a TLS cluster with two listeners and of
  * SeaweedFS, which stands in for Quarry. All are on loopback. Jobs have a key that only SeaweedFS
- * knows until {@link #adoptKey}.
+ * knows until it is adopted.
  */
 final class ProxySite implements AutoCloseable {
   static final String DOMAIN = "s3.test";
   static final String BUCKET = "lake";
   private static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
   private static final String SECRET = "issued/by+Quarry";
+  private static final String LIMITED_KEY = "AKIAQUARRYLIMITED001";
   private static final Path DEPLOY = Path.of("../../deploy/haproxy").toAbsolutePath();
 
   // Offsets from the first port. Each of the three nodes takes three, and SeaweedFS eight.
@@ -55,11 +56,16 @@ final class ProxySite implements AutoCloseable {
     startListener(1);
     startListener(2);
     startStore();
+    adoptKeys();
     startProxy();
   }
 
-  void adoptKey() throws IOException {
-    Path keys = Files.writeString(dir.resolve("keys"), "tenant " + ACCESS_KEY + " " + SECRET);
+  private void adoptKeys() throws IOException {
+    List<String> lines =
+        List.of(
+            String.join(" ", "tenant", ACCESS_KEY, SECRET, "whole"),
+            String.join(" ", "tenant", LIMITED_KEY, SECRET, "limited"));
+    Path keys = Files.write(dir.resolve("keys"), lines);
     Cli.PLAIN.ok("credentials", "adopt", folder(""), keys);
   }
 
@@ -80,9 +86,11 @@ final class ProxySite implements AutoCloseable {
         dir.resolve("identities.json"),
         """
         {"identities": [{"name": "tenant", "actions": ["Admin"],
-                         "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+                         "credentials": [{"accessKey": "%s", "secretKey": "%s"}]},
+                        {"name": "limited", "actions": ["Read:lake/table/*"],
+                         "credentials": [{"accessKey": "%s", "secretKey": "%2$s"}]}]}
         """
-            .formatted(ACCESS_KEY, SECRET));
+            .formatted(ACCESS_KEY, SECRET, LIMITED_KEY));
     String options =
         """
         server -dir=%s -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false
@@ -115,6 +123,7 @@ final class ProxySite implements AutoCloseable {
             .replace("10.0.1.2:7102", address(8) + " port " + (port + 7))
             .replace("10.0.2.1:443", address(STORE))
             .replaceAll("/etc/haproxy/\\S*ca.pem", "cluster/tenant/ca.pem")
+            .replace("/etc/haproxy/limited", "cluster/authority/limited")
             .replace("/etc/haproxy/", ""));
     assertThat(dir.resolve("site.cfg")).content().doesNotContain("10.0.");
     spawn("proxy", List.of("haproxy", "-db", "-f", DEPLOY + "/haproxy.cfg", "-f", "site.cfg"));

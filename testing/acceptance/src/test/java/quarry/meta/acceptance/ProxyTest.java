@@ -41,7 +41,6 @@ class ProxyTest {
     site = new ProxySite(dir);
     site.start();
     site.admin("mb", ProxySite.BUCKET, "--timeout", 120);
-    site.adoptKey();
     site.python("await_everything");
     String inventory =
         site.python("write_table", ROWS.size())
@@ -83,10 +82,15 @@ class ProxyTest {
             list_objects: listener 200
             list_object_versions: listener 200
             list_buckets: listener 200
+            head_object, limited key: store 200
+            head_object, limited key, presigned: store 200
+            head_object, hidden from that key: store 403
+            list_objects_v2, hidden from that key: store 403
             get_object: store 200
             get_object, at the top: store 200
             get_object, presigned: store 200
             head_object, a part: store 200
+            head_object, with its checksum: store 200
             head_object, unsigned: store 403
             list_objects_v2, temporary key: store 403
             list_objects_v2, expected owner: store 200

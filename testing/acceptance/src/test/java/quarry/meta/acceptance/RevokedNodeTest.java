@@ -107,6 +107,23 @@ class RevokedNodeTest {
   }
 
   @Test
+  void aRotationNamesTheNodesOfTheSecondReleaseThatKeepTheAdoptedKeys() throws Exception {
+    cluster.credentials("add", "edge", "--role", "listener");
+    cluster.credentials(
+        "adopt", Files.writeString(temp.resolve("keys"), "writer AKIA1 hush-hush whole"));
+    cluster.kill("listener");
+    Files.delete(cluster.listenerCopy().resolve("adopted-keys.secret"));
+    cluster.build(MixedCluster.Build.SECOND);
+    cluster.start("listener", MixedCluster.Build.SECOND);
+    cluster.awaitReady("listener");
+
+    Cli.Run revoke = credentials("revoke", "edge", "--rotate");
+
+    assertThat(revoke.code()).isNotZero();
+    assertThat(revoke.err()).contains("the adopted keys still work at listener");
+  }
+
+  @Test
   void commandsTouchOnlyTheirOwnClusterAndLoseNothingOfEachOther() throws Exception {
     Path other = temp.resolve("other");
     Authority.create(other, "other");

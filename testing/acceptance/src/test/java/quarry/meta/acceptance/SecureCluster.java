@@ -82,7 +82,7 @@ final class SecureCluster implements AutoCloseable {
     this.port = LoopbackPorts.findFree(3 * (VOTERS + 1));
     Object[] init = {"init", folder(""), "--voters", seeds(), "--host", "127.0.0.1"};
     if (build == Build.OLD) {
-      run(List.of(Build.NEW.root + "/.ci/build-release"));
+      build(build);
       run(command(build, init));
     } else {
       Cli.PLAIN.ok(init);
@@ -98,6 +98,10 @@ final class SecureCluster implements AutoCloseable {
       spawn(node, build, "node", "--config", folder(node).resolve("node.json"), "--create");
     }
     start("listener", build);
+  }
+
+  void build(Build release) throws IOException {
+    run(List.of(Build.NEW.root + "/.ci/build-release", release.release));
   }
 
   void start(String node, Build build) throws IOException {

@@ -14,6 +14,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.TimeReset;
 
 /**
@@ -80,6 +81,9 @@ public final class Settings {
 
   /** Once these name any root secret, one that they do not name is retired too. */
   public boolean isRetired(String fingerprint) {
+    if (fingerprint.startsWith(Revocations.ADOPTED)) {
+      return values.containsKey(REVOKED + fingerprint);
+    }
     ByteString end = values.get(SECRET + fingerprint);
     return end == null ? !under(SECRET).isEmpty() : end.toStringUtf8().equals(RETIRED);
   }

@@ -63,7 +63,7 @@ final class LeaderSessions {
 
   /** Takes the last two arguments of {@link #claim}. */
   Outcome open(Draft draft, String sender, boolean mayLog) {
-    long id = draft.nextSerial();
+    long id = mayLog ? draft.nextSerial() : SessionIds.naming(sender, draft.nextSerial());
     table.open(id);
     draft.add(new SessionEvent.Opened(id));
     noteUse(id);
@@ -127,7 +127,8 @@ final class LeaderSessions {
       return null;
     }
     String owner = ownerOf(id);
-    return owner.isEmpty() || owner.equals(sender) ? session : null;
+    boolean isOwner = owner.isEmpty() ? SessionIds.mayBelongTo(sender, id) : owner.equals(sender);
+    return isOwner ? session : null;
   }
 
   private String ownerOf(long id) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -120,6 +121,9 @@ final class Gatekeeper {
   @Nullable Reply objectionToCredential(Grant grant) {
     if (isRevoked(grant.keyId())) {
       return WITHDRAWN;
+    }
+    if (grant.secret().startsWith(Revocations.ADOPTED)) {
+      return isRevoked(grant.secret()) ? WITHDRAWN : null;
     }
     return grant.secret().isEmpty() ? null : objectionToHeld(grant.secret());
   }

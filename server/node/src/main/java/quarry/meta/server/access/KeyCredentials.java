@@ -9,7 +9,6 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.security.AccessKeys;
-import quarry.meta.security.AdoptedKeys;
 import quarry.meta.security.Grant;
 import quarry.meta.security.NodeSecurity;
 
@@ -17,11 +16,7 @@ import quarry.meta.security.NodeSecurity;
 record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements Credentials {
   @Override
   public @Nullable S3Key s3Key(String accessKey) {
-    AdoptedKeys all = security.adoptedKeys();
-    AccessKeys.Key adopted = all.find(accessKey);
-    if (adopted != null && gatekeeper.isRevoked(all.id())) {
-      return null;
-    }
+    AccessKeys.Key adopted = security.adoptedKeys().find(accessKey);
     AccessKeys.Key key = adopted != null ? adopted : security.accessKeys().find(accessKey);
     if (key == null) {
       requireHeld(accessKey);

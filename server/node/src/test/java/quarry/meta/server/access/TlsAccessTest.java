@@ -1,6 +1,7 @@
 package quarry.meta.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -326,14 +328,31 @@ class TlsAccessTest {
 
   @Test
   void adoptedKeysEndTogetherAndLaterOnesWork() throws IOException {
-    authority.adopt("writer AKIA1 hush-hush");
+    authority.adopt("writer AKIA1 hush-hush whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA1") != null);
 
     access.offerRevocations(authority.revokeAdoptedKeys().text());
     assertThat(access.httpCredentials().s3Key("AKIA1")).isNull();
 
-    authority.adopt("writer AKIA2 hush-hush");
+    authority.adopt("writer AKIA2 hush-hush whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA2") != null);
+  }
+
+  @Test
+  void anAdoptedKeyIsJudgedAgainAfterItsRequestsHeadAndWhereItIsForwarded() throws IOException {
+    for (String set : List.of("adopted-0", "adopted-1")) {
+      authority.adopt("writer %s %<s-secret whole".formatted(set));
+      await().until(() -> access.httpCredentials().s3Key(set) != null);
+      Credentials.Rights rights =
+          Objects.requireNonNull(access.httpCredentials().s3Key(set)).rights();
+      call(connect("voter-1"), rights.admit(WRITE));
+      assertThat(served.getLast().getCallerSecret()).isEqualTo(set);
+
+      access.offerRevocations(authority.revokeAdoptedKeys().text());
+
+      assertThatThrownBy(() -> rights.admit(WRITE)).hasMessageContaining("revoked");
+      assertThat(rights.objectionToAnswer()).isNotNull();
+    }
   }
 
   @Test

@@ -1,0 +1,29 @@
+# The proxy let a key list what Quarry's policy hides from it
+
+- **Kind:** security
+- **State:** fixed
+- **Found by:** a model-run reading of the manual's caveats
+- **Cases:** none
+
+## How it showed
+
+A key that Quarry limits to one prefix could list and HEAD its whole bucket through the shipped proxy.
+
+## Cause
+
+Listeners judge by role and bucket. Nothing asked the operator whether that is all that Quarry does.
+
+## Fix
+
+Each line given to `credentials adopt` ends with `whole` or `limited`. Nodes never get a limited key, and the proxy sends its requests to Quarry, by a list that `adopt` writes.
+So a proxy with an old list gives such a key 403, and hides nothing less.
+
+Having the listener refuse and the proxy then try Quarry would need no list, but HAProxy retries only within one backend.
+
+## Tests
+
+`ProxyTest.listenersGetHeadsAndListingsAndNothingElse` and `AdoptedKeysTest.aKeyThatQuarryLimitsIsListedForTheProxyAndKeptFromNodes`.
+
+## Cost
+
+Scripts that adopt keys need a fourth word, and the proxy one more file. Four cases that adopt a key have copies with that word in `testing/cases/adapted`. Keys that were adopted earlier count as `whole` until the operator adopts them again.
