@@ -45,7 +45,9 @@ final class RevokeCommand extends CredentialsCommand.Action {
             .println("Until 'upgrade' logs it, older releases keep it only in credential folders.");
       }
       if (rotate) {
+        noteDone("Revoked " + name + ".");
         revoker.rotate(Duration.ZERO);
+        noteDone("Revoked " + name + ", and rotated.");
         revoker.requireAdoptedKeysEnded();
       }
     } catch (QuarryException e) {
@@ -54,6 +56,10 @@ final class RevokeCommand extends CredentialsCommand.Action {
     }
     String text = "Revoked " + name + (rotate ? afterRotation(authority) : "");
     output.print(() -> text, () -> Output.object().put("revoked", name));
+  }
+
+  private void noteDone(String text) {
+    output.noteDone(text, Output.object().put("revoked", name));
   }
 
   /** Goes by the name's valid credential, or on a repeat by any that it has had. */
