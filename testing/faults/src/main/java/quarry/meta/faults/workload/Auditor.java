@@ -94,7 +94,7 @@ final class Auditor implements Actor {
     export(new Event.Export.Asked(true, null, null, null, false));
     export(new Event.Export.Asked(false, null, null, null, false));
     Output verified = Output.of(List.of("archive", folder.toString(), "--verify"));
-    // A gap is no damage. Nodes keep seconds of log, and the archiver is away for longer.
+    // Nodes keep seconds of log, and the archiver is away for longer. GapWatcher judges each gap.
     boolean sound = verified.code() == 0 || verified.text().contains("Nothing is damaged");
     recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text()));
     String database = target.ledgerview();
@@ -107,11 +107,13 @@ final class Auditor implements Actor {
   private void export(Event.Export.Asked asked) {
     long startUs = recorder.nowUs();
     Map<String, Contents> found = new TreeMap<>();
+    // A gap may be made, or filled, while the export runs.
+    boolean hadGap = isAcrossGap(asked);
     try {
       Output output = Output.of(arguments(asked));
       long endUs = recorder.nowUs();
       boolean done = output.code() == 0;
-      if (!done && asked.deleted() && open().gapAfter(requireNonNull(asked.index())).isPresent()) {
+      if (!done && (hadGap || isAcrossGap(asked))) {
         // Rightly refused: the deletes up to the archive's end are not all known.
         return;
       }
@@ -123,6 +125,10 @@ final class Auditor implements Actor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean isAcrossGap(Event.Export.Asked asked) {
+    return asked.deleted() && open().gapAfter(requireNonNull(asked.index())).isPresent();
   }
 
   private List<String> arguments(Event.Export.Asked asked) {

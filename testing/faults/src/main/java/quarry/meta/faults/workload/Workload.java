@@ -1,5 +1,7 @@
 package quarry.meta.faults.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -158,6 +160,11 @@ public final class Workload implements AutoCloseable {
     }
     if (auditor != null) {
       traffic.start(auditor, EXPORT_PERIOD);
+      Path archive = requireNonNull(target.archive());
+      for (Target.Node node : target.nodes()) {
+        traffic.start(
+            new GapWatcher(archive, node, client.newSession(), recorder), GapWatcher.PERIOD);
+      }
     }
   }
 
