@@ -25,6 +25,7 @@ final class GenerationUpdater {
   private final SourceReader source;
   private final Pacing pacing;
   private final RowChanges pending;
+  private final Backlog backlog = new Backlog();
   private Generation committed;
 
   // Where the committed rows and the pending changes stand together.
@@ -85,7 +86,7 @@ final class GenerationUpdater {
    * {@code publishedIndex}. Unless the batch is committed, the updater must be dropped.
    */
   Batch takeBatch(long publishedIndex, long wallMs) {
-    Freshness freshness = new Freshness(Math.max(index, log.sourceIndex()), currentAtMs, wallMs);
+    Freshness freshness = backlog.freshness(index, log.sourceIndex(), currentAtMs, wallMs);
     ScanProgress covered = scan == null ? null : scan.progress();
     boolean published = scan == null && index >= publishedIndex;
     committed =
