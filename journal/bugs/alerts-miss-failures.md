@@ -20,13 +20,18 @@ The rules went by absence over all targets, and by increases. `Archiver.read` mi
 - Each archiver and mirror has a rule on its own `up`.
 - The mirror reads the end of the newest incomplete period from the database, as a gauge.
 - `Lag` remembers when each of the nodes' indexes was seen, by the monotonic clock. The manifest keeps the figure across a restart, by the
-  archiver's own wall clock.
+  archiver's own wall clock. A view's lag had the same mistake, and `Backlog` bounds it in the same way.
 
 ## Tests
 
-`deploy/prometheus/alerts-test.yml` under `promtool`, `ArchiverTest.aSlowClockHidesNoLag`, and `BillingTest` for the gauge.
+`deploy/prometheus/alerts-test.yml` under `promtool`, `ArchiverTest.aSlowClockHidesNoLag`, `ViewLagTest`, and `BillingTest` for the gauge.
 
 ## Cost
 
 A mirror makes one more read of its database every 10 s. While an archiver catches up after a stop, its lag does not fall until it has reached
 the index that it first saw.
+
+## What remains
+
+If the database's clock is behind the log's time, a mirror that starts behind counts its lag from that start, and so too low by at most the
+difference between the clocks.

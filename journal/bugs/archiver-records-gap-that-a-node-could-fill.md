@@ -27,6 +27,7 @@ into files of their own, page by page.
 ## Tests
 
 `GapFillerTest`, `ArchiverTest.aLinkThatTakesLongForEachPageCostsOneRead`, and `ArchiverCrashTest`, which crashes at each step of a filling.
+The fault rig accepted every gap. Its `GapWatcher` now asks each node that stayed in service for the gap's first entry.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.Backlog;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.ledgerview.mirror.SourceReader;
@@ -50,6 +51,7 @@ final class MeterUpdater {
   private int changes;
   private long oldestEntryMs;
 
+  private final Backlog backlog = new Backlog();
   private long currentAtMs;
   private long nextCommitMs = Long.MIN_VALUE;
 
@@ -218,7 +220,7 @@ final class MeterUpdater {
 
   private Generation progress(long wallMs) {
     Generation.Freshness freshness =
-        new Generation.Freshness(feed.sourceIndex(), currentAtMs, wallMs);
+        backlog.freshness(feed.index(), feed.sourceIndex(), currentAtMs, wallMs);
     return new Generation(1, true, "", feed.index(), feed.history(), null, freshness);
   }
 

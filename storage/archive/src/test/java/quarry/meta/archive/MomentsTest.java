@@ -88,6 +88,28 @@ class MomentsTest extends ArchiveFixture {
   }
 
   @Test
+  void expiredEntriesThatShareAFileWithTheFirstBaseAreNoGapEvenIfTheRetentionGrows()
+      throws IOException {
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(2)))) {
+      catchUp(archiver);
+      churn(archiver, 20);
+      churn(archiver, 15);
+    }
+    // As release 0.2.0 leaves it: the first base has expired, and the file after it is needed.
+    Archive full = Archive.open(folder());
+    full.folder.writeManifest(
+        full.manifest.toBuilder().removeBases(0).setRetentionMs(1000).build(), NO_SYNCS);
+    assertThat(Archive.open(folder()).gaps()).isEmpty();
+
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(999), null))) {
+      Archive archive = churn(archiver, 1);
+      assertThat(archive.start()).isEqualTo(full.start());
+      assertThat(archive.firstMoment()).isEqualTo(full.bases().get(1));
+      assertThat(archive.gaps()).isEmpty();
+    }
+  }
+
+  @Test
   void noChangesFromBeforeABaseAreNeededAfterIt() throws IOException {
     Queue<Runnable> copies = new ArrayDeque<>();
     try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(2)), copies::add)) {
