@@ -17,7 +17,12 @@
 
 `PartialBackup` drops a file that has another name. The archive's manifest did so already.
 
+The first form of this fix unlinked the file before it took the lock. Independent model-run testing of backups (backup-names-another-runs-unfinished-file) gave a running backup a second name with `cp -al`:
+a second command then made a new file, which the first named as its own. Now the lock comes first, and a command checks that the file is still its own before each checkpoint and at the end.
+
 ## Tests
+
+`BackupWriterTest.aSecondNameMadeWhileABackupRunsLetsNoOtherCommandIn` and `aBackupWhoseFileWasRemovedDoesNotNameAnothersAsItsOwn`.
 
 `BackupWriterTest.aFinishedBackupThatACrashLeftLinkedIsNotWrittenAgain`.
 

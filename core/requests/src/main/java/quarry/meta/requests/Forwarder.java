@@ -92,11 +92,22 @@ public final class Forwarder implements RequestHandler {
     return stopped;
   }
 
-  /** A request that names no history is meant for this node's. */
+  /**
+   * A request that names no history is meant for this node's. If it names another, only this node
+   * can tell which of the two is behind.
+   */
   private void send(Request request, Duration timeout, Consumer<Reply> done) {
     long own = writtenHistoryId != 0 ? writtenHistoryId : historyId.getAsLong();
-    if (own == 0 || request.getHistoryId() != 0) {
+    long named = request.getHistoryId();
+    if (own == 0) {
       client.send(request, timeout, done);
+      return;
+    } else if (named != 0 && named != own) {
+      if (named == historyId.getAsLong()) {
+        done.accept(LEFT_BEHIND);
+      } else {
+        local.handle(request, done);
+      }
       return;
     }
     client.send(
@@ -108,7 +119,9 @@ public final class Forwarder implements RequestHandler {
             done.accept(reply.toBuilder().setHistoryId(own).build());
           } else {
             boolean isLeftBehind =
-                reply.getError() == ErrorCode.WRONG_CLUSTER && request.getClusterId().isEmpty();
+                reply.getError() == ErrorCode.WRONG_CLUSTER
+                    && named == 0
+                    && request.getClusterId().isEmpty();
             done.accept(isLeftBehind ? LEFT_BEHIND : reply);
           }
         });

@@ -26,7 +26,7 @@ class ForwarderTest {
   private long historyId;
   private final Forwarder forwarder =
       new Forwarder(
-          (_, _) -> {},
+          (_, done) -> done.accept(Replies.unavailable("judged by the node")),
           () -> historyId,
           (request, timeout, done) -> {
             histories.add(request.getHistoryId());
@@ -66,13 +66,22 @@ class ForwarderTest {
     forwarder.handle(WRITE, replies::add);
     forwarder.handle(
         Request.newBuilder().setAdmin(Admin.getDefaultInstance()).build(), replies::add);
-    forwarder.handle(WRITE.toBuilder().setHistoryId(8).build(), replies::add);
+    forwarder.handle(WRITE.toBuilder().setHistoryId(7).build(), replies::add);
     forwarded.forEach(done -> done.accept(HistoryGuard.OTHER));
 
-    assertThat(histories).containsExactly(7L, 7L, 8L);
+    assertThat(histories).containsExactly(7L, 7L, 7L);
     assertThat(replies)
         .extracting(Reply::getError)
         .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE, ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
+  void aWriteThatNamesAnotherHistoryIsNotForwarded() {
+    historyId = 7;
+    forwarder.handle(WRITE.toBuilder().setHistoryId(8).build(), replies::add);
+
+    assertThat(forwarded).isEmpty();
+    assertThat(replies).extracting(Reply::getMessage).containsExactly("judged by the node");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.files.Place;
 import quarry.meta.files.Presence;
 
 /**
@@ -42,6 +43,7 @@ public final class PartialBackup implements AutoCloseable {
   private final Path file;
   private final Path folder;
   private final FileChannel channel;
+  private final Place place;
   private @Nullable Checkpoint checkpoint;
 
   /** Makes the folder, or takes up the one that is there. */
@@ -62,12 +64,10 @@ public final class PartialBackup implements AutoCloseable {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
     requireOwn(folder);
-    dropFinished(folder);
-    this.channel = FileChannel.open(folder.resolve("backup"), CREATE, WRITE);
+    dropFinished();
+    this.channel = lock();
     try {
-      if (channel.tryLock() == null) {
-        throw new IOException("another command is writing " + folder);
-      }
+      this.place = new Place(folder.resolve("backup"));
       Files.setPosixFilePermissions(
           folder.resolve("backup"), PosixFilePermissions.fromString("rw-------"));
       this.checkpoint = readCheckpoint();
@@ -115,7 +115,7 @@ public final class PartialBackup implements AutoCloseable {
 
   /** Makes everything so far durable, and records what it holds. */
   void save(String token, int ranges, long objects, long digest) throws IOException {
-    disk.sync(folder.resolve("backup"), channel);
+    syncOwn();
     Checkpoint next = new Checkpoint(token, ranges, channel.position(), objects, digest);
     checkpoint =
         disk.replace(
@@ -133,7 +133,7 @@ public final class PartialBackup implements AutoCloseable {
 
   /** Gives the backup its name, unless another file has taken that meanwhile. */
   void finish() throws IOException {
-    disk.sync(folder.resolve("backup"), channel);
+    syncOwn();
     disk.renameToNew(folder.resolve("backup"), file);
     forget();
   }
@@ -142,7 +142,7 @@ public final class PartialBackup implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (channel) {
-      if (checkpoint == null) {
+      if (checkpoint == null && !place.isTakenByAnother()) {
         delete(folder);
       }
     }
@@ -175,12 +175,38 @@ public final class PartialBackup implements AutoCloseable {
   }
 
   /** A crash in {@link #finish} leaves a second name of the finished backup, wherever it is now. */
-  private static void dropFinished(Path folder) throws IOException {
+  private void dropFinished() throws IOException {
     Path backup = folder.resolve("backup");
-    if (Presence.exists(backup) && (int) Files.getAttribute(backup, "unix:nlink") > 1) {
-      Files.deleteIfExists(folder.resolve("checkpoint"));
-      Files.delete(backup);
+    try (var _ = lock()) {
+      if ((int) Files.getAttribute(backup, "unix:nlink") > 1) {
+        Files.deleteIfExists(folder.resolve("checkpoint"));
+        Files.delete(backup);
+      }
     }
+  }
+
+  /** The file's last holder may unlink it between this one's opening and locking. */
+  private FileChannel lock() throws IOException {
+    Path backup = folder.resolve("backup");
+    Place before = Presence.exists(backup) ? new Place(backup) : null;
+    FileChannel opened = FileChannel.open(backup, CREATE, WRITE);
+    try {
+      if (opened.tryLock() == null || (before != null && !before.isUnchanged())) {
+        throw new IOException("another command is writing " + folder);
+      }
+      return opened;
+    } catch (IOException | RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** The folder may have been removed, and made again by another command. */
+  private void syncOwn() throws IOException {
+    if (place.isTakenByAnother()) {
+      throw new IOException("another command has taken over " + folder);
+    }
+    disk.sync(folder.resolve("backup"), channel);
   }
 
   /** In a shared place, somebody else could have prepared it, to read or redirect the backup. */

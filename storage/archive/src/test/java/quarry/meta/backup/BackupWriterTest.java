@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -111,6 +112,36 @@ class BackupWriterTest {
 
     assertWhole();
     assertThat(finished).hasContent("finished");
+  }
+
+  @Test
+  void aSecondNameMadeWhileABackupRunsLetsNoOtherCommandIn(@TempDir Path snapshot)
+      throws IOException {
+    Path file = temp.resolve("b.qmb");
+    try (PartialBackup running = new PartialBackup(file)) {
+      running.append().write('1');
+      Files.createLink(snapshot.resolve("backup"), temp.resolve("b.qmb.partial/backup"));
+
+      assertThatThrownBy(() -> new PartialBackup(file))
+          .isInstanceOf(OverlappingFileLockException.class);
+      running.finish();
+    }
+    assertThat(file).hasContent("1");
+  }
+
+  @Test
+  void aBackupWhoseFileWasRemovedDoesNotNameAnothersAsItsOwn() throws IOException {
+    Path file = temp.resolve("b.qmb");
+    PartialBackup first = new PartialBackup(file);
+    Files.delete(temp.resolve("b.qmb.partial/backup"));
+    try (PartialBackup second = new PartialBackup(file)) {
+      try (first) {
+        assertThatThrownBy(first::finish).hasMessageContaining("taken over");
+      }
+      second.append().write('2');
+      second.finish();
+    }
+    assertThat(file).hasContent("2");
   }
 
   private void cutShortAt(int failing) {

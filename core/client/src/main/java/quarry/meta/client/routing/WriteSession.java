@@ -30,7 +30,13 @@ final class WriteSession {
   private static final Request OPEN =
       Request.newBuilder()
           .setWrite(Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
+          .setHistoryId(0)
           .build();
+
+  private static final Reply OTHER_HISTORY =
+      Replies.error(
+          ErrorCode.WRONG_CLUSTER,
+          "this client has written to another history than the one that the write names");
 
   private final Consumer<Call> submit;
   private final Consumer<Reply> onDenied;
@@ -40,6 +46,15 @@ final class WriteSession {
 
   /** Zero while there is none. */
   private long session;
+
+  /**
+   * The history in which a session was last opened, or 0 if that had no id. In any other, the same
+   * number may be another client's session.
+   */
+  private long historyId;
+
+  /** While that is 0: the history that a write last named. The session is younger than that. */
+  private long namedHistoryId;
 
   private long nextSequence;
   private boolean opening;
@@ -62,10 +77,22 @@ final class WriteSession {
         && !call.request.getWrite().hasCloseSession();
   }
 
-  /** Gives the write an id, or returns false while the session is being opened or is full. */
+  /**
+   * Gives the write an id. Returns false while the session is being opened or is full, or if it has
+   * refused the write.
+   */
   boolean stamp(Call call) {
+    long named = call.request.getHistoryId();
+    if (named != 0 && historyId == 0 && named != namedHistoryId) {
+      namedHistoryId = named;
+      forget();
+    }
     if (session == 0) {
       open();
+      return false;
+    }
+    if (named != 0 && historyId != 0 && named != historyId) {
+      call.finish(OTHER_HISTORY, "");
       return false;
     }
     dropSettled();
@@ -79,7 +106,9 @@ final class WriteSession {
             .setSettledBelow(nextSequence - unsettled.size());
     nextSequence++;
     unsettled.add(call);
-    call.request = call.request.toBuilder().setWriteId(id).build();
+    Request.Builder stamped = call.request.toBuilder().setWriteId(id);
+    call.request =
+        (named == historyId || historyId == 0 ? stamped : stamped.setHistoryId(historyId)).build();
     call.stamped = true;
     return true;
   }
@@ -94,9 +123,13 @@ final class WriteSession {
   /** The cluster has forgotten the session under which this write was sent. */
   void onExpired(Call call) {
     if (call.stamped && call.request.getWriteId().getSession() == session) {
-      session = 0;
-      unsettled.clear();
+      forget();
     }
+  }
+
+  private void forget() {
+    session = 0;
+    unsettled.clear();
   }
 
   /** Takes the id from a write that certainly has not happened, so that it gets a new one. */
@@ -110,7 +143,7 @@ final class WriteSession {
     if (session != 0) {
       Write.Builder close =
           Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
-      toLeader.sendUnheeded(Request.newBuilder().setWrite(close).build());
+      toLeader.sendUnheeded(Request.newBuilder().setWrite(close).setHistoryId(historyId).build());
     }
   }
 
@@ -134,6 +167,7 @@ final class WriteSession {
       case OK -> {
         try {
           session = WriteResult.parseFrom(reply.getBody()).getSession();
+          historyId = reply.getHistoryId();
           nextSequence = 1;
         } catch (InvalidProtocolBufferException e) {
           onDenied.accept(Replies.error(ErrorCode.INTERNAL, "Unreadable reply: " + e.getMessage()));

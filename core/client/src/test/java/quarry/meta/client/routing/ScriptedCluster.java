@@ -77,7 +77,9 @@ final class ScriptedCluster implements Network {
       if (request.getWrite().hasOpenSession()) {
         return sessionDenial != null
             ? sessionDenial
-            : Replies.ok(1, WriteResult.newBuilder().setSession(++sessions).build());
+            : Replies.ok(1, WriteResult.newBuilder().setSession(++sessions).build()).toBuilder()
+                .setHistoryId(historyId)
+                .build();
       }
       if (request.getWrite().hasCloseSession()) {
         closedSessions.add(request.getWrite().getCloseSession().getSession());
@@ -122,6 +124,7 @@ final class ScriptedCluster implements Network {
   final Dispatcher dispatcher;
   final List<Long> closedSessions = new ArrayList<>();
   @Nullable Reply sessionDenial;
+  long historyId;
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
   private String leader = "v1";
   private long term = 1;

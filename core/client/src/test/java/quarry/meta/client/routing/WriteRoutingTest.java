@@ -44,6 +44,22 @@ class WriteRoutingTest {
   }
 
   @Test
+  void aSessionIsUsedOnlyInTheHistoryThatOpenedIt() {
+    cluster.historyId = 7;
+    assertThat(cluster.call(WRITE.toBuilder().setHistoryId(7).build()).code()).isEqualTo(OK);
+
+    cluster.historyId = 8;
+    Result other = cluster.call(WRITE.toBuilder().setHistoryId(8).build());
+    cluster.call(WRITE);
+
+    assertThat(other.code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+    assertThat(first.writes).extracting(Request::getHistoryId).containsExactly(7L, 7L);
+    assertThat(first.writes)
+        .as("not the session from before any history had an id")
+        .allMatch(write -> write.getWriteId().getSession() == 2);
+  }
+
+  @Test
   void aConnectionThatReachedAnotherNodeIsNotKept() {
     cluster.reached.put("v2", "v3");
     second.kill();

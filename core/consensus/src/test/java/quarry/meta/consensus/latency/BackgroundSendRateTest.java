@@ -13,10 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackgroundSendRateTest {
   private static final int CHUNK_BYTES = 16 << 10;
   private static final long TICK_NANOS = 100_000;
+
+  /** Two billion keys of 86 bytes, within the hour that docs/sizing.md allows. */
+  private static final double FILL_BYTES_PER_SECOND = 2e9 * 86 / 3600;
 
   /** A copy with a window of 100 ms, over a plain queue. It fills the window if it is let. */
   @ParameterizedTest
@@ -69,6 +73,18 @@ class BackgroundSendRateTest {
 
     assertThat(outcome.bytesPerSecond).isGreaterThan(125_000_000 / 8);
     assertThat(outcome.meanQueueNanos).isLessThan(MILLISECONDS.toNanos(6));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "HALF_OF_ALL_LOOKS", mode = EnumSource.Mode.EXCLUDE)
+  void busyProcessorsLetAListenerFillInTime(Noise noise) {
+    assertThat(copy(125_000_000, 0.1, noise).bytesPerSecond).isGreaterThan(FILL_BYTES_PER_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/copy-crawls-behind-delays.md")
+  void delaysThatComeAndGoAtRandomLetAListenerFillInTime() {
+    busyProcessorsLetAListenerFillInTime(Noise.HALF_OF_ALL_LOOKS);
   }
 
   @ParameterizedTest
