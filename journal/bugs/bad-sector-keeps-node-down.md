@@ -1,7 +1,7 @@
 # One unreadable sector keeps a node down
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of the core on a failing block device
 - **Cases:** sectors/bad-sector-keeps-voter-down, sectors/bad-sector-stops-listener-for-good
 
@@ -15,8 +15,17 @@ A read error is never taken for damage.
 
 ## Fix
 
-None has been tried. Count it as damage once it repeats at one place after a reopening, while other files can be read. One error must not count.
+After every second stop for an I/O error, `BadSectors` reads the closed log and store whole. A place counts as damage if it fails four times, a second apart, while a probe can be written,
+synced and read back from the device. Its part is then set aside, as for wrong bytes. More than three unreadable files look like a device that is partly away, and nothing is moved.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`BadSectorsTest`. The two cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.
+
+## Cost
+
+The node stays closed while it reads its folder. As with wrong bytes, a sole voter stops serving its sound keys too, unless its log can rebuild the store.
+
+## What remains
+
+A node still stays down with a bad sector in a small file such as `voter`, in a half-converted store, in more than three files, or on a file system without direct I/O. The error is known by its English text.

@@ -1,6 +1,7 @@
 package quarry.meta.server;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.state.CommitRecorder;
+import quarry.meta.storage.BadSectors;
 import quarry.meta.storage.NewVoter;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
@@ -42,6 +44,7 @@ public final class Node {
 
   private final AccessChoice accessChoice = new AccessChoice();
   private final FailureNotice notice = new FailureNotice(accessChoice);
+  private long diskErrors;
 
   private Node(NodeConfig firstConfig, @Nullable Path configFile) {
     this.firstConfig = firstConfig;
@@ -111,13 +114,32 @@ public final class Node {
       node.awaitOwnAddress();
       for (Vouching now = vouching; !node.stopAsked.isDone(); now = now.afterFailure()) {
         NodeConfig config = node.currentConfig();
-        node.live(config, now).ifPresent(failure -> node.notice.show(config, failure));
+        node.live(config, now).ifPresent(failure -> node.onFailure(config, failure));
         node.pause();
       }
     } finally {
       node.notice.withdraw();
       stopped.complete(true);
     }
+  }
+
+  /** A disk error that outlasts a reopening may be a bad sector, which no reopening mends. */
+  private void onFailure(NodeConfig config, Throwable failure) {
+    notice.show(config, failure);
+    if (isDiskError(failure) && ++diskErrors % 2 == 0) {
+      try {
+        BadSectors.setAside(new Sizing(config).storage(), stopAsked::isDone);
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Cannot look for bad sectors in {}: {}", config.dataDir(), e.toString());
+      }
+    }
+  }
+
+  /** Neither Java nor RocksDB passes on the error's number. */
+  private static boolean isDiskError(@Nullable Throwable failure) {
+    return failure != null
+        && (String.valueOf(failure.getMessage()).contains("Input/output error")
+            || isDiskError(failure.getCause()));
   }
 
   /** A new machine's name may be published only after its processes have started. */

@@ -96,6 +96,11 @@ public class Disk extends DurableFiles {
     return bytes.flip();
   }
 
+  /** One read of an open file, which may be short. */
+  public int read(Path file, FileChannel channel, ByteBuffer into, long offset) throws IOException {
+    return channel.read(into, offset);
+  }
+
   /** Returns a folder's children in name order. */
   public static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> children = Files.list(folder)) {

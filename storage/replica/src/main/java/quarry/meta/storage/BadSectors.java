@@ -1,0 +1,124 @@
+package quarry.meta.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import quarry.meta.files.Presence;
+import quarry.meta.storage.checkpoint.StateFolder;
+
+/**
+ * Tells a bad sector, which is damage, from a disk that fails for a while, which is not. A place
+ * counts only if it fails again and again, between writes and reads that reach the device.
+ */
+public final class BadSectors {
+  private static final String PROBE = "quarry-meta.probe";
+  private static final int PIECE_BYTES = 256 << 10;
+  private static final int TRIES = 4;
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  /** With more, a whole region of the device is away, and may return. */
+  private static final int MAX_FILES = 3;
+
+  private record Place(String part, Path file, long offset) {}
+
+  private final Disk machine;
+  private final DataFolder folder;
+  private final BooleanSupplier stopping;
+  private final ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
+  private final List<Place> found = new ArrayList<>();
+
+  private BadSectors(Disk machine, DataFolder folder, BooleanSupplier stopping) {
+    this.machine = machine;
+    this.folder = folder;
+    this.stopping = stopping;
+  }
+
+  /** Reads a closed folder whole, and sets aside each part that has a bad sector. */
+  public static void setAside(StorageOptions options, BooleanSupplier stopping) throws IOException {
+    setAside(options, stopping, new Disk(), PAUSE);
+  }
+
+  static void setAside(StorageOptions options, BooleanSupplier stopping, Disk disk, Duration pause)
+      throws IOException {
+    try (DataFolder folder = new DataFolder(disk, options)) {
+      folder.claim();
+      BadSectors search = new BadSectors(disk, folder, stopping);
+      if (search.find() && search.confirm(pause)) {
+        for (Place place : search.found) {
+          String what = place.file() + " cannot be read at byte " + place.offset();
+          folder.setAside(place.part(), new DamagedDataException(what));
+        }
+      }
+    }
+  }
+
+  private boolean find() throws IOException {
+    if (!deviceWorks()) {
+      return false;
+    }
+    scan(DataFolder.LOG, folder.path(DataFolder.LOG));
+    scan(DataFolder.STATE, StateFolder.liveIn(folder.path(DataFolder.STATE)));
+    return !found.isEmpty() && found.size() <= MAX_FILES;
+  }
+
+  private void scan(String part, Path files) throws IOException {
+    for (Path file : Disk.list(files)) {
+      if (found.size() <= MAX_FILES && Presence.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+        long offset = firstUnreadable(file, 0, Long.MAX_VALUE);
+        if (offset >= 0) {
+          found.add(new Place(part, file, offset));
+        }
+      }
+    }
+  }
+
+  private boolean confirm(Duration pause) throws IOException {
+    for (int tries = 1; tries < TRIES; tries++) {
+      LockSupport.parkNanos(pause.toNanos());
+      for (Place place : found) {
+        if (!deviceWorks()
+            || firstUnreadable(place.file(), place.offset(), place.offset() + PIECE_BYTES) < 0) {
+          return false;
+        }
+      }
+    }
+    return deviceWorks();
+  }
+
+  /** Returns -1 if all can be read. A file that cannot be opened says nothing of its sectors. */
+  private long firstUnreadable(Path file, long from, long to) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      for (long at = from; at < to && !stopping.getAsBoolean(); at += piece.position()) {
+        try {
+          if (machine.read(file, channel, piece.clear(), at) < 0) {
+            break;
+          }
+        } catch (IOException unreadable) {
+          return at;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private boolean deviceWorks() throws IOException {
+    byte[] bytes = new byte[4096];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    Path probe = folder.path(PROBE);
+    try {
+      folder.disk().syncFile(Files.write(probe, bytes));
+      return machine.isStored(probe, ByteBuffer.wrap(bytes));
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+}

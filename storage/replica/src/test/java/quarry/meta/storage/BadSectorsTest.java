@@ -1,0 +1,120 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.consensus.VoterStore;
+import quarry.meta.storage.log.Logs;
+import quarry.meta.storage.rocks.StoreOptions;
+
+class BadSectorsTest {
+  @TempDir Path temp;
+  private StorageOptions options;
+
+  @BeforeEach
+  void fill() throws IOException {
+    Path data = temp.resolve("data");
+    options =
+        new StorageOptions(
+            data, "c", "v1", true, Logs.TINY, StoreOptions.SMALL, null, temp.resolve("marks"));
+    ReplicaStorage.format(options, _ -> {}, CrashDisk.withoutSyncs());
+    try (ReplicaStorage storage = open()) {
+      Logs.fill(storage.log(), 200);
+    }
+  }
+
+  @Test
+  void aLogWithABadSectorIsSetAsideAndTheVoterKnowsThatItIsLost() throws IOException {
+    search(new Spoiled(BadSectorsTest::isSecondSegment));
+
+    assertThat(damaged().toFile().list()).containsExactly("log");
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
+    }
+  }
+
+  @Test
+  void aStoreWithABadSectorIsSetAsideWithoutTheLog() throws IOException {
+    search(new Spoiled(file -> file.endsWith("CURRENT")));
+
+    assertThat(damaged().toFile().list()).containsExactly("state");
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.log().last().getIndex()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void anErrorThatPassesIsNoDamage() throws IOException {
+    Spoiled disk = new Spoiled(BadSectorsTest::isSecondSegment);
+    disk.errorsLeft = 3;
+    search(disk);
+
+    assertThat(disk.errorsLeft).isZero();
+    assertThat(damaged()).doesNotExist();
+  }
+
+  @Test
+  void aDeviceThatStopsWorkingIsNoDamage() throws IOException {
+    Spoiled disk = new Spoiled(BadSectorsTest::isSecondSegment);
+    disk.goodProbes = 1;
+    search(disk);
+
+    assertThat(damaged()).doesNotExist();
+  }
+
+  @Test
+  void manyUnreadableFilesAreNoDamage() throws IOException {
+    search(new Spoiled(file -> file.toString().endsWith(".log")));
+
+    assertThat(damaged()).doesNotExist();
+  }
+
+  private static boolean isSecondSegment(Path file) {
+    return file.endsWith("0000000002.log");
+  }
+
+  private void search(Disk disk) throws IOException {
+    BadSectors.setAside(options, () -> false, disk, Duration.ZERO);
+  }
+
+  private Path damaged() {
+    return options.folder().resolve(DamagedParts.FOLDER);
+  }
+
+  private ReplicaStorage open() throws IOException {
+    var host = new ReplicaStorage.Host(Runnable::run, _ -> {}, _ -> {});
+    return new ReplicaStorage(options, host, CrashDisk.withoutSyncs());
+  }
+
+  private static final class Spoiled extends Disk {
+    private final Predicate<Path> isBad;
+    int errorsLeft = Integer.MAX_VALUE;
+    int goodProbes = Integer.MAX_VALUE;
+
+    Spoiled(Predicate<Path> isBad) {
+      this.isBad = isBad;
+    }
+
+    @Override
+    public int read(Path file, FileChannel channel, ByteBuffer into, long at) throws IOException {
+      if (isBad.test(file) && errorsLeft > 0) {
+        errorsLeft--;
+        throw new IOException("Input/output error");
+      }
+      return super.read(file, channel, into, at);
+    }
+
+    @Override
+    public boolean isStored(Path file, ByteBuffer bytes) {
+      return goodProbes-- > 0;
+    }
+  }
+}
