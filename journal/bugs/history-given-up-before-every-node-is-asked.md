@@ -1,22 +1,37 @@
-# Bills and archives get holes though a node has the entries
+# Readers gave up history that a node still had
 
 - **Kind:** lost data
-- **State:** open
-- **Found by:** independent model-run testing of billing, of the archive, and of cut links to the tools
-- **Cases:** ledger/billing-gap-while-log-has-entries, ledger/adopt-leaves-new-cluster-unbilled, operator/archiver-records-gap-while-listener-restarts, operator/archiver-records-gap-though-ready-listener-has-entries, clients/stream-says-compacted-though-other-listener-has-it, leads/verify-cannot-sum-old-clusters-last-period, tools/archiver-on-slow-link-records-gap
+- **State:** fixed
+- **Found by:** independent model-run testing of billing and of clients
+- **Cases:** ledger/billing-gap-while-log-has-entries, clients/stream-says-compacted-though-other-listener-has-it
 
 ## How it showed
 
-A mirror, an archiver or `watch` that was behind a replaced listener's log gave up entries that another node had. On a link of 250 KB/s the archiver recorded a gap while a voter was sending it the entries. After `adopt`, the new cluster's first periods closed as incomplete.
+A mirror or `watch` that was behind a replaced listener's log gave up entries that every voter had. So did [the archiver](archiver-records-gap-that-a-node-could-fill.md).
+A listener dropped its log for a checkpoint though the leader could have continued it.
 
 ## Cause
 
-`ChangeStream.fetch`, `MeterMirror.onCompacted` and `ViewMirror.drive` count refusals, not nodes. `ClusterSource.askEveryNode` asks only the nodes that serve clients, and takes its own 3 s limit for silence. A lost meter never asks the log or the archive.
+`ChangeStream`, `MeterMirror`, `ViewMirror` and `ParentSearch` each counted refusals, not nodes. Clients knew only the listeners that are offered for reads.
 
 ## Fix
 
-None has been tried. Ask every node in one place in the client, with a bounded wait for silent ones, and fill a gap when a node returns.
+A node's `CURSOR_COMPACTED` names every node, and listeners that have lately gone missing. The client's `LogSearch` asks each, and reports that code only when all have
+said it, or have been out of service for the whole wait. A node that is busy, slow or too small is never passed over. The counting loops are gone.
+A fixed wait of 15 s was rejected: a command with the default timeout would never have got an answer while one node was dead.
+
+`ParentSearch` drops a log only after a round of last resort, which asks every voter. [Billing gaps are filled later](billing-gap-is-never-filled.md).
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`LogSearchTest`, `OperationsTest.aNodeThatLacksChangesNamesEveryNodeEvenAListenerThatIsAway`, and `CatchUpTest.aListenerKeepsItsLogIfOnlyTheLeaderCanContinueIt`.
+
+## Cost
+
+A cursor that is really gone costs a request to every node. While a node is down, and for 10 minutes after a listener is retired, it also costs a wait of 5 to 15 s.
+A node that needs a checkpoint begins about 0.2 s later, and the leader may feed a listener's backlog.
+
+## What remains
+
+Nodes of 0.2.0 name no others, so the client then asks only the voters and the listeners that are offered. After all nodes have restarted, none knows of a listener that is still away.
+`ParentSearch` asks only some of the listeners, and does not wait for a node to restart. A JSON caller hears from one node, and must try the others itself.

@@ -8,6 +8,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,24 @@ class CatchUpTest {
   void oneCheckpointIsEnoughForAVoterAlthoughItOutlastsTheLog(long seed) {
     Story story = story(seed, 0);
     assertOneCheckpointIsEnough(story, story.followers().getFirst());
+  }
+
+  @OnManySeeds
+  void aListenerKeepsItsLogIfOnlyTheLeaderCanContinueIt(long seed) {
+    Story story = new Story(seed, Setup.plain(3, 1));
+    Machine listener = story.cluster.machine("l1");
+    IntStream.range(0, 20).forEach(_ -> story.write());
+    story.read(listener);
+    story.world.runFor(3 * SECONDS); // Until it has something to lose on its disk.
+    listener.kill();
+    IntStream.range(0, 5).forEach(_ -> story.write());
+    long missed = story.committed();
+    story.followers().forEach(story::read);
+    story.followers().forEach(follower -> node(follower).log().compact(missed, 0));
+    listener.start();
+    story.read(listener);
+
+    assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isZero();
   }
 
   @OnManySeeds

@@ -41,9 +41,6 @@ final class ParentSearch {
 
   private static final int UNFED_ROUNDS = 6;
 
-  /** A node that has just caught up has a short log, so one refusal does not justify a copy. */
-  private static final int REFUSALS_BEFORE_RESTART = 3;
-
   private final TreeNode node;
   private final Supplier<List<NodeInfo>> directory;
   private final Predicate<NodeInfo> suits;
@@ -63,7 +60,6 @@ final class ParentSearch {
   private long nextTryNanos;
   private int failedRounds;
   private @Nullable Position restartPoint;
-  private int tooFarBehind;
 
   /**
    * Makes a search that is not running.
@@ -93,7 +89,6 @@ final class ParentSearch {
     round = null;
     awaited = null;
     restartPoint = null;
-    tooFarBehind = 0;
     failedRounds = 0;
     nextTryNanos = node.now();
   }
@@ -125,7 +120,6 @@ final class ParentSearch {
     if (refusal.getReason() == FeedRefusal.Reason.BEHIND
         || (refusal.getReason() == FeedRefusal.Reason.DIVERGED && node.progress().isVoter())) {
       restartPoint = refusal.getRestartAt();
-      tooFarBehind++;
     }
   }
 
@@ -151,7 +145,7 @@ final class ParentSearch {
     }
     boolean nothingToLose = node.log().last().getIndex() == 0;
     boolean desperate = unfed && failedRounds >= (parent == null ? ORPHAN_ROUNDS : UNFED_ROUNDS);
-    if (parent == null && tooFarBehind >= (nothingToLose ? 1 : REFUSALS_BEFORE_RESTART)) {
+    if (parent == null && nothingToLose) {
       restartLog();
     }
     Follow follow = demand.get().setSentNanos(now).setLastResort(desperate).build();
@@ -161,7 +155,8 @@ final class ParentSearch {
     Peer candidate = round.next();
     if (candidate == null) {
       endRound(now);
-      if (parent == null || desperate) {
+      // Logs differ in length. Only a round of last resort has asked every voter, the leader too.
+      if (desperate) {
         restartLog();
       }
     } else {
@@ -202,7 +197,6 @@ final class ParentSearch {
     Position point = restartPoint;
     if (point != null) {
       restartPoint = null;
-      tooFarBehind = 0;
       round = null;
       trials.clear();
       restartLog.accept(point);

@@ -243,7 +243,7 @@ public final class Node {
             raft == null ? "" : (raft.verified() ? "" : "unverified ") + raft.obstacle());
   }
 
-  SimLog log() {
+  public SimLog log() {
     return log;
   }
 
