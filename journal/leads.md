@@ -11,8 +11,6 @@ What independent model-run testing suspected from the code and did not show. The
 ## Clients and connectors
 
 - Reads whose replies fill the link should jam as in 1.
-- A bad page in `ledgerview_meter_pages` should stop billing for good: only a wrong checksum counts as damage.
-- A zeroed last page of `ledgerview_periods` should make `discardStaged` delete the surviving rows of closed periods.
 - The example's `Collector`, started before the blobs' volume is mounted, should pass its cursor over deletes that did nothing.
 - Read, not run: the examples. Not tried: PostgreSQL over TLS, failed syncs (EIO) under it, and delay or loss (this kernel has no netem).
 
@@ -40,7 +38,7 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## Ledgerview and files
 
-- Periods that 0.2.0 failed to mark at a reset stay exact after the migration. A jump read by 0.2.0, and then an outage as long as the reset, marks only from the outage.
+- Periods that 0.2.0 failed to mark at a reset stay exact after the migration. A jump of under two periods read by 0.2.0, and then an outage as long as the reset, marks only from the outage.
 - A reset of a mere 6 s after a drift marks all history since the previous reset, for good. It is documented, but `reset-time` does not warn.
 - A reset of a far jump that a mirror of 0.2.0 read is not in `ledgerview_time_resets`, so a later gap takes it for missed, and marks every period since.
 - A standby mirror's `FirstCheck.soundAt` is old, so it would not see a restore of data alone as going back.

@@ -30,6 +30,9 @@ Independent model-run testing of this fix found two faults in the migration from
 imagined after a restart, so every period ever closed was marked. The migration now stands in for an earlier reset, which bounds the doubt to 31 days. And a dump of
 format 2 that was put back left the new tables behind, which hid the missing columns. The column is now what counts. `BillingFixtureTest` has both.
 
+A jump over whole periods leaves its trace in format 2 too, since one entry closed them all. So a reset by more than two periods marks only from where such a jump
+can have been, even if an outage followed. And the meter stores its last entry's time, so that a restart soon after a reset no longer makes up a second one, which forgot the recorded jumps.
+
 ## Tests
 
 `WrongClocksTest`, `BillTest`, `BillingFixtureTest` for the migration, and `WritePipelineTest.everyResetIsKeptAmongTheSettingsThatAPinGives`.
@@ -48,4 +51,5 @@ before it, and after a drift back to the previous reset. Their amounts stay, and
   To cover that too, every reset would have to mark all of history.
 - A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.
 - Clocks that jumped under 0.2.0 mark only the periods that end after the true time, and at most those of the 31 days before the migration.
-- Those 31 days may be marked though they were right. A mirror that restarts before the log has caught up with a reset logs that reset again, and marks nothing more.
+- Those 31 days may be marked though they were right, if no jump since the migration explains a reset of up to two periods. A busy period of format 2 with such a jump in it
+  is stored exactly as one without, so marking fewer could leave a wrong one exact. If an outage since the migration explains that reset, the marks begin only there.

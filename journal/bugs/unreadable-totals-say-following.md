@@ -1,22 +1,33 @@
 # Totals with an unreadable page say `following`
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of Ledgerview's databases under faults
 - **Cases:** links/unreadable-totals-say-following, links/bad-page-stalls-view-after-rebuild
 
 ## How it showed
 
-With one bad page in `bucket_usage`, nothing was rebuilt, and later tables were not checked. After `rebuild` the view stood still.
+With one bad page in `bucket_usage`, nothing was rebuilt. After `rebuild` the view stood still. A bad page among the meter's stopped billing for good.
 
 ## Cause
 
-The audit does not take a database's own corruption errors for damage. A failure of `deleteRetired` drops the updaters every second.
+Only a wrong checksum counted as damage, not a database's own report of corruption. Every generation shares one table, so a rebuild left the page where it was,
+and each failure to delete the old rows dropped the updaters.
 
 ## Fix
 
-None has been tried. Check each table by itself, and go on following when a retired generation cannot be deleted.
+Corruption that the audit or a commit meets withdraws the view. On PostgreSQL the mirror then truncates the table, which keeps its grants and indexes, and builds it again.
+`TRUNCATE` empties older snapshots too, so it first waits until none can show the view as published. The meter's pages are truncated likewise, which costs the open period.
+Old rows that cannot be deleted hold nothing else up.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`CorruptPagesTest`, on really overwritten pages.
+
+## Cost
+
+The view is empty until it has been rebuilt, even if the page held only old rows. A long transaction in the same database, such as a dump, delays that.
+
+## What remains
+
+A corrupt SQLite file is not repaired: `status` names the error, and a copy must be put back. Nor are PostgreSQL's other tables. Snapshots on a PostgreSQL standby are not waited for.

@@ -159,6 +159,24 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(rig.query("SELECT 1 FROM ledgerview_gaps")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJumpOverWholePeriodsIsFoundThoughFormatTwoDidNotRecordIt(boolean outageFollows)
+      throws Exception {
+    at(750);
+    mirror();
+    Engine.execute(
+        rig.url,
+        "DELETE FROM ledgerview_time_jumps",
+        "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
+    int resumed = outageFollows ? 1300 : 755;
+    at(resumed);
+    at(resumed - 495);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
   private void missUpTo(int second) throws Exception {
     cluster.compact();
     MirrorProcess mirror = start();

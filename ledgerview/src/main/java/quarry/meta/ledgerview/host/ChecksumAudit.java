@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.AdaptableView;
 import quarry.meta.ledgerview.view.Table;
@@ -80,15 +82,21 @@ public final class ChecksumAudit {
           .equals(stored.definition())) {
         return;
       }
-      RowCursor rows =
-          snapshot.rows(
-              view.table(),
-              damage -> {
-                LOG.error("{}", damage);
-                database.markDamaged(name, stored.number());
-              });
-      while (rows.next() != null && !Thread.currentThread().isInterrupted()) {
-        // The cursor checks the rows as they pass.
+      Consumer<String> withdraw =
+          damage -> {
+            LOG.error("{}", damage);
+            database.markDamaged(name, stored.number());
+          };
+      try {
+        RowCursor rows = snapshot.rows(view.table(), withdraw);
+        while (rows.next() != null && !Thread.currentThread().isInterrupted()) {
+          // The cursor checks the rows as they pass.
+        }
+      } catch (DatabaseException e) {
+        if (!e.isCorruption()) {
+          throw e;
+        }
+        withdraw.accept(name + " has a corrupt page: " + e.getMessage());
       }
     }
   }

@@ -83,7 +83,7 @@ public final class ViewMirror {
       long dueMs = handingOver ? Long.MAX_VALUE : drive(published, nowMs);
       dueMs = Math.min(dueMs, drive(building, nowMs));
       if (nowMs >= nextDeleteMs) {
-        nextDeleteMs = store.deleteRetired() ? nowMs + DELETE_INTERVAL_MS : Long.MAX_VALUE;
+        nextDeleteMs = deleteRetired() ? nowMs + DELETE_INTERVAL_MS : Long.MAX_VALUE;
       }
       return Math.min(dueMs, Math.min(nextReloadMs, nextDeleteMs));
     } catch (WrongDatabaseException e) {
@@ -92,6 +92,18 @@ public final class ViewMirror {
       events.failed(e);
       forgetUntil(nowMs + RELOAD_MS);
       return nextReloadMs;
+    }
+  }
+
+  /** Old rows that cannot be deleted wait for the next reload, and hold nothing else up. */
+  private boolean deleteRetired() {
+    try {
+      return store.deleteRetired();
+    } catch (WrongDatabaseException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      events.failed(e);
+      return false;
     }
   }
 

@@ -193,6 +193,27 @@ final class Catalog {
         generation);
   }
 
+  /**
+   * Withdraws the published rows, and locks every generation. Returns whether no snapshot can still
+   * show any as published, which takes a later transaction. Only for PostgreSQL.
+   */
+  boolean withdrawFromEverySnapshot() throws SQLException {
+    sql.query("SELECT 1 FROM ledgerview_generations WHERE view_name = ? FOR UPDATE", _ -> 1, view);
+    int withdrawn =
+        sql.update(
+            "UPDATE ledgerview_generations SET damaged = 1"
+                + " WHERE view_name = ? AND state = 'published' AND damaged = 0",
+            view);
+    String older =
+        """
+        SELECT 1 FROM ledgerview_generations g, pg_stat_activity a
+        WHERE view_name = ? AND g.state <> 'building' AND a.datname = current_database()
+          AND a.usesysid IS NOT NULL AND a.pid <> pg_backend_pid()
+          AND age(a.backend_xmin) >= age(g.xmin)
+        """;
+    return withdrawn == 0 && sql.query(older, _ -> 1, view).isEmpty();
+  }
+
   /** Withdraws whatever rows the view has, and starts a build in their place. */
   void startOver() throws SQLException {
     List<StoredGeneration> generations = generations(true);

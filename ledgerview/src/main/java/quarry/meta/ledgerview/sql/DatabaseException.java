@@ -12,10 +12,17 @@ public final class DatabaseException extends IllegalStateException {
   private static final String CONNECTION_FAILURES = "08";
 
   private final boolean connectionFailed;
+  private final boolean isCorruption;
 
   DatabaseException(Dialect database, SQLException cause) {
     super(database + ": " + reason(cause), cause);
     connectionFailed = String.valueOf(cause.getSQLState()).startsWith(CONNECTION_FAILURES);
+    isCorruption = database.isCorruption(cause);
+  }
+
+  /** Whether the statement met a corrupt page. */
+  public boolean isCorruption() {
+    return isCorruption;
   }
 
   /** Whether a new connection might succeed. */

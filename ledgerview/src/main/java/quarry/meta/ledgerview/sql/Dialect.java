@@ -73,6 +73,12 @@ public interface Dialect {
     return null;
   }
 
+  /** Whether the database says that what it has stored is corrupt. A failed read is not that. */
+  boolean isCorruption(SQLException failure);
+
+  /** Whether {@code TRUNCATE} gives a table new files, and so rids it of corrupt pages. */
+  boolean canTruncate();
+
   /** A query for the database's time, in milliseconds since 1970. */
   String nowQuery();
 

@@ -8,6 +8,8 @@ import quarry.meta.ledgerview.view.Column;
 
 /** PostgreSQL 13 or later. */
 final class PostgresDialect implements Dialect {
+  private static final List<String> CORRUPT_DATA_OR_INDEX = List.of("XX001", "XX002");
+
   /**
    * Makes text of a key, with U+FFFD for each NUL. Escaped backslashes are first rewritten in
    * octal, so that one followed by "000" is not taken for a NUL.
@@ -109,6 +111,16 @@ final class PostgresDialect implements Dialect {
               AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
             """,
             row -> row.getString(1));
+  }
+
+  @Override
+  public boolean isCorruption(SQLException failure) {
+    return CORRUPT_DATA_OR_INDEX.contains(String.valueOf(failure.getSQLState()));
+  }
+
+  @Override
+  public boolean canTruncate() {
+    return true;
   }
 
   @Override

@@ -68,7 +68,28 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public Stored load() {
     mustDiscard = true;
-    return own.transact(sql -> load(sql, pages));
+    try {
+      return own.transact(sql -> load(sql, pages));
+    } catch (DatabaseException e) {
+      if (!e.isCorruption() || !dialect.canTruncate() || !hasCorruptPages()) {
+        throw e;
+      }
+      return own.transact(
+          sql -> {
+            MeterRow.lock(sql);
+            sql.update("TRUNCATE ledgerview_meter_pages");
+            return load(sql, pages);
+          });
+    }
+  }
+
+  private boolean hasCorruptPages() {
+    try {
+      own.transact(pages::read);
+      return false;
+    } catch (DatabaseException e) {
+      return e.isCorruption();
+    }
   }
 
   private static Stored load(Sql sql, MeterPages pages) throws SQLException {

@@ -31,6 +31,9 @@ final class SqlViewStore implements ViewStore {
 
   private boolean mainClaimed;
 
+  /** Whether the table has a corrupt page, which would trouble every generation. */
+  private boolean mustTruncate;
+
   /**
    * Views load through {@code shared}, so that they do not race to create the catalog. Readers
    * begin at {@code main}'s catalog, so it is created first even if the view is not kept there.
@@ -50,6 +53,9 @@ final class SqlViewStore implements ViewStore {
     if (!mainClaimed) {
       main.update(sql -> main.claim(sql, clusterId));
       mainClaimed = true;
+    }
+    if (mustTruncate) {
+      truncate(clusterId);
     }
     Loaded loaded = inTurn(shared, sql -> load(sql, clusterId));
     if (loaded.misfit != null) {
@@ -74,9 +80,38 @@ final class SqlViewStore implements ViewStore {
     return new Loaded(state, misfit);
   }
 
+  /** An older snapshot would find the table empty, at the index of the rows that it had. */
+  private void truncate(String clusterId) {
+    mustTruncate =
+        !own.transact(
+            sql -> {
+              new Schema(sql).checkCluster(clusterId);
+              Catalog catalog = new Catalog(sql, view);
+              if (!catalog.withdrawFromEverySnapshot()) {
+                return false;
+              }
+              sql.update("TRUNCATE " + RowTable.nameFor(view));
+              catalog.startOver();
+              return true;
+            });
+    if (mustTruncate) {
+      throw new IllegalStateException(
+          view + " has a corrupt page, and is rebuilt once older transactions have ended");
+    }
+  }
+
+  private DatabaseException noted(DatabaseException failure) {
+    mustTruncate |= failure.isCorruption() && own.dialect().canTruncate();
+    return failure;
+  }
+
   @Override
   public void startBuild(String definition) {
-    own.update(sql -> new Catalog(sql, view).startBuild(definition));
+    try {
+      own.update(sql -> new Catalog(sql, view).startBuild(definition));
+    } catch (DatabaseException e) {
+      throw noted(e);
+    }
   }
 
   @Override
@@ -86,6 +121,17 @@ final class SqlViewStore implements ViewStore {
 
   @Override
   public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
+    try {
+      return commitIfSound(expected, next, changes);
+    } catch (DatabaseException e) {
+      if (e.isCorruption() && expected.published()) {
+        own.update(sql -> new Catalog(sql, view).markDamaged(expected.number()));
+      }
+      throw noted(e);
+    }
+  }
+
+  private boolean commitIfSound(Generation expected, Generation next, List<ViewRow> changes) {
     String damage = firstCheck.damage(expected);
     if (damage != null) {
       LOG.error("{}", damage);
@@ -137,20 +183,25 @@ final class SqlViewStore implements ViewStore {
 
   @Override
   public boolean deleteRetired() {
-    return own.transact(
-        sql -> {
-          Catalog catalog = new Catalog(sql, view);
-          List<Long> retired = catalog.lockRetired();
-          if (retired.isEmpty()) {
-            deletedUpTo = List.of();
-            return false;
-          }
-          long oldest = Collections.min(retired);
-          deletedUpTo = rows.deleteSome(sql, oldest, deletedUpTo);
-          if (deletedUpTo.isEmpty()) {
-            catalog.forget(oldest);
-          }
-          return true;
-        });
+    try {
+      return own.transact(this::deleteRetired);
+    } catch (DatabaseException e) {
+      throw noted(e);
+    }
+  }
+
+  private boolean deleteRetired(Sql sql) throws SQLException {
+    Catalog catalog = new Catalog(sql, view);
+    List<Long> retired = catalog.lockRetired();
+    if (retired.isEmpty()) {
+      deletedUpTo = List.of();
+      return false;
+    }
+    long oldest = Collections.min(retired);
+    deletedUpTo = rows.deleteSome(sql, oldest, deletedUpTo);
+    if (deletedUpTo.isEmpty()) {
+      catalog.forget(oldest);
+    }
+    return true;
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteOpenMode;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.Column;
@@ -186,6 +187,16 @@ final class SqliteDialect implements Dialect {
             .query("PRAGMA integrity_check(1)", row -> row.getString(1))
             .getFirst();
     return verdict.equals("ok") ? null : verdict;
+  }
+
+  @Override
+  public boolean isCorruption(SQLException failure) {
+    return failure.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code;
+  }
+
+  @Override
+  public boolean canTruncate() {
+    return false;
   }
 
   @Override

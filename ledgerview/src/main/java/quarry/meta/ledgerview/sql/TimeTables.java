@@ -53,6 +53,40 @@ final class TimeTables {
         step.toMs());
   }
 
+  /**
+   * The first period in doubt. Format 2 recorded no jumps, but its periods tell where one can have
+   * been: all that it spans are closed by one entry, and it ends within the next.
+   */
+  private long withUnrecordedJumps(TimeStep reset, List<TimeStep> jumps, long unjudged)
+      throws SQLException {
+    long first = reset.firstInDoubt(jumps);
+    if (!reset.undoesWrongClocks()) {
+      return first;
+    }
+    boolean explained = first != Long.MIN_VALUE;
+    long recordedMs = jumps.stream().mapToLong(jump -> jump.toMs() - jump.fromMs()).sum();
+    long aheadMs = reset.fromMs() - reset.toMs() - TimeStep.TOLERANCE_MS;
+    return sql
+        .query(
+            """
+            SELECT min(period) FROM ledgerview_periods
+            WHERE period >= ?
+              AND start_ms <= (SELECT from_ms FROM ledgerview_time_resets WHERE to_ms = 0)
+            GROUP BY history_id, last_index
+            HAVING max(end_ms) - min(start_ms) + max(end_ms - start_ms) >= ?
+              AND count(*) >= ? AND max(end_ms) >= ?
+            """,
+            row -> row.getLong(1),
+            unjudged,
+            explained ? aheadMs : aheadMs - recordedMs,
+            explained ? 2 : 1,
+            explained ? reset.toMs() - TimeStep.DOUBT_MS : 0)
+        .stream()
+        .map(period -> explained ? Math.min(first, period) : period)
+        .min(Long::compare)
+        .orElse(first);
+  }
+
   private void addReset(TimeStep reset) throws SQLException {
     List<TimeStep> jumps =
         sql.query(
@@ -66,8 +100,8 @@ final class TimeTables {
                 row -> row.getLong(1),
                 TimeStep.TOLERANCE_MS)
             .getFirst();
-    new PeriodTables(sql)
-        .markClosedEarly(Math.max(unjudged, reset.firstInDoubt(jumps)), reset.toMs());
+    long first = withUnrecordedJumps(reset, jumps, unjudged);
+    new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset.toMs());
     if (reset.undoesWrongClocks()) {
       sql.update("DELETE FROM ledgerview_time_jumps");
     }
