@@ -106,3 +106,11 @@ At `762325a7`, the same million gave two failures, both with `--voters`. In each
 | 932631 | A joining voter was started on the wrong folder just before its promotion committed. One of two is no minority, but they would have recovered. It then asked to remove that voter, and the announcement stopped the survivor | It asks for no removal while half of the voters are harmed. The runbook says the same |
 
 The second is a real cost of announcing changes. A verified survivor of two that has led its newest term knows that the other never led after it, so it could go on. That rule is not built.
+
+## The eased workloads are back
+
+The operator no longer starts a machine that it is adding, avoids a removal from a harmed half, or corrects a stranded node's configuration. The crowd keeps its connections. A run in which a removal
+leaves too many disks harmed goes on with every check but progress; about one in a hundred does, and none has forked. The four seeds that once failed pass, but other changes have given them other stories,
+so `GrowthTest`, `NewcomersTest` and `MissedChangesTest` script what is still open.
+
+Of 20,000 ordinary seeds and 28,000 with `--voters`, four failed. Each stopped at level 1, on a configuration that had [missed two removals](bugs/node-that-missed-changes-waits.md).

@@ -20,4 +20,4 @@ Letting the voter's roll call pass would let an old, smaller cluster serve. Corr
 
 ## Tests
 
-`MissedChangesTest` has both as expected to fail.
+`MissedChangesTest` has both as expected to fail. About one random run in 10,000 meets the second, and `Sweep.KNOWN_FAILURES` has those that were seen.

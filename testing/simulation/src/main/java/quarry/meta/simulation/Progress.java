@@ -48,7 +48,7 @@ final class Progress {
       Violation.unless(
           cluster.world().now() < deadline,
           "progress",
-          () -> "never saw " + what + cluster.describe());
+          () -> "never saw " + what + describeLevel() + cluster.describe());
       nemesis.operator().repair();
       cluster.world().runFor(STEP_NANOS);
     }
@@ -97,6 +97,10 @@ final class Progress {
         () ->
             cluster.machines().stream()
                 .noneMatch(m -> holds(m, node -> !node.clients().isAllGivenBack())));
+  }
+
+  private String describeLevel() {
+    return cluster.checkers().history().isAtSecondLevel() ? "" : " at format level 1";
   }
 
   private static void read(Machine machine, Runnable onAnswer) {

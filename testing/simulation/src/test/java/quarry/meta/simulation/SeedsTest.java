@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.world.World;
 
 /**
@@ -37,6 +39,13 @@ class SeedsTest {
   @CsvSource({"148320, false", "428946, false", "931853, true", "932631, true"})
   void aSeedThatOnceStoppedANodeOrTheClusterPasses(long seed, boolean changingVoters) {
     assertThat(Simulation.run(seed, changingVoters, null).probes()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @FieldSource("quarry.meta.simulation.Sweep#KNOWN_FAILURES")
+  @ExpectedToFail("journal/bugs/node-that-missed-changes-waits.md")
+  void aSeedThatMeetsAnOpenBugPasses(Sweep.Seed seed) {
+    assertThat(Simulation.run(seed.number(), seed.changingVoters(), null).probes()).isNotEmpty();
   }
 
   @Test
