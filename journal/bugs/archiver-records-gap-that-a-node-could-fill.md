@@ -19,7 +19,8 @@ gap again.
 
 The archiver's own search is gone: [the client asks every node](history-given-up-before-every-node-is-asked.md). After a read that failed or
 was slow, the next has the whole `--timeout`, now 20 s by default, so that the client waits its 15 s. The first still has 3 s, so that what was
-read is written soon when the cluster goes down.
+read is written soon when the cluster goes down. On the slow link that stopped the gap, but no page arrived until
+[the client stopped hanging up](client-hangs-up-on-arriving-reply.md).
 
 `GapFiller` asks for each gap's first entry on another thread, after 5 s and doubling to a minute, also after a restart. It writes what it gets
 into files of their own, page by page.

@@ -3,19 +3,19 @@
 - **Kind:** crash or hang
 - **State:** open
 - **Found by:** independent model-run testing of clients and of full links
-- **Cases:** clients/full-client-stops-retrying-after-handover, clients/client-hangs-up-on-reply-that-is-arriving, links/full-link-jams-java-client, links/full-link-to-leader-exhausts-listener
+- **Cases:** clients/full-client-stops-retrying-after-handover, links/full-link-jams-java-client, links/full-link-to-leader-exhausts-listener
 
 ## How it showed
 
-A client with 65,536 writes in flight retried none after a handover. A page that needed over 4 s never arrived. Behind a full link, a client failed for 90 s after its load had stopped, and a forwarding listener ran out of direct memory.
+A client with 65,536 writes in flight retried none after a handover. Behind a full link, a client failed for 90 s after its load had stopped, and a forwarding listener ran out of direct memory.
 
 ## Cause
 
-Retries queue behind new writes. `Link.heard` counts only whole frames. `NettyConnection` never looks at writability, so the bytes of calls that have ended stay queued.
+Retries queue behind new writes. `NettyConnection` never looks at writability, so the bytes of calls that have ended stay queued.
 
 ## Fix
 
-None has been tried. Send retries first, count arriving bytes, and keep calls in `Router` while the channel is full.
+None has been tried. Send retries first, and keep calls in `Router` while the channel is full.
 
 ## Tests
 

@@ -36,6 +36,9 @@ final class StubNode implements AutoCloseable {
   /** What it tells each new connection. */
   volatile int newestLevel = FormatLevel.NEWEST;
 
+  /** How fast the replies leave, or 0 for at once. Set it before any connection. */
+  volatile int bytesPerSecond;
+
   private final EventLoopGroup loops;
   private final Channel server;
 
@@ -103,9 +106,25 @@ final class StubNode implements AutoCloseable {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      if (out != null) {
+      if (out != null && bytesPerSecond == 0) {
         context.writeAndFlush(out);
         out = null;
+      }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (bytesPerSecond > 0) {
+        trickle(context);
+      }
+    }
+
+    private void trickle(ChannelHandlerContext context) {
+      if (out != null) {
+        context.writeAndFlush(out.readBytes(Math.min(out.readableBytes(), bytesPerSecond / 10)));
+      }
+      if (context.channel().isActive()) {
+        context.executor().schedule(() -> trickle(context), 100, TimeUnit.MILLISECONDS);
       }
     }
   }

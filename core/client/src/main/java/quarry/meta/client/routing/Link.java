@@ -48,6 +48,9 @@ final class Link implements Network.Events {
 
   private long probedAt;
 
+  /** Whether part of a reply has come since the last poll. A ping's answer waits behind it. */
+  private boolean arriving;
+
   Link(Remote remote, Network network, Observer observer, long now) {
     this.remote = remote;
     this.observer = observer;
@@ -96,6 +99,10 @@ final class Link implements Network.Events {
   }
 
   void poll(long now) {
+    if (arriving) {
+      arriving = false;
+      heard(now);
+    }
     if (silenceNanos(now) > DEAD_AFTER_NANOS) {
       close("no answer for " + DEAD_AFTER_NANOS / 1_000_000 + " ms");
     } else {
@@ -134,6 +141,11 @@ final class Link implements Network.Events {
     if (open) {
       observer.onReply(this, reply);
     }
+  }
+
+  @Override
+  public void onArriving() {
+    arriving = open;
   }
 
   @Override

@@ -38,6 +38,9 @@ public interface Network {
 
     void onReply(Reply reply);
 
+    /** More of a reply has come, which is not whole yet. */
+    default void onArriving() {}
+
     /** The connection ended, or could not be made. */
     void onClosed(String reason);
 

@@ -145,6 +145,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
         onWelcome(Frames.read(in, Welcome.parser()));
       }
     }
+    if (!closed && in.isReadable()) {
+      events.onArriving();
+    }
   }
 
   private void onReply(Reply reply) {
