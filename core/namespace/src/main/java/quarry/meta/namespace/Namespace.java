@@ -45,7 +45,7 @@ public final class Namespace implements AutoCloseable {
     this.state = new AppliedState(store, options.cacheBytes());
     this.random = options.random();
     this.pins = new Pins(options.nanoClock(), random);
-    this.reads = new Reads(state, pins, new Tokens(options.clusterId()));
+    this.reads = new Reads(state, pins, new Tokens(options.clusterId()), options.maxReplyBytes());
   }
 
   /**

@@ -1,6 +1,7 @@
 package quarry.meta.namespace;
 
 import java.util.function.LongSupplier;
+import quarry.meta.protocol.Limits;
 
 /**
  * What a {@link Namespace} needs from its host.
@@ -10,6 +11,18 @@ import java.util.function.LongSupplier;
  * @param nanoClock monotonic; times the leases of pins
  * @param random names pins and places the versions after a restore, so it must differ between nodes
  *     and between restarts
+ * @param maxReplyBytes past which a read is refused, or a scan's page ends. Building a reply takes
+ *     twice its size
  */
 public record NamespaceOptions(
-    String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {}
+    String clusterId,
+    long cacheBytes,
+    LongSupplier nanoClock,
+    LongSupplier random,
+    long maxReplyBytes) {
+  /** For a heap that has room for any reply. */
+  public NamespaceOptions(
+      String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {
+    this(clusterId, cacheBytes, nanoClock, random, Limits.FRAME_BYTES);
+  }
+}

@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.read.LoopReader;
+import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.read.Reads;
+import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.StoreCursor;
@@ -19,9 +21,11 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.StatMany;
 
 /** Answers from a store that lacks a page at random moments, and compares with waiting reads. */
@@ -33,6 +37,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   private final TestNode node =
       TestNode.with(
           IntStream.range(0, 900).mapToObj(i -> "d" + i / 3 + "/" + i).toArray(String[]::new));
+  private Reads reads = node.namespace.reads();
   private @Nullable Reply refusal;
   private @Nullable StoreException damage;
 
@@ -93,6 +98,39 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   }
 
   @Test
+  void aReplyIsRefusedOrEndsEarlyOnceItOutgrowsTheNode() {
+    reads =
+        new Reads(node.namespace.state(), new Pins(() -> 0, () -> 1), new Tokens("cluster"), 2000);
+    for (int i = 0; i < 600; i++) {
+      node.write(Requests.createBucket().setBucket("bucket-" + i));
+    }
+    List<Request> stats = List.of(statMany(10), statMany(900));
+    List<Reply> replies = new ArrayList<>();
+    for (Request stat : stats) {
+      reader.add(stat, replies::add, null);
+      while (!tasks.isEmpty()) {
+        tasks.removeFirst().run();
+      }
+    }
+    Request buckets = Request.newBuilder().setListBuckets(ListBuckets.getDefaultInstance()).build();
+    Request scan = Request.newBuilder().setScan(Scan.getDefaultInstance()).build();
+
+    assertThat(replies).containsExactly(node.read(stats.getFirst()), Replies.tooLarge());
+    assertThat(stats.stream().map(reads::read)).containsExactlyElementsOf(replies);
+    assertThat(reads.read(buckets)).isEqualTo(Replies.tooLarge());
+    assertThat(reads.read(scan).getBody().size()).isBetween(2000, 2200);
+    assertThat(failures).isEmpty();
+    node.namespace.close();
+  }
+
+  private static Request statMany(int keys) {
+    StatMany.Builder many = StatMany.newBuilder().setBucket(Requests.BUCKET);
+    IntStream.range(0, keys)
+        .forEach(i -> many.addKeys(ByteString.copyFromUtf8("d" + i / 3 + "/" + i)));
+    return Request.newBuilder().setStatMany(many).build();
+  }
+
+  @Test
   void aCallbackThatThrowsCostsNoOtherReadItsAnswer() {
     IllegalStateException bug = new IllegalStateException("in a callback");
     List<Reply> replies = new ArrayList<>();
@@ -130,7 +168,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
 
   @Override
   public Reads reads() {
-    return node.namespace.reads();
+    return reads;
   }
 
   @Override

@@ -121,7 +121,8 @@ final class Sizing {
         config.clusterId(),
         isVoter() ? heapBytes / 8 : 0,
         System::nanoTime,
-        new SecureRandom()::nextLong);
+        new SecureRandom()::nextLong,
+        maxReplyBytes());
   }
 
   /** Most of what the JVM leaves, up to what holds every page of about 280 million keys. */
@@ -146,6 +147,11 @@ final class Sizing {
 
   int changePages() {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_CHANGE_PAGE, 1, 16);
+  }
+
+  /** A reply is built beside its rows, while the one before it may still be leaving. */
+  private long maxReplyBytes() {
+    return Math.max(1 << 20, Math.min(budget().replyBytes(), (heapBytes - APPLYING_BYTES) / 4));
   }
 
   /** The largest entry of which a page of changes is built. That takes up to six copies of it. */

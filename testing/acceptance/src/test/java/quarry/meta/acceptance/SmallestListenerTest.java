@@ -42,15 +42,7 @@ class SmallestListenerTest {
   @Test
   void itFollowsThemAndCatchesUpOnThemAndTheirChangesComeFromAVoter(@TempDir Path dir)
       throws IOException, InterruptedException {
-    ClusterSpec spec =
-        new ClusterSpec(dir)
-            .voters(1)
-            .listeners(1)
-            .small()
-            .withoutLedgerview()
-            .logRetention(512L << 20)
-            .jvmFlags(id -> List.of(id.startsWith("listener") ? "-Xmx64m" : "-Xmx1g"));
-    try (LocalCluster cluster = LocalCluster.start(spec);
+    try (LocalCluster cluster = start(dir);
         QuarryClient client =
             QuarryClient.builder(cluster.describe().addresses())
                 .timeout(Duration.ofMinutes(1))
@@ -73,6 +65,52 @@ class SmallestListenerTest {
       assertThat(changes).isEqualTo(2 * BATCHES * Limits.BATCH_KEYS + HALF_BATCH);
       assertThat(listener.isAlive()).as(Files.readString(listener.log())).isTrue();
     }
+  }
+
+  @Test
+  void itFollowsALongRunOfTheHeaviestOverwritesBesideLargeReads(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = start(dir);
+        QuarryClient client =
+            QuarryClient.builder(cluster.describe().addresses())
+                .timeout(Duration.ofMinutes(1))
+                .build()) {
+      ChildProcess listener = cluster.process(cluster.describe().nodes().getLast().id());
+      client.createBucket(BUCKET);
+      List<String> keys =
+          IntStream.range(0, Limits.BATCH_KEYS).mapToObj(i -> i + text(990)).toList();
+      long index = 0;
+      for (int round = 0; round < 40; round++) {
+        String folder = round % 5 + "/";
+        List<PutOp> puts =
+            keys.stream()
+                .map(
+                    key ->
+                        PutOp.of(
+                                folder + key,
+                                Limits.INLINE_BODY_BYTES,
+                                "e".repeat(Limits.ETAG_BYTES))
+                            .body(bytes(Limits.INLINE_BODY_BYTES))
+                            .location(bytes(Limits.LOCATION_BYTES))
+                            .metadata("m", text(2000)))
+                .toList();
+        index = client.batch(BUCKET, puts).index();
+        assertThat(client.statMany(BUCKET, keys.stream().map(key -> folder + key).toList()).index())
+            .isGreaterThanOrEqualTo(index);
+      }
+      awaitApplied(cluster, listener, index);
+    }
+  }
+
+  private static LocalCluster start(Path dir) throws IOException, InterruptedException {
+    return LocalCluster.start(
+        new ClusterSpec(dir)
+            .voters(1)
+            .listeners(1)
+            .small()
+            .withoutLedgerview()
+            .logRetention(512L << 20)
+            .jvmFlags(id -> List.of(id.startsWith("listener") ? "-Xmx64m" : "-Xmx1g")));
   }
 
   /** Its budget for replies has room for this entry, but its heap has none for the copies. */

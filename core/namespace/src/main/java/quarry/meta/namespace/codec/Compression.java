@@ -1,7 +1,6 @@
 package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -55,7 +54,7 @@ final class Compression {
   static <T> T unpack(ByteString encoded, Function<PlainBytes, T> reader) {
     ByteReader header = headerOf(encoded);
     if (header.u8() != FORMAT) {
-      return reader.apply(new PlainBytes(encoded));
+      return reader.apply(new PlainBytes(encoded.asReadOnlyByteBuffer()));
     }
     long length = header.varint();
     ByteString block = encoded.substring(header.position());
@@ -77,7 +76,7 @@ final class Compression {
       block.copyTo(packed);
       ByteBuffer plain = arena.allocate(length).asByteBuffer();
       decompress(packed.flip(), plain, length);
-      return reader.apply(new PlainBytes(UnsafeByteOperations.unsafeWrap(plain)));
+      return reader.apply(new PlainBytes(plain));
     }
   }
 

@@ -1,6 +1,6 @@
 package quarry.meta.namespace.codec;
 
-import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 
 /** An unpacked payload. Of a large one, only a window is copied into the heap. For one thread. */
 final class PlainBytes {
@@ -9,7 +9,9 @@ final class PlainBytes {
 
   private static final int WINDOW_BYTES = 4 * AHEAD_BYTES;
 
-  private final ByteString bytes;
+  /** Not a {@code ByteString}, which would copy all of a buffer that is outside the heap. */
+  private final ByteBuffer bytes;
+
   private ByteReader window;
 
   /** Where in the bytes the window ends. */
@@ -17,12 +19,12 @@ final class PlainBytes {
 
   /** For a payload that is all in the heap. */
   PlainBytes(ByteReader whole) {
-    this.bytes = ByteString.EMPTY;
+    this.bytes = ByteBuffer.allocate(0);
     this.window = whole;
   }
 
-  PlainBytes(ByteString bytes) {
-    this.bytes = bytes;
+  PlainBytes(ByteBuffer bytes) {
+    this.bytes = bytes.slice();
     this.window = new ByteReader(new byte[0]);
   }
 
@@ -33,11 +35,13 @@ final class PlainBytes {
 
   /** The same, with at least so many bytes, or else all that are left. */
   ByteReader reader(long wanted) {
-    if (windowEnd < bytes.size() && window.remaining() < wanted) {
+    if (windowEnd < bytes.limit() && window.remaining() < wanted) {
       int from = windowEnd - window.remaining();
-      int length = (int) Math.min(bytes.size() - from, Math.max(wanted, WINDOW_BYTES));
+      int length = (int) Math.min(bytes.limit() - from, Math.max(wanted, WINDOW_BYTES));
       windowEnd = from + length;
-      window = new ByteReader(bytes.substring(from, windowEnd).toByteArray());
+      byte[] copy = new byte[length];
+      bytes.get(from, copy);
+      window = new ByteReader(copy);
     }
     return window;
   }
@@ -45,7 +49,7 @@ final class PlainBytes {
   /** As {@link ByteReader#count}, of all the bytes that are left. */
   int count() {
     long count = reader().varint();
-    if (count < 0 || count > window.remaining() + bytes.size() - windowEnd) {
+    if (count < 0 || count > window.remaining() + bytes.limit() - windowEnd) {
       throw new MalformedException("a length runs past the end");
     }
     return (int) count;

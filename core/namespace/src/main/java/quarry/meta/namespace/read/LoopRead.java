@@ -18,7 +18,7 @@ abstract class LoopRead {
   private final LoopReader reader;
   private final Consumer<Reply> done;
   private @Nullable NamespaceView view;
-  private @Nullable Tokens tokens;
+  private @Nullable Reads reads;
   private boolean ended;
   private boolean counted;
 
@@ -34,17 +34,21 @@ abstract class LoopRead {
   /** Returns the reply, or null after it has arranged to go on later. */
   abstract @Nullable Reply attempt();
 
-  final void bind(NamespaceView current, Tokens tokens) {
+  final void bind(NamespaceView current, Reads reads) {
     this.view = current;
-    this.tokens = tokens;
+    this.reads = reads;
   }
 
   final long index() {
     return requireNonNull(view).index();
   }
 
+  final Reads reads() {
+    return requireNonNull(reads);
+  }
+
   final Tokens tokens() {
-    return requireNonNull(tokens);
+    return reads().tokens();
   }
 
   final Fetch newFetch() {

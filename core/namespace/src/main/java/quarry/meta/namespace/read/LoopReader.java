@@ -166,7 +166,7 @@ public final class LoopReader {
       }
       List<StatRead> stats = new ArrayList<>(batch.size());
       for (LoopRead read : batch) {
-        read.bind(view, reads.tokens());
+        read.bind(view, reads);
         if (read instanceof StatRead stat) {
           stats.add(stat);
         } else {

@@ -1,9 +1,7 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.Replies;
@@ -11,8 +9,6 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Stat;
-import quarry.meta.protocol.wire.StatResult;
-import quarry.meta.protocol.wire.StatResults;
 
 /** Builds the replies to reads. */
 final class ReadReplies {
@@ -43,21 +39,6 @@ final class ReadReplies {
     return rows.get(Keys.bucket(request.getBucketBytes())) != null
         ? Reply.newBuilder().setIndex(index).setError(ErrorCode.NO_SUCH_KEY).build()
         : noSuchBucket(index);
-  }
-
-  static Reply statMany(long index, int keys, IntFunction<byte @Nullable []> records) {
-    ByteWriter out = new ByteWriter(80 * keys);
-    for (int i = 0; i < keys; i++) {
-      int result = out.beginMessage(StatResults.RESULTS_FIELD_NUMBER);
-      byte[] record = records.apply(i);
-      if (record != null) {
-        int start = out.beginMessage(StatResult.RECORD_FIELD_NUMBER);
-        Records.writeFields(record, record.length, true, out);
-        out.endMessage(start);
-      }
-      out.endMessage(result);
-    }
-    return ok(index, out.finish());
   }
 
   static Reply bucket(long index, ByteString name, Rows rows) {

@@ -27,8 +27,10 @@ public final class Reads {
   private final AppliedState state;
   private final Pins pins;
   private final Tokens tokens;
+  private final long maxReplyBytes;
 
-  public Reads(AppliedState state, Pins pins, Tokens tokens) {
+  public Reads(AppliedState state, Pins pins, Tokens tokens, long maxReplyBytes) {
+    this.maxReplyBytes = maxReplyBytes;
     this.state = state;
     this.pins = pins;
     this.tokens = tokens;
@@ -50,6 +52,10 @@ public final class Reads {
     return state.views().acquire();
   }
 
+  long maxReplyBytes() {
+    return maxReplyBytes;
+  }
+
   Tokens tokens() {
     return tokens;
   }
@@ -66,13 +72,12 @@ public final class Reads {
       case STAT_BUCKET ->
           ReadReplies.bucket(index, request.getStatBucket().getBucketBytes(), cached(view));
       case LIST_OBJECTS -> list(view, request);
-      case LIST_BUCKETS ->
-          ReadReplies.ok(
-              index,
-              Scans.buckets(view.rows(), request.getListBuckets(), request.getCallerBucketsList()));
+      case LIST_BUCKETS -> listBuckets(view, request);
       case SCAN ->
           ReadReplies.ok(
-              index, Scans.objects(view, request.getScan(), request.getCallerBucketsList()));
+              index,
+              Scans.objects(
+                  view, request.getScan(), request.getCallerBucketsList(), maxReplyBytes));
       case OPEN_PIN ->
           openPin(
               view,
@@ -91,12 +96,26 @@ public final class Reads {
   private Reply statMany(NamespaceView view, StatMany request) {
     ByteString bucket = request.getBucketBytes();
     ReadReplies.Rows rows = cached(view);
-    return rows.get(Keys.bucket(bucket)) == null
-        ? ReadReplies.noSuchBucket(view.index())
-        : ReadReplies.statMany(
-            view.index(),
-            request.getKeysCount(),
-            i -> rows.get(Keys.object(bucket, request.getKeys(i))));
+    if (rows.get(Keys.bucket(bucket)) == null) {
+      return ReadReplies.noSuchBucket(view.index());
+    }
+    FoundRecords found = new FoundRecords(request.getKeysCount(), maxReplyBytes);
+    Reply refusal = null;
+    for (int i = 0; i < request.getKeysCount() && refusal == null; i++) {
+      refusal = found.add(i, rows.get(Keys.object(bucket, request.getKeys(i))));
+    }
+    return refusal == null ? found.reply(view.index()) : refusal;
+  }
+
+  /** Its rows are not held beside it, so it may be twice as long as other replies. */
+  private Reply listBuckets(NamespaceView view, Request request) {
+    ByteString page =
+        Scans.buckets(
+            view.rows(),
+            request.getListBuckets(),
+            request.getCallerBucketsList(),
+            2 * maxReplyBytes);
+    return page == null ? Replies.tooLarge() : ReadReplies.ok(view.index(), page);
   }
 
   private Reply list(NamespaceView view, Request request) {

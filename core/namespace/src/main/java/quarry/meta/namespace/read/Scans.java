@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
@@ -23,15 +24,19 @@ import quarry.meta.protocol.wire.ScanPage;
  */
 final class Scans {
   /** Room for the record that takes a page over its size. */
-  private static final int PAGE_SLACK_BYTES = 4 << 10;
+  private static final int PAGE_SLACK_BYTES = Limits.FULL_RECORD_BYTES + 2 * Limits.KEY_BYTES;
 
   /** As objects, buckets take three times the memory. */
   private static final int BUCKETS_ENCODED_AT_ONCE = 256;
 
   private Scans() {}
 
-  /** Returns an encoded {@link BucketPage}, which is what its parts make when they are joined. */
-  static ByteString buckets(StoreView rows, ListBuckets request, List<String> patterns) {
+  /**
+   * Returns an encoded {@link BucketPage}, which is what its parts make when they are joined, or
+   * null once it is too long.
+   */
+  static @Nullable ByteString buckets(
+      StoreView rows, ListBuckets request, List<String> patterns, long maxBytes) {
     int left = Limits.pageBuckets(request.getMaxBuckets());
     byte[] prefix = Keys.bucket(request.getPrefixBytes());
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
@@ -46,6 +51,9 @@ final class Scans {
         } else if (page.getBucketsCount() == BUCKETS_ENCODED_AT_ONCE) {
           encoded = encoded.concat(page.build().toByteString());
           page.clear();
+          if (encoded.size() > maxBytes) {
+            return null;
+          }
         }
         ByteString name = ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1);
         page.addBuckets(Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()));
@@ -55,8 +63,9 @@ final class Scans {
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */
-  static ByteString objects(NamespaceView view, Scan request, List<String> patterns) {
-    int limit = Limits.scanPageBytes(request.getMaxBytes());
+  static ByteString objects(
+      NamespaceView view, Scan request, List<String> patterns, long maxBytes) {
+    int limit = (int) Math.min(Limits.scanPageBytes(request.getMaxBytes()), maxBytes);
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +18,26 @@ final class StatManyRead extends LoopRead {
 
   private final StatMany asked;
 
-  /** The objects' rows, then the bucket's. */
-  private final byte[] @Nullable [] rows;
+  /** One for each object, and then one for the bucket. */
+  private final int lookups;
 
+  private @Nullable FoundRecords found;
+  private boolean hasBucket;
   private int started;
   private int pending;
 
   StatManyRead(LoopReader reader, Request request, Consumer<Reply> done) {
     super(reader, request, done);
     this.asked = request.getStatMany();
-    this.rows = new byte[asked.getKeysCount() + 1][];
+    this.lookups = asked.getKeysCount() + 1;
   }
 
   @Override
   @Nullable Reply attempt() {
-    pending = Math.min(GROUP, rows.length - started);
+    if (found == null) {
+      found = new FoundRecords(asked.getKeysCount(), reads().maxReplyBytes());
+    }
+    pending = Math.min(GROUP, lookups - started);
     Reply reply = null;
     for (int left = pending; left > 0 && reply == null; left--) {
       reply = lookUp(started++, newFetch());
@@ -41,20 +48,21 @@ final class StatManyRead extends LoopRead {
   private @Nullable Reply lookUp(int position, Fetch fetch) {
     int keys = asked.getKeysCount();
     ByteString bucket = asked.getBucketBytes();
-    rows[position] =
+    byte[] row =
         fetch.get(
             position == keys ? Keys.bucket(bucket) : Keys.object(bucket, asked.getKeys(position)));
     if (fetch.isIncomplete()) {
       return await(fetch, () -> lookUp(position, fetch));
     }
-    if (--pending > 0) {
-      return null;
+    FoundRecords records = requireNonNull(found);
+    hasBucket |= position == keys && row != null;
+    Reply refusal = position == keys ? null : records.add(position, row);
+    if (refusal != null || --pending > 0) {
+      return refusal;
     }
-    if (started < rows.length) {
+    if (started < lookups) {
       return pause(this::attempt);
     }
-    return rows[keys] == null
-        ? ReadReplies.noSuchBucket(index())
-        : ReadReplies.statMany(index(), keys, i -> rows[i]);
+    return hasBucket ? records.reply(index()) : ReadReplies.noSuchBucket(index());
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +42,19 @@ class LargePayloadTest {
     }
     assertThat(applied.effects()).allMatch(effect -> Effect.length(effect.before()) == 0);
     assertThat(applied.events()).isEqualTo(payload.events());
+  }
+
+  @Test
+  void aPackedOneIsNeverWholeInTheHeap() {
+    ByteString encoded = payload(true).encode();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    Payload.totalsOf(encoded);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    Payload.totalsOf(encoded);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(Payload.plainBytes(encoded) / 2);
   }
 
   private static Payload payload(boolean packs) {

@@ -136,6 +136,12 @@ public final class ConnectionBudget {
     return replies.couldNeverTake(bytes) ? Replies.tooLarge() : busy;
   }
 
+  /** The same, for the parsed form of a reply, which is charged to its request. */
+  public Reply refusalOfParsing(long bytes) {
+    Reply busy = refusal();
+    return requests.couldNeverTake(bytes) ? Replies.tooLarge() : busy;
+  }
+
   /** Closes the connection for being slow, or for want of room. Any thread may call it. */
   public void evict() {
     node.evictions.increment();

@@ -12,6 +12,7 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,8 +163,12 @@ public final class Exchange {
 
   /** Takes memory until the response, or throws a refusal. */
   void charge(long bytes) {
+    charge(bytes, budget::refusal);
+  }
+
+  private void charge(long bytes, LongFunction<Reply> refusal) {
     if (!account().grow(bytes)) {
-      throw ReplyErrors.toRefusal(budget.refusal(charged + bytes));
+      throw ReplyErrors.toRefusal(refusal.apply(charged + bytes));
     }
     charged += bytes;
   }
@@ -232,7 +237,7 @@ public final class Exchange {
       index = reply.getIndex();
       try {
         if (reply.getError() == ErrorCode.OK) {
-          charge(Costs.ofParsing(request, reply.getBody()));
+          charge(Costs.ofParsing(request, reply.getBody()), budget::refusalOfParsing);
           then.accept(reply.getBody());
         } else if (reply.getError() == ErrorCode.PRECONDITION_FAILED && ifChanged != null) {
           ifChanged.run();
