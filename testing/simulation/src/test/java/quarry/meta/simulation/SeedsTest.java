@@ -1,6 +1,7 @@
 package quarry.meta.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.world.World;
 
 /**
@@ -41,11 +41,19 @@ class SeedsTest {
     assertThat(Simulation.run(seed, changingVoters, null).probes()).isNotEmpty();
   }
 
+  /** An unrelated change can steer a seed past the bug. {@link MissedChangesTest} shows a fix. */
   @ParameterizedTest
   @FieldSource("quarry.meta.simulation.Sweep#KNOWN_FAILURES")
-  @ExpectedToFail("journal/bugs/node-that-missed-changes-waits.md")
-  void aSeedThatMeetsAnOpenBugPasses(Sweep.Seed seed) {
-    assertThat(Simulation.run(seed.number(), seed.changingVoters(), null).probes()).isNotEmpty();
+  void aSeedThatIsExpectedToFailBreaksNoOtherPromise(Sweep.Seed seed) {
+    try {
+      assertThat(Simulation.run(seed.number(), seed.changingVoters(), null).probes()).isNotEmpty();
+    } catch (AssertionError failure) {
+      assertThat(failure)
+          .hasMessageContainingAll(
+              "never saw a write succeed at format level 1",
+              "records a voter that this log does not know");
+      abort("journal/bugs/node-that-missed-changes-waits.md");
+    }
   }
 
   @Test
