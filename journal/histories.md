@@ -39,7 +39,7 @@ applied at or after that index would have held the id. It is 0 for a cluster tha
 At level 1 three signs remain: a check that names less than was applied when it started, a serving parent's `DIVERGED`,
 and a restart point with an earlier term. These must latch. Otherwise the new log in time passes the listener and is
 compacted, and then the listener looks merely late and gives up its data. A latched listener also stops feeding, or it
-would fill an empty one with the old history. The latch is in memory, so a restart after that compaction loses it.
+would fill an empty one with the old history. [A listener also stores that it has latched](bugs/listener-overwrites-last-copy.md).
 
 Reading the parent's side showed one more hole: it offered a checkpoint before it compared hashes.
 

@@ -76,4 +76,14 @@ public interface Checkpoints {
 
   /** Has a running conversion deleted, and its {@link #install} call back with false. */
   default void abandonConversion() {}
+
+  /** What {@link #recordDiverged} had last stored when this was opened. */
+  default boolean foundDiverged() {
+    return false;
+  }
+
+  /**
+   * Stores whether the state has been found to be of another log than the voters'.
+   */
+  default void recordDiverged(boolean diverged) {}
 }

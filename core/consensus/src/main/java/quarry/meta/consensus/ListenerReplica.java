@@ -24,6 +24,7 @@ public final class ListenerReplica extends AbstractReplica {
   private final Host host;
   private final Applier applier;
   private final ReplicaParts parts;
+  private final LastCopyGuard guard;
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
   private CheckRoute route = CheckRoute.PARENT;
@@ -38,12 +39,16 @@ public final class ListenerReplica extends AbstractReplica {
     voters.learn(0, "", stateMetadata.getMembership(), stateMetadata.getPosition().getTerm());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
+    this.guard = new LastCopyGuard(host, applier, parts.checks());
   }
 
   @Override
   public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
     if (!parts.checks().isDiverged() && parts.fence().admits(from, fromVoter, message)) {
-      parts.onMessage(from, fromVoter, message);
+      PeerMessage screened = guard.screen(fromVoter, message);
+      if (screened != null) {
+        parts.onMessage(from, fromVoter, screened);
+      }
     }
   }
 
@@ -56,6 +61,7 @@ public final class ListenerReplica extends AbstractReplica {
   public long poll() {
     RelayTree tree = parts.tree();
     ReadChecks checks = parts.checks();
+    guard.poll();
     if (checks.isDiverged()) {
       // It neither feeds its history to others nor gives up its data, which may be the last copy.
       return host.clock().nanos() + DIVERGED_POLL_NANOS;

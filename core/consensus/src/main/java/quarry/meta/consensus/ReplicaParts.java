@@ -8,6 +8,7 @@ import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.protocol.FormatLevel;
 
 /**
@@ -155,6 +156,11 @@ final class ReplicaParts {
           .setOffersCheckpoint(progress.isVoter() && source.isOffering())
           .setOffersRuns(!progress.isVoter() && source.isOffering())
           .addAllCheckpointReceivers(source.unfinishedReceivers());
+    }
+
+    @Override
+    public StateMetadata applied() {
+      return applier.applied();
     }
 
     @Override

@@ -2,6 +2,7 @@ package quarry.meta.consensus;
 
 import java.util.List;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Eras;
 import quarry.meta.consensus.wire.StateMetadata;
 
 /** What committed entries are applied to. */
@@ -26,6 +27,8 @@ public interface StateMachine {
   static StateMetadata stateAfter(StateMetadata before, List<Entry> entries) {
     StateMetadata.Builder next =
         before.toBuilder().setPosition(HashChain.positionOf(entries.getLast()));
+    Eras eras = Lineage.erasOf(before);
+    long term = before.getPosition().getTerm();
     for (Entry entry : entries) {
       switch (entry.getKind()) {
         case DATA, BARRIER -> {}
@@ -35,7 +38,11 @@ public interface StateMachine {
                 "entry %d is of kind %d, which this release cannot apply"
                     .formatted(entry.getIndex(), entry.getKindValue()));
       }
+      if (entry.getTerm() != term || entry.getKind() == Entry.Kind.MEMBERSHIP) {
+        term = entry.getTerm();
+        eras = Lineage.extend(eras, entry.getIndex(), term, next.getMembership());
+      }
     }
-    return next.build();
+    return next.setEras(eras).build();
   }
 }

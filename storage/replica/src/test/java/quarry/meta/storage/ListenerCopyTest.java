@@ -40,6 +40,18 @@ class ListenerCopyTest {
   }
 
   @Test
+  void thatItsStoreIsOfAnotherLogIsKeptUntilItIsWithdrawn() throws IOException {
+    for (boolean diverged : List.of(true, false)) {
+      try (TestReplica listener = new TestReplica(temp.resolve("listener"), false)) {
+        listener.checkpoints.recordDiverged(diverged);
+      }
+      try (TestReplica listener = new TestReplica(temp.resolve("listener"), false)) {
+        assertThat(listener.checkpoints.foundDiverged()).isEqualTo(diverged);
+      }
+    }
+  }
+
+  @Test
   void aVotersStoreIsConvertedAndThenCopiedAsItIs() throws IOException {
     try (TestReplica first = new TestReplica(temp.resolve("first"), false);
         TestReplica second = new TestReplica(temp.resolve("second"), false)) {

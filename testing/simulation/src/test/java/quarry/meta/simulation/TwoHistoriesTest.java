@@ -35,7 +35,8 @@ class TwoHistoriesTest {
     "1, 2, 10, 200, true",
     "2, 1, 60, 5, false",
     "1, 1, 60, 5, false",
-    "1, 1, 10, 40, false"
+    "1, 1, 10, 40, false",
+    "1, 1, 10, 200, true"
   })
   void itServesNothingAndKeepsItsData(
       int oldLevel, int newLevel, int oldWrites, int newWrites, boolean compacted) {
@@ -67,6 +68,46 @@ class TwoHistoriesTest {
     write(story, 200);
 
     assertRefusesAndKeepsItsData(story, survivor);
+  }
+
+  /** It was down throughout, so no check ever saw the voters behind it. */
+  @Test
+  void itKeepsTheLastCopyWhenVotersThatWentBackToOldDisksHavePassedIt() {
+    Survivor survivor = survivorOf(beforeTheFork(), 30);
+    Story story = afterGoingBack();
+    write(story, 200);
+
+    assertRefusesAndKeepsItsData(story, survivor);
+  }
+
+  @Test
+  void whatItHasFoundOutlastsARestartAndTheVotersMemoryOfTheFork() {
+    Survivor survivor = survivorOf(beforeTheFork(), 60);
+    Story story = afterGoingBack();
+    Survivor warned = warn(story, survivor);
+    holdElections(story, 70);
+    write(story, 200);
+
+    assertRefusesAndKeepsItsData(story, warned);
+  }
+
+  @Test
+  void itGoesOnOnceTheVotersAreBackOnItsOwnLog() {
+    Story story = beforeTheFork();
+    Survivor warned = warn(afterGoingBack(), survivorOf(story, 60));
+    story.heal();
+    write(story, 200);
+    Machine listener = restore(story, warned);
+    story.read(listener);
+
+    // Having served, it is like any other listener.
+    story.world.runFor(SECONDS);
+    listener.kill();
+    holdElections(story, 70);
+    write(story, 200);
+    listener.start();
+    story.read(listener);
+    assertThat(node(listener).replica().status().counters().checkpointsInstalled()).isOne();
   }
 
   /** Until it has converted its folder, its live store is empty and names no history. */
@@ -135,6 +176,43 @@ class TwoHistoriesTest {
     story.read(newcomer);
 
     assertServesNothingAndHolds(story, survivor);
+  }
+
+  /** Gives the same log each time. */
+  private static Story beforeTheFork() {
+    Story story = new Story(1, setup(SHORT_LOG));
+    write(story, 10);
+    story.world.runFor(SECONDS);
+    return story;
+  }
+
+  /** To voters, old disks look like a power cut at the time of the copy. */
+  private static Story afterGoingBack() {
+    Story story = beforeTheFork();
+    story.cluster.machine("l1").kill();
+    story.cluster.voters().forEach(Machine::cutPower);
+    story.cluster.voters().forEach(Machine::start);
+    story.write();
+    return story;
+  }
+
+  /** Lets the listener find that the voters are behind it. */
+  private static Survivor warn(Story story, Survivor survivor) {
+    Machine listener = restore(story, survivor);
+    story.await(() -> node(listener).replica().holdsOtherHistory());
+    story.world.runFor(SECONDS);
+    listener.kill();
+    return new Survivor(listener.disk().copy(), survivor.index());
+  }
+
+  private static void holdElections(Story story, int count) {
+    for (int election = 0; election < count; election++) {
+      Machine leader = story.leader();
+      leader.kill();
+      story.write();
+      leader.start();
+      story.world.runFor(SECONDS);
+    }
   }
 
   private static Machine restore(Story story, Survivor survivor) {

@@ -19,6 +19,7 @@ import quarry.meta.consensus.wire.Feeding;
 import quarry.meta.consensus.wire.Follow;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.RelayMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * The parent's side of the tree: admits children, feeds them and answers their pings. A full parent
@@ -37,6 +38,7 @@ final class Children {
 
   private final TreeNode node;
   private final Supplier<NodeInfo> self;
+  private final Supplier<StateMetadata> applied;
   private final BooleanSupplier leaderBusy;
   private final RestartPoint restartPoint;
   private final Map<String, Child> children = new LinkedHashMap<>();
@@ -49,7 +51,8 @@ final class Children {
   private boolean handingOver;
   private long relayedBytes;
 
-  Children(TreeNode node, Supplier<NodeInfo> self, BooleanSupplier leaderBusy) {
+  Children(TreeNode node, Supplier<NodeInfo> self, Supplier<StateMetadata> applied, BooleanSupplier leaderBusy) {
+    this.applied = applied;
     this.leaderBusy = leaderBusy;
     this.node = node;
     this.self = self;
@@ -319,7 +322,7 @@ final class Children {
             .setVoters(node.voters().view())
             .addNodes(self.get());
     if (reason == FeedRefusal.Reason.BEHIND) {
-      refusal.setRestartAt(restartPoint.position());
+      refusal.setRestartAt(restartPoint.position()).setApplied(applied.get());
     } else if (reason == FeedRefusal.Reason.DIVERGED) {
       refusal.setRestartAt(node.log().positionAt(node.progress().commitIndex()));
     }

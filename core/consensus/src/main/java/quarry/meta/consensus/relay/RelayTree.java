@@ -13,6 +13,7 @@ import quarry.meta.consensus.latency.BackgroundSendRate;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RelayMessage;
+import quarry.meta.consensus.wire.StateMetadata;
 
 /**
  * A node's place in the tree. Every node may have children. A listener has a parent, and so does a
@@ -23,6 +24,9 @@ public final class RelayTree {
   public interface Owner {
     /** What the directory says of the replica, less its place in the tree. */
     NodeInfo.Builder describe();
+
+    /** Where the state machine stands. */
+    StateMetadata applied();
 
     /** From the newest check, which may know more than the parent does. */
     long newestKnownCommitIndex();
@@ -65,7 +69,7 @@ public final class RelayTree {
             backgroundRate);
     this.owner = owner;
     this.rootPath = List.of(node.id());
-    this.children = new Children(node, this::self, owner::isLeaderBusy);
+    this.children = new Children(node, this::self, owner::applied, owner::isLeaderBusy);
     this.directory = new Directory(node, children, this::self);
     Children below = children;
     this.uplink = new Uplink(node, owner, directory::all, () -> 1 + below.descendantCount());

@@ -224,6 +224,16 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
     installer.stopConversion();
   }
 
+  @Override
+  public boolean foundDiverged() {
+    return folder.foundDiverged();
+  }
+
+  @Override
+  public void recordDiverged(boolean diverged) {
+    changer.submit(() -> folder.recordDiverged(diverged));
+  }
+
   private KeptCheckpoint kept(long checkpointId) {
     return Objects.requireNonNull(kept.get(checkpointId), "not kept");
   }

@@ -34,6 +34,7 @@ public final class StateFolder {
   private final Disk disk;
   private final Path root;
   private final Engine engine;
+  private final boolean foundDiverged;
   private long generation;
 
   /** Sets up a folder, and returns the path at which the first store must be made. */
@@ -64,6 +65,7 @@ public final class StateFolder {
       throw new DamagedDataException(pointer.getDamage());
     }
     this.generation = pointer.getGeneration();
+    this.foundDiverged = pointer.getDiverged();
     // The process may have died between a rename and its sync.
     disk.syncFolder(root);
     if (engine == Engine.RUNS && !Presence.exists(live())) {
@@ -99,6 +101,15 @@ public final class StateFolder {
   /** Durably marks the live folder as damaged, so that opening it fails from now on. */
   public synchronized void condemn(String reason) throws IOException {
     point(LivePointer.newBuilder().setGeneration(generation).setDamage("found in use: " + reason));
+  }
+
+  boolean foundDiverged() {
+    return foundDiverged;
+  }
+
+  /** Durably notes whether the live store is of another log than the voters'. */
+  synchronized void recordDiverged(boolean diverged) throws IOException {
+    point(POINTER.read(root.resolve(POINTER_NAME)).toBuilder().setDiverged(diverged));
   }
 
   synchronized Path next() {

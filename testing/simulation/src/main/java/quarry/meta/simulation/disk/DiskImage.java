@@ -29,6 +29,9 @@ public final class DiskImage {
   /** A listener's: rows in RocksDB, which will replace its store once they are converted. */
   @Nullable MemoryStore converting;
 
+  /** A listener's store has been found to be of another log than the voters'. */
+  boolean diverged;
+
   List<StagedFile> staged = new ArrayList<>();
 
   /** Where each of the log's segments ends. As on a real disk, each opening begins one. */
@@ -88,6 +91,7 @@ public final class DiskImage {
   private void copyStateOf(DiskImage other) {
     state = other.state.copy();
     converting = other.converting;
+    diverged = other.diverged;
     runs = other.runs == null ? null : other.runs.copy();
   }
 

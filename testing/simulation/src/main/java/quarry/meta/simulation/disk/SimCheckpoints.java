@@ -220,6 +220,16 @@ public final class SimCheckpoints implements Checkpoints {
   }
 
   @Override
+  public boolean foundDiverged() {
+    return drive.disk().image().diverged;
+  }
+
+  @Override
+  public void recordDiverged(boolean diverged) {
+    receiver.submit(() -> drive.disk().image().diverged = diverged);
+  }
+
+  @Override
   public void abandonConversion() {
     abandoned = true;
   }

@@ -1,0 +1,93 @@
+package quarry.meta.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.FeedRefusal;
+import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.StateMetadata;
+
+/**
+ * Keeps a listener from giving up its data for another log of the same history, which voters begin
+ * when they all go back to old disks. The listener may then have the last copy of their writes.
+ *
+ * <p>Two messages lead to that: a refusal that names a point at which to restart the log, and a
+ * checkpoint's manifest. Each must pass {@link Lineage}. Where that cannot tell, they pass, unless
+ * the listener has ever found that the voters have another log, and not served since.
+ */
+final class LastCopyGuard {
+  private final Host host;
+  private final Applier applier;
+  private final ReadChecks checks;
+  private boolean inDoubt;
+
+  LastCopyGuard(Host host, Applier applier, ReadChecks checks) {
+    this.host = host;
+    this.applier = applier;
+    this.checks = checks;
+    this.inDoubt = host.checkpoints().foundDiverged();
+  }
+
+  /** Returns what the listener may act on, or null for nothing. */
+  @Nullable PeerMessage screen(boolean fromVoter, PeerMessage message) {
+    if (message.getCatchUp().hasManifest()) {
+      StateMetadata theirs = message.getCatchUp().getManifest().getStateMetadata();
+      return mayGiveWayTo(theirs, fromVoter) ? message : null;
+    }
+    FeedRefusal refusal = message.getRelay().getRefusal();
+    if (refusal.getReason() != FeedRefusal.Reason.BEHIND) {
+      return message;
+    }
+    boolean isServing = refusal.getNodesCount() > 0 && refusal.getNodes(0).getServing();
+    if (mayGiveWayTo(refusal.hasApplied() ? refusal.getApplied() : null, fromVoter && isServing)) {
+      return message;
+    }
+    // The rest of it still helps the search for a parent.
+    PeerMessage.Builder harmless = message.toBuilder();
+    harmless.getRelayBuilder().getRefusalBuilder().setReason(FeedRefusal.Reason.UNSUITABLE);
+    return harmless.build();
+  }
+
+  /** Stores what the checks have found, so that it outlasts a restart. */
+  void poll() {
+    boolean now = checks.isDiverged() || (inDoubt && !checks.gate().isServing());
+    if (now != inDoubt) {
+      inDoubt = now;
+      host.checkpoints().recordDiverged(now);
+      // The log may have been restarted already, and then the store alone has the data.
+      host.stateMachine().requestFlush();
+    }
+  }
+
+  /** Only a voter's word stops the listener: another listener may be the one that was left. */
+  private boolean mayGiveWayTo(@Nullable StateMetadata theirs, boolean speaksForVoters) {
+    StateMetadata own = atStake();
+    if (own.getPosition().getIndex() == 0) {
+      return true;
+    }
+    Lineage.Verdict verdict =
+        theirs == null ? Lineage.Verdict.FORGOTTEN : Lineage.judge(own, theirs);
+    boolean passes =
+        verdict == Lineage.Verdict.SAME_LOG || (verdict == Lineage.Verdict.FORGOTTEN && !inDoubt);
+    if (!passes && verdict != Lineage.Verdict.NOT_REACHED && speaksForVoters) {
+      checks.onDiverged(own.getPosition().getIndex());
+    }
+    return passes;
+  }
+
+  /** The store, and all the log that leads on from it. */
+  private StateMetadata atStake() {
+    StateMetadata held = applier.held();
+    Log log = host.log();
+    if (held.getPosition().getIndex() < log.base().getIndex()) {
+      return held;
+    }
+    StateMetadata.Builder end = held.toBuilder().setPosition(log.last());
+    List<Entry> memberships = log.membershipEntries();
+    if (!memberships.isEmpty()) {
+      end.setMembership(HashChain.membershipOf(memberships.getLast()));
+    }
+    return end.build();
+  }
+}
