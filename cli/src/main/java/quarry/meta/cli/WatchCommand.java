@@ -36,6 +36,13 @@ final class WatchCommand extends ClientCommand {
   private @Nullable String after;
 
   @Option(
+      names = "--trust-index",
+      description =
+          "Needed with --after INDEX: vouches that the cluster has not been restored, nor its"
+              + " voters put back on old disks, since that index was read.")
+  private boolean trustIndex;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "Stop at the end of the log entry that holds the Nth change.")
@@ -87,8 +94,23 @@ final class WatchCommand extends ClientCommand {
     if (after != null && !after.matches("[0-9]{1,18}")) {
       return WatchPosition.parse(after);
     }
-    long index = after == null ? client.readIndex() : Long.parseLong(after);
-    return new WatchPosition(new Cursor(client.clusterId(), client.historyId(), index, 0), 0);
+    if (after == null) {
+      // Only a page gives the log's hash, without which the first cursor shown would be bare.
+      ChangeStream now = client.changesAfter(cursorAt(client, client.readIndex()));
+      now.next(Duration.ZERO);
+      return new WatchPosition(now.cursor(), 0);
+    }
+    long index = Long.parseLong(after);
+    if (index > 0 && !trustIndex) {
+      throw new IllegalArgumentException(
+          "an index cannot show whether the cluster has been restored since. Give --after a cursor"
+              + " that 'watch' has shown, or add --trust-index if you know that it has not");
+    }
+    return new WatchPosition(cursorAt(client, index), 0);
+  }
+
+  private static Cursor cursorAt(QuarryClient client, long index) {
+    return new Cursor(client.clusterId(), client.historyId(), index, 0);
   }
 
   /** The stream leaves out what a credential may not see, which would look like a quiet bucket. */

@@ -87,12 +87,13 @@ public final class AsyncSession {
   }
 
   /**
-   * Reads the log entries after an index, waiting up to {@code wait} for a first one. The result's
+   * Reads the log entries after a cursor, waiting up to {@code wait} for a first one. The result's
    * index is the node's newest. Fails with CURSOR_COMPACTED or CURSOR_AHEAD rather than leave a
-   * gap.
+   * gap, and with WRONG_CLUSTER rather than go on in another log. The next cursor is {@link
+   * Cursor#of} the page's.
    */
-  public CompletableFuture<Indexed<ChangePage>> readChanges(long afterIndex, Duration wait) {
-    return readChanges(afterIndex, 0, false, wait);
+  public CompletableFuture<Indexed<ChangePage>> readChanges(Cursor after, Duration wait) {
+    return new AsyncSession(scope.within(after)).readChanges(after.index(), after.hash(), false, wait);
   }
 
   CompletableFuture<Indexed<ChangePage>> readChanges(

@@ -21,7 +21,10 @@ public record Cursor(String clusterId, long historyId, long index, long hash) {
     }
   }
 
-  /** A cursor that takes whichever history the cluster has. Store whole tokens instead. */
+  /**
+   * Vouches for a bare index. It is taken in whichever log the cluster has, so after a restore a
+   * stream goes on from it in another log with no error. Store whole tokens instead.
+   */
   public Cursor(String clusterId, long index) {
     this(clusterId, 0, index, 0);
   }

@@ -147,7 +147,7 @@ class HttpBudgetTest {
 
   private String changes(List<Change> changes) {
     EmbeddedChannel caller = connect();
-    send(caller, post("changes", "{\"afterIndex\":1}"));
+    send(caller, post("changes", "{\"afterIndex\":1,\"trustIndex\":true}"));
     ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(2).addAllChanges(changes);
     unanswered.remove().accept(Replies.ok(2, ChangePage.newBuilder().addEntries(entry).build()));
     return send(caller, "");

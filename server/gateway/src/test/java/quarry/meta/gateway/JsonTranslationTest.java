@@ -48,7 +48,7 @@ read-index | {} | read_index {}
 open-pin | {'leaseMs':1,'ranges':2} | open_pin {lease_ms:1 ranges:2}
 close-pin | {'pin':'0000000000000007'} | close_pin {pin_id:7}
 scan | {'pin':'0000000000000007','from':'YQ==','to':'Yg==','maxBytes':9,'fullRecords':true} | scan {pin_id:7 from:'a' to:'b' max_bytes:9 full_records:true}
-changes | {'afterIndex':3,'waitMs':4,'clusterId':'c'} | read_changes {after_index:3 wait_ms:4} cluster_id:'c'
+changes | {'afterIndex':3,'trustIndex':true,'waitMs':4,'clusterId':'c'} | read_changes {after_index:3 wait_ms:4} cluster_id:'c'
 add-voter | {'id':'v','address':'h:1'} | admin {add_voter {id:'v' address:'h:1'}}
 add-voter | {'id':'v','address':'h:1','noOldImages':true} | admin {add_voter {id:'v' address:'h:1'} no_old_images:true}
 remove-voter | {'id':'v'} | admin {remove_voter:'v'}
@@ -127,7 +127,7 @@ transfer-leader | {} | admin {transfer_leader:''}
           changes {bucket:'b' key:'k' after {%s}} changes {bucket:'b' key:'k' before {%s}}}
         """
             .formatted(RECORD, RECORD));
-    assertThat(body(post("changes", "{'afterIndex':7}")))
+    assertThat(body(post("changes", "{'afterIndex':7,'trustIndex':true}")))
         .isEqualTo(
             "{'index':42,'entries':[{'index':8,'timeMs':1,'changes':["
                 + "{'kind':'create-bucket','bucket':'b'},"

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import quarry.meta.acceptance.ReadSite.Ask;
 import quarry.meta.client.ChangeStream;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
@@ -127,7 +128,7 @@ final class ReadTable {
     json("read-index", Map.of());
     json("open-pin", Map.of("leaseMs", 1));
     json("close-pin", Map.of("pin", "0000000000000001"));
-    json("changes", Map.of("afterIndex", 1));
+    json("changes", Map.of("afterIndex", 1, "trustIndex", true));
     pinnedJson("list", pin -> Map.of("bucket", BUCKET, "pin", pin));
     pinnedJson("list-buckets", pin -> Map.of("pin", pin));
     pinnedJson("scan", pin -> Map.of("pin", pin));
@@ -189,7 +190,7 @@ final class ReadTable {
 
   private static long readChanges(Session session) {
     try {
-      return session.async().readChanges(1, Duration.ZERO).join().index();
+      return session.async().readChanges(new Cursor(session.cursor().clusterId(), 1), Duration.ZERO).join().index();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,8 +18,11 @@ import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** Every position that is handed out can be resumed from, with no change lost. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -58,7 +62,7 @@ class SavedPositionsTest {
   void aWatchOfAQuietBucketShowsHowFarItHasGot() {
     String busy = cluster.newBucket();
     String[] arguments =
-        "watch %s --json --limit 1 --after %d --dir %s"
+        "watch %s --json --limit 1 --after %d --trust-index --dir %s"
             .formatted(bucket, client.readIndex(), cluster.dir())
             .split(" ");
     StringWriter out = new StringWriter();
@@ -97,6 +101,44 @@ class SavedPositionsTest {
   }
 
   @Test
+  void aBareIndexIsTakenOnlyFromACallerWhoVouchesForIt() {
+    ClusterFile.Node node = cluster.describe().listeners().getFirst();
+    long index = client.put(bucket, put("a")).index() - 1;
+
+    JsonNode bare = ReadSite.post(node, "changes", Map.of("afterIndex", index));
+    assertThat(bare.path("error").asText()).isEqualTo("InvalidArgument");
+    assertThat(bare.path("message").asText()).contains("cursor", "trustIndex");
+    JsonNode vouched =
+        ReadSite.post(node, "changes", Map.of("afterIndex", index, "trustIndex", true));
+    assertThat(vouched.findValuesAsText("bucket")).contains(bucket);
+
+    assertThat(cli.run("watch", bucket, "--after", index, "--limit", 1).err())
+        .contains("--trust-index");
+    assertThat(watch(index, 1).getFirst().path("key").asText()).isEqualTo("a");
+  }
+
+  @Test
+  void theFirstCursorThatWatchShowsHasTheLogsHash() {
+    String said = cli.ok("watch", bucket, "--limit", 0).err().strip();
+    assertThat(Cursor.parse(said.substring(said.lastIndexOf(' ') + 1)).hash()).isNotZero();
+  }
+
+  @Test
+  void anAsynchronousReadOfChangesIsRefusedInAnotherLog() {
+    Cursor here;
+    try (Snapshot snapshot = client.snapshot()) {
+      here = snapshot.cursor();
+    }
+    Cursor other = new Cursor(here.clusterId(), here.historyId(), here.index(), here.hash() + 1);
+
+    assertThat(client.async().readChanges(here, Duration.ZERO).join().index()).isPositive();
+    assertThatThrownBy(() -> client.async().readChanges(other, Duration.ZERO).join())
+        .cause()
+        .isInstanceOfSatisfying(
+            QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.WRONG_CLUSTER));
+  }
+
+  @Test
   void anEntryCarriesTheHashThatItsCursorNeeds() {
     Cursor before = client.cursor();
     client.put(bucket, put("a"));
@@ -111,7 +153,7 @@ class SavedPositionsTest {
   }
 
   private List<JsonNode> watch(Object after, int limit) {
-    return cli.ok("watch", bucket, "--after", after, "--limit", limit, "--json").jsonLines();
+    return cli.ok("watch", bucket, "--after", after, "--trust-index", "--limit", limit, "--json").jsonLines();
   }
 
   private static PutOp put(String key) {

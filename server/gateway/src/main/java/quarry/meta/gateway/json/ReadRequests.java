@@ -79,16 +79,28 @@ final class ReadRequests {
             .setMaxBytes(in.boundOrZero("maxBytes"))
             .setWaitMs(in.boundOrZero("waitMs"));
     if (!in.has("cursor")) {
-      changes.setAfterIndex(in.number("afterIndex"));
+      changes.setAfterIndex(bareIndex(in));
       return;
     }
-    if (in.has("afterIndex") || in.has("clusterId") || in.has("historyId")) {
+    if (in.has("afterIndex") || in.has("trustIndex") || in.has("clusterId") || in.has("historyId")) {
       throw Refusal.invalidArgument(
-          "cursor takes the place of afterIndex, clusterId and historyId");
+          "cursor takes the place of afterIndex, trustIndex, clusterId and historyId");
     }
     LogCursor cursor = cursor(in);
     changes.setAfterIndex(cursor.getIndex()).setAfterHash(cursor.getHash());
     request.setClusterId(cursor.getClusterId()).setHistoryId(cursor.getHistoryId());
+  }
+
+  /** Every log has the same start, so only a later index can be another log's. */
+  private static long bareIndex(Fields in) {
+    long index = in.number("afterIndex");
+    if (!in.flag("trustIndex") && index > 0) {
+      throw Refusal.invalidArgument(
+          "afterIndex cannot show whether the voters have gone back to old disks since. Send the"
+              + " cursor that open-pin or changes gave, or add trustIndex: true if you know that"
+              + " they have not");
+    }
+    return index;
   }
 
   private static LogCursor cursor(Fields in) {

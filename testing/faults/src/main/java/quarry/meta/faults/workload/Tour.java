@@ -9,8 +9,10 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Request.OperationCase;
 
@@ -70,10 +72,21 @@ final class Tour implements Actor {
             freshness -> api.send("read-index", Map.of(), freshness),
             freshness -> api.send("open-pin", Map.of("leaseMs", 1), freshness),
             freshness -> api.send("close-pin", Map.of("pin", "0000000000000001"), freshness),
-            freshness ->
-                api.send(
-                    "changes", Map.of("afterIndex", witness.cursor(), "maxBytes", 1), freshness)),
+            freshness -> readChanges(api, witness.cursor(), freshness)),
         random);
+  }
+
+  /** Releases up to 0.2.0 do not know {@code trustIndex}, and 0.1.0 takes no cursor. */
+  private static long readChanges(JsonApi api, long index, Freshness freshness) {
+    try {
+      return api.send(
+          "changes", Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1), freshness);
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      return api.send("changes", Map.of("afterIndex", index, "maxBytes", 1), freshness);
+    }
   }
 
   @Override
