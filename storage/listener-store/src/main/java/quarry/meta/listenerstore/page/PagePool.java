@@ -63,6 +63,12 @@ public final class PagePool implements AutoCloseable {
     /** Guarded by the pool. */
     private boolean dropped;
 
+    /**
+     * Guarded by the pool, which numbers its tables as they come. Unlike the serial it does not
+     * depend on other pools, so a simulated run replays exactly.
+     */
+    private long placeInPool;
+
     public Table(int pages) {
       frames = new int[pages];
     }
@@ -95,6 +101,7 @@ public final class PagePool implements AutoCloseable {
   private int firstFree = NONE;
   private volatile int usedFrames;
   private long stamps;
+  private long tablesSeen;
 
   /** The tables that may have pages here, by their serials. */
   private final Map<Long, Table> tables = new HashMap<>();
@@ -252,9 +259,12 @@ public final class PagePool implements AutoCloseable {
     boolean isFull = !hasRoom();
     int frame = !isFull ? takeFree() : rank == Rank.SPARE ? NONE : replacement.choose(evict);
     if (frame != NONE) {
-      tables.putIfAbsent(table.serial, table);
+      if (tables.putIfAbsent(table.serial, table) == null) {
+        table.placeInPool = ++tablesSeen;
+      }
+      long page = (table.placeInPool << Table.NUMBER_BITS) + number;
       replacement.admit(
-          frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(table.tag(number)));
+          frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(page));
     }
     return frame;
   }
