@@ -93,7 +93,8 @@ public final class AsyncSession {
    * Cursor#of} the page's.
    */
   public CompletableFuture<Indexed<ChangePage>> readChanges(Cursor after, Duration wait) {
-    return new AsyncSession(scope.within(after)).readChanges(after.index(), after.hash(), false, wait);
+    return new AsyncSession(scope.within(after))
+        .readChanges(after.index(), after.hash(), false, wait);
   }
 
   CompletableFuture<Indexed<ChangePage>> readChanges(

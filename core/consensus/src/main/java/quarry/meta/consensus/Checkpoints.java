@@ -82,8 +82,6 @@ public interface Checkpoints {
     return false;
   }
 
-  /**
-   * Stores whether the state has been found to be of another log than the voters'.
-   */
+  /** Stores whether the state has been found to be of another log than the voters'. */
   default void recordDiverged(boolean diverged) {}
 }

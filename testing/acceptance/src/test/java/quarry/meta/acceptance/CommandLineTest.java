@@ -103,7 +103,8 @@ class CommandLineTest {
     client.put(bucket, PutOp.of("a", 5, "e"));
     client.delete(bucket, "a");
 
-    JsonNode put = cli.ok("watch", bucket, "--after", start, "--trust-index", "--limit", 1, "--json").json();
+    JsonNode put =
+        cli.ok("watch", bucket, "--after", start, "--trust-index", "--limit", 1, "--json").json();
     assertThat(put.at("/after/size").asLong()).isEqualTo(5);
     JsonNode next =
         cli.ok("watch", bucket, "--after", put.path("cursor").asText(), "--limit", 1, "--json")

@@ -190,7 +190,11 @@ final class ReadTable {
 
   private static long readChanges(Session session) {
     try {
-      return session.async().readChanges(new Cursor(session.cursor().clusterId(), 1), Duration.ZERO).join().index();
+      return session
+          .async()
+          .readChanges(new Cursor(session.cursor().clusterId(), 1), Duration.ZERO)
+          .join()
+          .index();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

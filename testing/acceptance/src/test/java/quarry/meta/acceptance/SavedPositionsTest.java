@@ -153,7 +153,8 @@ class SavedPositionsTest {
   }
 
   private List<JsonNode> watch(Object after, int limit) {
-    return cli.ok("watch", bucket, "--after", after, "--trust-index", "--limit", limit, "--json").jsonLines();
+    return cli.ok("watch", bucket, "--after", after, "--trust-index", "--limit", limit, "--json")
+        .jsonLines();
   }
 
   private static PutOp put(String key) {

@@ -193,7 +193,10 @@ class SmallNodeTest {
           List.of(
               post(node, "batch", "{\"bucket\":\"full\",\"ops\":[" + batch + "]}"),
               post(node, "stat-many", "{\"bucket\":\"full\",\"keys\":" + keys + "}"),
-              post(node, "changes", "{\"trustIndex\":true,\"afterIndex\":" + (beforeLoad + 2) + "}"));
+              post(
+                  node,
+                  "changes",
+                  "{\"trustIndex\":true,\"afterIndex\":" + (beforeLoad + 2) + "}"));
       largest.forEach(
           request -> assertThat(status(request).join()).as("%s", request).isEqualTo(200));
       List<CompletableFuture<Integer>> crowd =

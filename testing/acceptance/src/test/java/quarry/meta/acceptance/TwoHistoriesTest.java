@@ -54,7 +54,8 @@ class TwoHistoriesTest {
       try (Snapshot snapshot = old.snapshot()) {
         pinned = snapshot.cursor();
       }
-      JsonNode page = ReadSite.post(voter, "changes", Map.of("afterIndex", written, "trustIndex", true));
+      JsonNode page =
+          ReadSite.post(voter, "changes", Map.of("afterIndex", written, "trustIndex", true));
 
       cluster.process(voter.id()).kill();
       Disk.deleteTree(Path.of(voter.dataDir()));

@@ -108,7 +108,9 @@ class WritingTest {
     assertThat(previous.path("contentType").asText()).isEqualTo("text/csv");
 
     long before = batch.path("index").asLong() - 1;
-    assertThat(call("changes", "{'trustIndex':true,'afterIndex':" + before + "}").findValuesAsText("movedTo"))
+    assertThat(
+            call("changes", "{'trustIndex':true,'afterIndex':" + before + "}")
+                .findValuesAsText("movedTo"))
         .contains("b");
     assertThat(cli.ok("watch", bucket, "--after", before, "--trust-index", "--limit", 1).out())
         .contains("moved to b");

@@ -51,7 +51,11 @@ final class Children {
   private boolean handingOver;
   private long relayedBytes;
 
-  Children(TreeNode node, Supplier<NodeInfo> self, Supplier<StateMetadata> applied, BooleanSupplier leaderBusy) {
+  Children(
+      TreeNode node,
+      Supplier<NodeInfo> self,
+      Supplier<StateMetadata> applied,
+      BooleanSupplier leaderBusy) {
     this.applied = applied;
     this.leaderBusy = leaderBusy;
     this.node = node;

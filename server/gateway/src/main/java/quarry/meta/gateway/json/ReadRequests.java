@@ -82,7 +82,10 @@ final class ReadRequests {
       changes.setAfterIndex(bareIndex(in));
       return;
     }
-    if (in.has("afterIndex") || in.has("trustIndex") || in.has("clusterId") || in.has("historyId")) {
+    if (in.has("afterIndex")
+        || in.has("trustIndex")
+        || in.has("clusterId")
+        || in.has("historyId")) {
       throw Refusal.invalidArgument(
           "cursor takes the place of afterIndex, trustIndex, clusterId and historyId");
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.StateMachine;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
@@ -69,8 +70,7 @@ class ApplyThreadTest {
 
     try (var state = new CurrentNamespace(recording(steps), options, done::completeExceptionally);
         var thread = new ApplyThread(state, Runnable::run, done::completeExceptionally)) {
-      StateMetadata after =
-          stateMetadataAt(log.getLast()).toBuilder().setMembership(members).build();
+      StateMetadata after = StateMachine.stateAfter(StateMetadata.getDefaultInstance(), log);
       thread.apply(log, after, () -> done.complete(true));
       done.get(1, TimeUnit.MINUTES);
       assertThat(state.appliedIndex()).isEqualTo(40);
@@ -85,6 +85,9 @@ class ApplyThreadTest {
       if (position.index() >= members.getIndex()) {
         expected.setMembership(members);
       }
+      List<Entry> applied = log.subList(0, (int) position.index());
+      expected.setEras(
+          StateMachine.stateAfter(StateMetadata.getDefaultInstance(), applied).getEras());
       assertThat(StateMetadata.parseFrom(position.stateMetadata())).isEqualTo(expected.build());
     }
   }

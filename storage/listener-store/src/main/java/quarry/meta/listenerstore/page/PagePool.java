@@ -263,8 +263,7 @@ public final class PagePool implements AutoCloseable {
         table.placeInPool = ++tablesSeen;
       }
       long page = (table.placeInPool << Table.NUMBER_BITS) + number;
-      replacement.admit(
-          frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(page));
+      replacement.admit(frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(page));
     }
     return frame;
   }
