@@ -3,7 +3,7 @@
 - **Kind:** crash or hang
 - **State:** fixed
 - **Found by:** independent model-run testing of clients, and of cut links to the tools
-- **Cases:** clients/client-hangs-up-on-reply-that-is-arriving
+- **Cases:** clients/client-hangs-up-on-reply-that-is-arriving, tools/archiver-on-slow-link-records-gap
 
 ## How it showed
 
@@ -17,10 +17,13 @@ A page that needed over 4 s never arrived, however often it was asked for. An ar
 
 Any part of a reply is a sign of life. The call's own timeout still bounds a reply that trickles for ever.
 
+That was not enough for the archiver. Between two parts of a page its node looked silent, so the read was hedged, the other node lacked the
+changes, and the search asked the first again: the link filled with copies of one page. A search is no longer hedged.
+
 ## Tests
 
-`SlowLinkTest`.
+`SlowLinkTest`, and `HedgingTest.theOnlyNodeWithTheChangesIsNotAskedAgainWhileItIsSlowToSendThem`.
 
 ## Cost
 
-None.
+A search that meets a paused node goes on after 3 s, when its connection is closed.

@@ -91,7 +91,8 @@ final class Hedging {
   /** Whether an attempt older than {@link #hedgeAfterNanos} should get another beside it. */
   boolean wants(Attempt attempt, long now) {
     Call call = attempt.call;
-    if (call.done || !call.isRead() || call.node != null) {
+    // In a search, a hedge that finds nothing would ask the slow node for the same page again.
+    if (call.done || !call.isRead() || call.node != null || call.search != null) {
       return false;
     }
     Remote node = attempt.link.remote;
