@@ -15,8 +15,10 @@
 
 ## Fix
 
-None has been tried. Start at the beginning while the log still has it.
+Letting an empty base without a time stand for the log's beginning failed: an idle log gets its time within a second, and the archiver is seldom that quick.
+An empty base alone proves nothing, since objects may have come and gone. The archiver should start at the beginning while the log still has it, and the verifier must
+then not take a restored cluster for empty there.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`FirstPeriodTest`, which is expected to fail.

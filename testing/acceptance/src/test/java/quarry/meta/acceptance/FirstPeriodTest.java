@@ -1,0 +1,83 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchiveOptions;
+import quarry.meta.archive.Archiver;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.ledgerview.sql.StoredPeriod;
+
+/** The period that holds a log's first entry. */
+@Tag("slow")
+class FirstPeriodTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  @Test
+  @ExpectedToFail("journal/bugs/first-month-cannot-be-proved.md")
+  void anArchiveProvesItIfItBeganBeforeTheFirstWrite(@TempDir Path dir) throws Exception {
+    Path home = dir.resolve("cluster");
+    ClusterSpec spec = new ClusterSpec(home).voters(1).listeners(0).small();
+    LocalCluster cluster = LocalCluster.start(spec.billingPeriod(new PeriodLength(2000)));
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      String database = Objects.requireNonNull(cluster.describe().ledgerview()).database();
+      Path folder = dir.resolve("archive");
+      archive(client, folder);
+      client.createBucket("logs");
+      client.put("logs", PutOp.of("k", 1000, "e"));
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> !periods(database).isEmpty());
+      ClosedPeriod first = periods(database).getFirst().period();
+      assertThat(first.firstIndex()).isOne();
+
+      archive(client, folder);
+      Instant start = Instant.ofEpochMilli(first.startMs());
+      Cli.Run verified =
+          new Cli(home).run("ledgerview", "verify", "--archive", folder, "--period", start);
+      assertThat(verified.out()).contains("Recomputed 1");
+      assertThat(verified.code()).isZero();
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  /** Until it has a base, and all that has been committed. */
+  private static void archive(QuarryClient client, Path folder) throws Exception {
+    long index = client.readIndex();
+    try (Archiver archiver = Archiver.open(folder, client, ArchiveOptions.UNCHANGED)) {
+      await()
+          .atMost(PATIENCE)
+          .pollInSameThread()
+          .until(
+              () -> {
+                archiver.step();
+                Archive archive = archiver.archive().orElse(null);
+                return archive != null
+                    && !archive.bases().isEmpty()
+                    && archive.end().index() >= index;
+              });
+    }
+  }
+
+  private static List<StoredPeriod> periods(String database) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(database))) {
+      return snapshot.periods().between(0, Long.MAX_VALUE);
+    }
+  }
+}
