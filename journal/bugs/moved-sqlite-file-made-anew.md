@@ -11,15 +11,16 @@ A database was moved off a full disk. The mirror made a new one at the old path 
 
 ## Cause
 
-The file's identity was kept in the connection, which is dropped at each failure.
+The file's identity was kept in the connection, which is dropped at each failure. A mirror that starts on a full disk never gets a connection at all.
 
 ## Fix
 
 `WriterConnection` compares the file with that of the connection that failed before it opens another, and the mirror exits.
+That first fix missed the mirror that never connected, so it also remembers whether it has ever seen the file.
 
 ## Tests
 
-`SqliteFileTest.aFileThatIsMovedWhileWritesFailIsNotMadeAgain`.
+`SqliteFileTest.aFileThatIsMovedWhileWritesFailIsNotMadeAgain` and `aFileThatIsMovedBeforeItCouldBeOpenedIsNotMadeAgain`.
 
 ## Cost
 

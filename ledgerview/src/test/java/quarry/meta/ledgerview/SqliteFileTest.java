@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -76,10 +77,59 @@ class SqliteFileTest {
   }
 
   @Test
-  void theMainFileIsLeftAloneWhileCommitsFail() throws IOException {
+  void aFileThatIsMovedBeforeItCouldBeOpenedIsNotMadeAgain() throws IOException {
+    Files.writeString(file, "x".repeat(4096));
     try (MirrorProcess mirror = start()) {
       run(mirror);
-      long size = Files.size(file);
+      assertThat(mirror.failures).isNotEmpty();
+      Files.move(file, folder.resolve("moved.db"));
+
+      assertThatThrownBy(() -> run(mirror)).hasMessageContaining("views.db was deleted or moved");
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void aMirrorWritesThroughALinkAndWatchesTheLogBesideItsTarget() throws IOException {
+    Path target = folder.resolve("target.db");
+    Files.createSymbolicLink(file, target);
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      assertThat(mirror.failures).isEmpty();
+      assertWholeAt(target, cluster.head());
+
+      Files.delete(folder.resolve("target.db-wal"));
+      assertThatThrownBy(() -> run(mirror)).hasMessageContaining("target.db-wal was deleted");
+    }
+  }
+
+  @Test
+  void aMirrorThatStopsCopiesNoPartOfALogThatAReaderHoldsBack() throws Exception {
+    stopAndCopy(folder.resolve("unused.db"));
+    try (Connection reader = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = reader.createStatement()) {
+      reader.setAutoCommit(false);
+      try (MirrorProcess mirror = start()) {
+        run(mirror);
+        statement.executeQuery("SELECT * FROM view_progress").close();
+        cluster.writeRandom(5);
+        run(mirror);
+      }
+      reader.setAutoCommit(true);
+      ResultSet log = statement.executeQuery("PRAGMA wal_checkpoint(NOOP)");
+      assertThat(log.getLong("log")).isPositive();
+      assertThat(log.getLong("checkpointed")).isZero();
+    }
+  }
+
+  @Test
+  void theMainFileIsLeftAloneWhileCommitsFailAndThenByTheStopAndByReaders() throws IOException {
+    long size;
+    long index;
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      size = Files.size(file);
+      index = cluster.head();
       mirror.hook =
           (step, _) -> {
             if (step.equals("commit")) {
@@ -91,8 +141,10 @@ class SqliteFileTest {
 
       assertThat(mirror.failures).hasSizeGreaterThan(1);
       assertThat(file).hasSize(size);
-      assertThat(Path.of(file + "-wal")).isNotEmptyFile();
     }
+    assertThat(file).as("after the stop").hasSize(size);
+    assertWholeAt(file, index);
+    assertThat(file).as("after a reader").hasSize(size);
   }
 
   @Test

@@ -20,13 +20,20 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 final class SqliteWriter implements DatabaseLink {
   private final Connection connection;
   private final WalCheckpointer checkpointer;
+
+  /** Read-only, so SQLite makes no checkpoint of its own when this is the last to close. */
+  private final Connection keeper;
+
   private final Map<Path, @Nullable Object> fileKeys = new LinkedHashMap<>();
 
-  /** The connection must have read {@code file}, so that its write-ahead log is open. */
-  SqliteWriter(Path file, Connection connection, WalCheckpointer checkpointer) throws SQLException {
+  /** The connections must have read {@code file}, which leads to {@code real}. */
+  SqliteWriter(
+      Path file, Path real, Connection connection, WalCheckpointer checkpointer, Connection keeper)
+      throws SQLException {
     this.connection = connection;
     this.checkpointer = checkpointer;
-    for (Path part : new Path[] {file, Path.of(file + "-wal"), Path.of(file + "-shm")}) {
+    this.keeper = keeper;
+    for (Path part : new Path[] {file, Path.of(real + "-wal"), Path.of(real + "-shm")}) {
       fileKeys.put(part, fileKey(part));
     }
   }
@@ -43,18 +50,23 @@ final class SqliteWriter implements DatabaseLink {
 
   @Override
   public void checkStillThere() throws SQLException {
-    for (var part : fileKeys.entrySet()) {
-      if (!Objects.equals(fileKey(part.getKey()), part.getValue())) {
-        throw new WrongDatabaseException(
-            part.getKey() + " was deleted or replaced while in use; start the mirror again");
-      }
+    Path gone = displacedPart();
+    if (gone != null) {
+      throw new WrongDatabaseException(
+          gone + " was deleted or replaced while in use; start the mirror again");
     }
   }
 
-  /**
-   * The checkpointer's connection stays open. SQLite would take the closing of the last one for the
-   * time to copy its log into the file and delete it, on a disk that may just be failing.
-   */
+  private @Nullable Path displacedPart() throws SQLException {
+    for (var part : fileKeys.entrySet()) {
+      if (!Objects.equals(fileKey(part.getKey()), part.getValue())) {
+        return part.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** The others stay open, so that another program's connection is not the last to close. */
   @Override
   public void abandon() throws SQLException {
     connection.close();
@@ -62,7 +74,9 @@ final class SqliteWriter implements DatabaseLink {
 
   @Override
   public void closeReplaced() throws SQLException {
-    checkpointer.closeWithoutCheckpoint();
+    try (keeper) {
+      checkpointer.close();
+    }
   }
 
   @Override
@@ -70,10 +84,20 @@ final class SqliteWriter implements DatabaseLink {
     checkpointer.afterCommit();
   }
 
+  /**
+   * Empties the log, so that the file is whole by itself. After a failure the disk is not to be
+   * trusted with that, and the log stays, unless it would be applied to another file of this name.
+   */
   @Override
   public void close() throws SQLException {
-    try (checkpointer) {
+    try (keeper;
+        checkpointer) {
+      boolean abandoned = connection.isClosed();
       connection.close();
+      if ((!abandoned || displacedPart() != null) && checkpointer.emptyLog()) {
+        // Now the last to close may write, and SQLite deletes the empty log.
+        keeper.close();
+      }
     }
   }
 

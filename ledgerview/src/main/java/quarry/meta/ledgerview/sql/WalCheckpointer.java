@@ -5,39 +5,31 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.sqlite.BusyHandler;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.core.DB;
 
 /**
- * Copies SQLite's write-ahead log into the database on a second thread, while the writer goes on.
- * The log can start over only when all of it has been copied, so now and then the writer waits for
- * the last few pages. Called by whichever thread has the writer's turn.
+ * Copies SQLite's write-ahead log into the database: all of it, or nothing. SQLite syncs only a
+ * copy that reaches the log's end. One that a commit overtakes or a reader holds back still counts
+ * as made, so a sync that fails later would lose its pages for good. Called by whichever thread has
+ * the writer's turn.
  */
 final class WalCheckpointer implements AutoCloseable {
+  /** How long the writer waits for readers and other writers to end their transactions. */
+  private static final Duration PATIENCE = Duration.ofMillis(250);
 
-  /** Each pass leaves less than the last, unless the disk cannot keep up. */
-  private static final int MAX_CLOSING_PASSES = 3;
-
-  private record Log(long bytes, long uncopiedBytes) {}
+  private static final Duration PAUSE = Duration.ofMillis(1);
 
   private final Path file;
   private final Connection connection;
+  private final long restartPages;
 
-  private final long pageBytes;
-  private final long restartBytes;
-
-  /** Totals rewrite the same pages all the time, and a long pass copies each only once. */
-  private final long passBytes;
-
-  /** So little that the writer may as well wait for it. */
-  private final long lastPassBytes;
-
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("checkpoint").daemon().factory());
-  private Future<?> pass = CompletableFuture.completedFuture(true);
-  private int closingPasses;
+  /** The size of the log at which to try next. */
+  private long duePages;
 
   /**
    * Takes over a connection of its own. Past {@code restartBytes}, the log is made to start over.
@@ -45,61 +37,73 @@ final class WalCheckpointer implements AutoCloseable {
   WalCheckpointer(Path file, Connection connection, long pageBytes, long restartBytes) {
     this.file = file;
     this.connection = connection;
-    this.pageBytes = pageBytes;
-    this.restartBytes = restartBytes;
-    this.passBytes = restartBytes / 4;
-    this.lastPassBytes = restartBytes / 64;
+    this.restartPages = restartBytes / pageBytes;
+    this.duePages = restartPages;
   }
 
   void afterCommit() throws SQLException {
-    if (!pass.isDone()) {
-      return;
-    }
-    if (pass.state() == Future.State.FAILED) {
-      throw new SQLException("a checkpoint failed: " + pass.exceptionNow(), pass.exceptionNow());
-    }
-    Log log = checkpoint("NOOP");
-    boolean closing = log.bytes >= restartBytes;
-    if (closing && (log.uncopiedBytes <= lastPassBytes || ++closingPasses > MAX_CLOSING_PASSES)) {
-      closingPasses = 0;
-      checkpoint("PASSIVE");
-    } else if (closing || log.uncopiedBytes >= passBytes) {
-      pass = thread.submit(() -> checkpoint("PASSIVE"));
+    long pages = pragma("NOOP", "log");
+    if (pages < restartPages) {
+      duePages = restartPages;
+    } else if (pages >= duePages) {
+      // Each try costs a wait and a look at the whole log, and a reader may stay for hours.
+      duePages = copyAll("RESTART") ? restartPages : pages + pages / 4;
     }
   }
 
-  private Log checkpoint(String mode) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + mode + ")")) {
-      row.next();
-      long pages = row.getLong("log");
-      return new Log(pages * pageBytes, (pages - row.getLong("checkpointed")) * pageBytes);
+  /** Returns false if a reader or another writer is in the way. */
+  boolean emptyLog() throws SQLException {
+    return copyAll("TRUNCATE");
+  }
+
+  private boolean copyAll(String mode) throws SQLException {
+    BusyHandler.setHandler(connection, new WaitOrInterrupt(connection));
+    try {
+      return pragma(mode, "busy") == 0;
     } catch (SQLException e) {
+      if (e.getErrorCode() == SQLiteErrorCode.SQLITE_INTERRUPT.code) {
+        return false;
+      }
       WalRepair.forgetFailedCheckpoint(file);
       throw e;
     }
   }
 
-  /**
-   * Empties the log unless a reader needs it, so that the database's file is whole by itself. A log
-   * that is left behind would be applied to any file that takes the database's name.
-   */
-  @Override
-  public void close() throws SQLException {
-    thread.close();
-    try (connection;
-        Statement statement = connection.createStatement()) {
-      statement.execute("PRAGMA busy_timeout = 0");
-      checkpoint("TRUNCATE");
-    } finally {
-      // Closing the last connection makes a checkpoint too, and does not say if that fails.
-      WalRepair.forgetFailedCheckpoint(file);
+  private long pragma(String mode, String column) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + mode + ")")) {
+      row.next();
+      return row.getLong(column);
     }
   }
 
-  /** Another connection must be open, or SQLite makes one all the same. */
-  void closeWithoutCheckpoint() throws SQLException {
-    thread.close();
+  @Override
+  public void close() throws SQLException {
     connection.close();
+  }
+
+  /**
+   * When it gives up on a lock, SQLite goes on to copy what it can without it. An interruption
+   * stops that before the first page.
+   */
+  private static final class WaitOrInterrupt extends BusyHandler {
+    private final DB database;
+    private long waitedNanos;
+
+    WaitOrInterrupt(Connection connection) throws SQLException {
+      database = connection.unwrap(SQLiteConnection.class).getDatabase();
+    }
+
+    @Override
+    protected int callback(int earlierCalls) throws SQLException {
+      if (waitedNanos >= PATIENCE.toNanos()) {
+        database.interrupt();
+        return 0;
+      }
+      long start = System.nanoTime();
+      LockSupport.parkNanos(PAUSE.toNanos());
+      waitedNanos += System.nanoTime() - start;
+      return 1;
+    }
   }
 }

@@ -31,7 +31,10 @@ final class WalRepair {
 
   private WalRepair() {}
 
-  /** The connection must be in auto-commit mode. Its write lock keeps the log from changing. */
+  /**
+   * The connection must be in auto-commit mode. Its write lock keeps the log from changing. The
+   * path must not be a link.
+   */
   static void run(Connection connection, Path file) throws SQLException {
     Path wal = Path.of(file + "-wal");
     try (Statement statement = connection.createStatement()) {
@@ -48,7 +51,8 @@ final class WalRepair {
 
   /**
    * Must come between a checkpoint that may have failed and the next. What that left in memory is
-   * still in the log, and is copied again.
+   * still read from the log, and is copied again, since {@link WalCheckpointer} lets nothing count
+   * as copied before it is synced.
    */
   static void forgetFailedCheckpoint(Path file) throws SQLException {
     try {

@@ -40,8 +40,12 @@ final class WriterConnection implements AutoCloseable {
   /** Whether a transaction has found Ledgerview's tables here. */
   private boolean hadTables;
 
+  /** Whether the database has been seen, even if it could not be opened. */
+  private boolean existed;
+
   WriterConnection(Dialect dialect) {
     this.dialect = dialect;
+    this.existed = dialect.mayExist();
   }
 
   Dialect dialect() {
@@ -89,9 +93,7 @@ final class WriterConnection implements AutoCloseable {
         throw refusal;
       }
       if (link == null) {
-        if (abandoned != null) {
-          abandoned.checkStillThere();
-        }
+        checkStillThere();
         link = dialect.connectWriter();
         closeReplaced();
       }
@@ -116,6 +118,18 @@ final class WriterConnection implements AutoCloseable {
       } finally {
         turn.unlock();
       }
+    }
+  }
+
+  private void checkStillThere() throws SQLException {
+    if (abandoned != null) {
+      abandoned.checkStillThere();
+    }
+    if (dialect.mayExist()) {
+      existed = true;
+    } else if (existed) {
+      throw new WrongDatabaseException(
+          dialect + " was deleted or moved while in use; start the mirror again");
     }
   }
 

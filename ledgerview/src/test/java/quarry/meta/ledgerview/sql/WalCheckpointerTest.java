@@ -21,11 +21,7 @@ class WalCheckpointerTest {
         WalCheckpointer checkpointer =
             new WalCheckpointer(
                 dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
-      Sql sql = new Sql(writer, Dialect.of(url));
-      sql.update("PRAGMA page_size = 1024");
-      sql.query("PRAGMA journal_mode = WAL", _ -> true);
-      sql.query("PRAGMA wal_autocheckpoint = 0", _ -> true);
-      sql.update("CREATE TABLE t (data BLOB)");
+      Sql sql = createTable(writer, url);
       long rows = 0;
       int restarts = 0;
       for (long pages = 0; restarts < 3 && rows < MAX_ROWS; rows++) {
@@ -41,6 +37,43 @@ class WalCheckpointerTest {
       assertThat(sql.query("PRAGMA integrity_check", row -> row.getString(1)))
           .containsExactly("ok");
     }
+  }
+
+  @Test
+  void nothingCountsAsCopiedWhileAnOlderReaderKeepsTheCopyFromItsSync(@TempDir Path dir)
+      throws SQLException {
+    String url = "jdbc:sqlite:" + dir.resolve("a.db");
+    try (Connection writer = DriverManager.getConnection(url);
+        Connection reader = DriverManager.getConnection(url);
+        WalCheckpointer checkpointer =
+            new WalCheckpointer(
+                dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
+      Sql sql = createTable(writer, url);
+      reader.setAutoCommit(false);
+      number(new Sql(reader, sql.dialect()), "SELECT count(*) FROM t", 1);
+      for (int rows = 0; rows < 50; rows++) {
+        sql.update("INSERT INTO t VALUES (randomblob(10000))");
+        checkpointer.afterCommit();
+      }
+      assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 2) * 1024).isGreaterThan(RESTART_BYTES);
+      assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 3)).as("pages copied").isZero();
+
+      reader.commit();
+      for (int rows = 0; rows < 20; rows++) {
+        sql.update("INSERT INTO t VALUES (randomblob(10000))");
+        checkpointer.afterCommit();
+      }
+      assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 2) * 1024).isLessThan(RESTART_BYTES);
+    }
+  }
+
+  private static Sql createTable(Connection writer, String url) throws SQLException {
+    Sql sql = new Sql(writer, Dialect.of(url));
+    sql.update("PRAGMA page_size = 1024");
+    sql.query("PRAGMA journal_mode = WAL", _ -> true);
+    sql.query("PRAGMA wal_autocheckpoint = 0", _ -> true);
+    sql.update("CREATE TABLE t (data BLOB)");
+    return sql;
   }
 
   private static long number(Sql sql, String query, int column) throws SQLException {
