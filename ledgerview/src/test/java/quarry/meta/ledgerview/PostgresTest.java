@@ -3,6 +3,7 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
@@ -21,7 +23,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import quarry.meta.ledgerview.billing.Gap;
+import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.OpenPeriod;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.mirror.Generation;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
@@ -30,6 +38,7 @@ import quarry.meta.ledgerview.sql.DatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.ObjectInventory;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
@@ -39,6 +48,8 @@ import quarry.meta.ledgerview.view.View;
 @EnabledIfEnvironmentVariable(named = "QUARRY_TEST_PGBOUNCER", matches = ".+")
 class PostgresTest {
   private static final Table USAGE = new BucketUsage().table();
+  private static final int SLOW_BYTES_PER_SECOND = 500_000;
+  private static final String OF_PAGES = "relation = 'ledgerview_meter_pages'::regclass";
 
   private final String name = "test_" + UUID.randomUUID().toString().replace('-', '_');
   private final String direct = inOwnDatabase("QUARRY_TEST_POSTGRES");
@@ -123,6 +134,17 @@ class PostgresTest {
   }
 
   @Test
+  void theTablesAreRecognisedWhereAllIdentifiersAreQuoted() throws Exception {
+    run(direct, "ALTER DATABASE " + name + " SET quote_all_identifiers = on");
+    mirrorInto(direct);
+    mirrorInto(direct);
+
+    assertThat(run(direct, "SELECT applied_index FROM view_progress"))
+        .hasSize(Rig.VIEWS.size())
+        .containsOnly(Long.toString(cluster.head()));
+  }
+
+  @Test
   void twoSetsOfTablesOnTheSearchPathAreRefused() throws Exception {
     mirrorInto(direct);
     run(direct, "CREATE SCHEMA AUTHORIZATION CURRENT_USER");
@@ -172,6 +194,75 @@ class PostgresTest {
   }
 
   @Test
+  void rowsThatTakeLongerToSendThanAWriterMayPauseAreCommitted() throws Exception {
+    mirrorInto(direct);
+    List<ViewRow> rows =
+        IntStream.range(0, 1600)
+            .mapToObj(
+                i ->
+                    new ViewRow(
+                        List.of("far", "k".repeat(1000) + i), List.of(1L, "e", "COLD", 1L, 1L)))
+            .toList();
+    try (StallingProxy proxy = new StallingProxy(direct);
+        Database database = new Database(Dialect.of(proxy.url()))) {
+      ViewStore store = database.store(new ObjectInventory().table());
+      Generation at = Objects.requireNonNull(store.load("cluster").published());
+      proxy.slowTo(SLOW_BYTES_PER_SECOND);
+
+      assertThat(store.commit(at, at, rows)).isTrue();
+      assertThat(run(direct, "SELECT count(*) FROM objects WHERE bucket = 'far'"))
+          .containsExactly("1600");
+    }
+  }
+
+  @Test
+  void soIsAGapWithALargeMeter() throws Exception {
+    byte[] accounts = new byte[1_600_000];
+    new Random(1).nextBytes(accounts);
+    Map<Integer, ByteString> pages = Map.of(0, ByteString.copyFrom(accounts));
+    MeterState state =
+        new MeterState(
+            PeriodLength.DAY, MeterState.Phase.MEASURING, new OpenPeriod(0, 1, 0, 0, true));
+    try (StallingProxy proxy = new StallingProxy(direct);
+        Database database = new Database(Dialect.of(proxy.url()))) {
+      PeriodStore store = database.periods();
+      PeriodStore.Version at = store.progress("cluster").version();
+      Gap gap =
+          new Gap(new PeriodStore.Stored(at, History.UNKNOWN, state, 0, pages, 0, false), 9, 1, 0);
+      Generation progress = someProgress();
+      proxy.slowTo(SLOW_BYTES_PER_SECOND);
+
+      store.commit(at, new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), gap));
+      assertThat(store.gaps().lastIndexes()).containsExactly(9L);
+      assertThat(store.gaps().load(9)).isEqualTo(gap);
+    }
+  }
+
+  /** Behind a pooler, nothing ends the transaction of a mirror that stops reading a large reply. */
+  @Test
+  void aMirrorThatWaitsForTheMetersPagesHoldsUpNoOther() throws Exception {
+    try (Database first = new Database(Dialect.of(direct));
+        Database second = new Database(Dialect.of(direct));
+        Connection holder = DriverManager.getConnection(direct);
+        Statement statement = holder.createStatement()) {
+      PeriodStore.Version at = first.periods().progress("cluster").version();
+      holder.setAutoCommit(false);
+      statement.execute("LOCK ledgerview_meter_pages");
+      FutureTask<PeriodStore.Stored> load = new FutureTask<>(second.periods()::load);
+      Thread.startVirtualThread(load);
+      while (run(direct, "SELECT 1 FROM pg_locks WHERE NOT granted AND " + OF_PAGES).isEmpty()) {
+        Thread.sleep(10);
+      }
+
+      assertThat(run(direct, "SELECT one FROM ledgerview_meter FOR UPDATE SKIP LOCKED"))
+          .as("the meter's row, if it is free")
+          .hasSize(1);
+      holder.commit();
+      assertThat(load.get().version()).isEqualTo(at);
+    }
+  }
+
+  @Test
   void aReaderGivesUpASilentConnectionButWaitsForAQueryThatIsAlive() throws Exception {
     mirrorInto(direct);
     run(
@@ -193,6 +284,13 @@ class PostgresTest {
               DatabaseException.class, e -> assertThat(e.connectionFailed()).isTrue());
       assertThat(slow.get())
           .isEqualTo(Replay.rows("bucket_usage", "", cluster.objectsAt(cluster.head()).values()));
+    }
+  }
+
+  private Generation someProgress() {
+    mirrorInto(direct);
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialect.of(direct))) {
+      return snapshot.published(USAGE.name());
     }
   }
 

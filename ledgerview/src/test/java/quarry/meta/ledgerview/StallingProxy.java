@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
-/** Forwards connections to a database, and can stop forwarding one without closing it. */
+/** Forwards connections to a database, and can slow them, or stall one without closing it. */
 final class StallingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -21,6 +22,7 @@ final class StallingProxy implements AutoCloseable {
   private volatile int firstAlive;
 
   private final AtomicLong bytesUntilStall = new AtomicLong(Long.MAX_VALUE);
+  private volatile long bytesPerSecond = Long.MAX_VALUE;
   final CountDownLatch stalled = new CountDownLatch(1);
 
   StallingProxy(String url) throws IOException {
@@ -42,6 +44,11 @@ final class StallingProxy implements AutoCloseable {
   /** Stalls once clients have sent so many more bytes, as a pause in mid-batch does. */
   void stallAfter(long bytes) {
     bytesUntilStall.set(bytes);
+  }
+
+  /** Limits what each client can send. */
+  void slowTo(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   private void accept() {
@@ -69,6 +76,9 @@ final class StallingProxy implements AutoCloseable {
         }
         if (number < firstAlive) {
           return;
+        }
+        if (counted) {
+          LockSupport.parkNanos(length * 1_000_000_000L / bytesPerSecond);
         }
         to.getOutputStream().write(bytes, 0, length);
       }

@@ -14,13 +14,14 @@ import quarry.meta.ledgerview.view.Column;
  * pooler, so each must carry enough rows to be worth planning.
  */
 final class ArrayBatch implements RowBatch {
-  /** With the longest keys, a statement of a few megabytes. */
+  /** Long rows fill a {@link StatementSize} sooner. */
   static final int ROWS_PER_STATEMENT = 2000;
 
   private final PreparedStatement statement;
   private final long generation;
   private final List<Column> columns;
   private final List<List<Object>> rows = new ArrayList<>();
+  private StatementSize size = new StatementSize();
 
   ArrayBatch(PreparedStatement statement, long generation, List<Column> columns) {
     this.statement = statement;
@@ -36,7 +37,8 @@ final class ArrayBatch implements RowBatch {
   @Override
   public void add(List<Object> cells) throws SQLException {
     rows.add(cells);
-    if (rows.size() == ROWS_PER_STATEMENT) {
+    size.add(cells);
+    if (rows.size() == ROWS_PER_STATEMENT || size.isFull()) {
       addStatement();
     }
   }
@@ -65,6 +67,7 @@ final class ArrayBatch implements RowBatch {
     bind(statement, generation, columns, rows);
     statement.addBatch();
     rows.clear();
+    size = new StatementSize();
   }
 
   private static Object[] elements(Column column, int index, List<List<Object>> rows) {

@@ -23,7 +23,8 @@ final class PostgresLink implements DatabaseLink {
      * In the simple protocol that is every wait; in the extended one, not those inside a batch.
      *
      * <p>Every statement goes by primary key, whatever the table's statistics say. The driver
-     * writes bytes into statements in a form that needs standard strings.
+     * writes bytes into statements in a form that needs standard strings. The names of types are
+     * compared as the server prints them, here and in {@link #READ}.
      */
     WRITE(
         PreferQueryMode.SIMPLE,
@@ -36,6 +37,7 @@ final class PostgresLink implements DatabaseLink {
         SET LOCAL enable_bitmapscan = off;
         SET LOCAL jit = off;
         SET LOCAL standard_conforming_strings = on;
+        SET LOCAL quote_all_identifiers = off;
         """),
 
     /** Only the extended protocol streams rows. The time-out ends an abandoned snapshot. */
@@ -44,6 +46,7 @@ final class PostgresLink implements DatabaseLink {
         """
         SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;
         SET LOCAL idle_in_transaction_session_timeout = '10min';
+        SET LOCAL quote_all_identifiers = off;
         """);
 
     private final PreferQueryMode mode;

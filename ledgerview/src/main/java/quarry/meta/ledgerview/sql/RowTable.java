@@ -142,9 +142,9 @@ final class RowTable {
         "SELECT %s FROM %s WHERE %s"
             .formatted(names(table.columns()), name, dialect.batchKeys(name, table.key()));
     try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
-      for (int from = 0; from < changes.size(); from += dialect.rowsPerStatement()) {
-        int to = Math.min(changes.size(), from + dialect.rowsPerStatement());
-        List<List<Object>> keys = changes.subList(from, to).stream().map(ViewRow::key).toList();
+      for (int from = 0; from < changes.size(); ) {
+        List<List<Object>> keys = keysOfOneStatement(changes.subList(from, changes.size()));
+        from += keys.size();
         dialect.bind(statement, generation, table.key(), keys);
         try (ResultSet results = statement.executeQuery()) {
           while (results.next()) {
@@ -153,6 +153,19 @@ final class RowTable {
         }
       }
     }
+  }
+
+  private List<List<Object>> keysOfOneStatement(List<ViewRow> rows) {
+    List<List<Object>> keys = new ArrayList<>();
+    StatementSize size = new StatementSize();
+    for (ViewRow row : rows) {
+      keys.add(row.key());
+      size.add(row.key());
+      if (keys.size() == dialect.rowsPerStatement() || size.isFull()) {
+        break;
+      }
+    }
+    return keys;
   }
 
   /**

@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,17 +23,31 @@ final class SqlGapStore implements GapStore {
   }
 
   static void add(Sql sql, Gap gap) throws SQLException {
-    byte[] bytes = GapCodec.encode(gap);
     forget(sql, gap.lastIndex());
-    sql.update(
-        "INSERT INTO ledgerview_gaps VALUES (?, ?, ?)",
-        gap.lastIndex(),
-        GapCodec.checksum(bytes),
-        bytes);
+    insert(sql, gap.lastIndex(), GapCodec.encode(gap));
     List<Long> indexes = indexes(sql);
     if (indexes.size() > MAX_GAPS) {
       forget(sql, indexes.getFirst());
     }
+  }
+
+  /** A meter is too large for one statement, so its pieces first go into rows of their own. */
+  private static void insert(Sql sql, long lastIndex, byte[] bytes) throws SQLException {
+    for (int from = 0; from < bytes.length; from += StatementSize.FULL_BYTES) {
+      int to = Math.min(bytes.length, from + StatementSize.FULL_BYTES);
+      sql.update(
+          "INSERT INTO ledgerview_gaps VALUES (?, 0, ?)", -to, Arrays.copyOfRange(bytes, from, to));
+    }
+    sql.update(
+        """
+        INSERT INTO ledgerview_gaps
+        SELECT ?, ?, CAST(string_agg(meter, '' ORDER BY last_index DESC) AS %s)
+        FROM ledgerview_gaps WHERE last_index < 0
+        """
+            .formatted(sql.dialect().bytesTypeName()),
+        lastIndex,
+        GapCodec.checksum(bytes));
+    sql.update("DELETE FROM ledgerview_gaps WHERE last_index < 0");
   }
 
   @Override

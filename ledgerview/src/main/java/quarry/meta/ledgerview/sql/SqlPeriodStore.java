@@ -69,7 +69,8 @@ final class SqlPeriodStore implements PeriodStore {
   public Stored load() {
     mustDiscard = true;
     try {
-      return own.transact(sql -> load(sql, pages));
+      Stored whole = readIfWhole();
+      return whole != null ? whole : own.transact(sql -> load(sql, pages));
     } catch (DatabaseException e) {
       if (!e.isCorruption() || !dialect.canTruncate() || !hasCorruptPages()) {
         throw e;
@@ -80,6 +81,24 @@ final class SqlPeriodStore implements PeriodStore {
             sql.update("TRUNCATE ledgerview_meter_pages");
             return load(sql, pages);
           });
+    }
+  }
+
+  /**
+   * Takes no lock. The pages are a large reply, and behind a pooler no time-out ends the
+   * transaction of a mirror that is paused while it arrives.
+   */
+  private @Nullable Stored readIfWhole() {
+    try (DatabaseLink link = dialect.connectReader()) {
+      link.begin();
+      Sql sql = new Sql(link.jdbc(), dialect);
+      MeterRow row = MeterRow.read(sql);
+      Map<Integer, ByteString> accounts = pages.read(sql);
+      return row != null && row.isWhole(pages.checksum())
+          ? stored(sql, row, accounts, false)
+          : null;
+    } catch (SQLException e) {
+      throw new DatabaseException(dialect, e);
     }
   }
 
@@ -94,8 +113,7 @@ final class SqlPeriodStore implements PeriodStore {
 
   private static Stored load(Sql sql, MeterPages pages) throws SQLException {
     MeterRow row = MeterRow.lock(sql);
-    PeriodTables periods = new PeriodTables(sql);
-    ClosedPeriod last = periods.lastClosed();
+    ClosedPeriod last = new PeriodTables(sql).lastClosed();
     Map<Integer, ByteString> accounts = pages.read(sql);
     boolean damaged = !row.isWhole(pages.checksum());
     if (damaged) {
@@ -110,13 +128,19 @@ final class SqlPeriodStore implements PeriodStore {
               + " SET writes = writes + 1, committed_at_ms = NULL, last_entry_ms = NULL");
       row = MeterRow.lock(sql);
     }
+    return stored(sql, row, damaged ? Map.of() : accounts, damaged);
+  }
+
+  private static Stored stored(
+      Sql sql, MeterRow row, Map<Integer, ByteString> accounts, boolean damaged)
+      throws SQLException {
     return new Stored(
         row.version(),
         row.history(),
         row.state(),
         MeterRow.lastEntryMs(sql),
-        damaged ? Map.of() : accounts,
-        periods.closedCount(),
+        accounts,
+        new PeriodTables(sql).closedCount(),
         damaged);
   }
 
