@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Counts what goes into one statement. PostgreSQL takes a writer for paused until a statement has
- * wholly arrived, so each must cross a slow link well within {@link PostgresLink.Use#WRITE}'s limit.
+ * wholly arrived, so each must cross a slow link well within {@link PostgresLink.Use#WRITE}'s
+ * limit.
  */
 final class StatementSize {
   /** Bytes travel as two hexadecimal digits each, so a statement may be twice as long. */

@@ -1,0 +1,33 @@
+# SQLite's `sum` rounds amounts past 64 bits
+
+- **Kind:** wrong answer
+- **State:** narrowed
+- **Found by:** the manual, which gave it as a caveat
+- **Cases:** none
+
+## How it showed
+
+Past 2⁶³ − 1, `bytes` and `byte_ms` are stored as decimal text. A user's `sum` over such a cell gives a floating-point number. Ledgerview's own commands are exact.
+
+## Cause
+
+SQLite has no wider integer. Its `sum` fails when integers overflow, but turns any other value into a float.
+
+## Fix
+
+The manual gives a query with the shell's `decimal_sum`, which is exact at any size. Where that function is missing, the query fails.
+
+Two other ways were considered, and not built. A view that raises an error at such a cell would also stop the programs that read it exactly today, and 107 TB for a day is an ordinary bucket.
+Columns for the high and low digits would change what `SELECT *` gives, and leave `sum(byte_ms)` as it is.
+
+## Tests
+
+`ManualSqlTest.aSumPastSixtyFourBitsIsExact` runs the manual's query.
+
+## Cost
+
+None.
+
+## What remains
+
+A user's own `sum` or `+` over such a cell still rounds, to about 16 digits. No stored value can both be read exactly and make `sum` fail.
