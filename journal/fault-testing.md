@@ -284,8 +284,8 @@ An export goes into the history as a count and a checksum for each bucket. Whole
 | Seen | Cause | Outcome |
 |---|---|---|
 | Seeds 77826449 and 424121227: a flooded node served no new client for 20 s, and a listener almost no HTTP | **The product**, against P9. To find the id of a frame that it refuses, a node read it byte by byte, and zeros are all tags. Five of six stack samples of the loops were there. On a less busy machine the first seed passed | `IdFinder` stops after 4 KiB of tags and numbers |
-| Seed 303014219: `WRONG_CLUSTER` from a change stream during the upgrade | **The product.** A node of 0.1.0 gives changes without a check, so it can be behind the session. The new client took that for another history, which tells a consumer to start again | The client takes such a page for a refusal, and asks again |
-| The same run: 43 violations of P2 | Scans without a pin at nodes of 0.1.0, a known fault of that release | Excused for a node while it runs 0.1.0, as its reads of changes are |
+| Seed 303014219: `WRONG_CLUSTER` from a change stream during the upgrade | **The product.** A node of 0.1.0 gives changes without a check, so it can be behind the session. The new client took that for another history, which tells a consumer to start again | The client makes such a node check |
+| The same run: 43 violations of P2 | Scans without a pin at nodes of 0.1.0, a known fault of that release | The client [makes such a node check](bugs/old-node-gives-client-stale-reads.md) |
 | Seed 106195671: one export was refused | The rig. It asked for `--deleted` across a gap, where the deletes cannot be known | That refusal is excused if the archive has a later gap |
 
 ### Planted bugs

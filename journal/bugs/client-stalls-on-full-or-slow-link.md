@@ -1,7 +1,7 @@
 # The Java client stalls when it is full, or its link is
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and of full links
 - **Cases:** clients/full-client-stops-retrying-after-handover, links/full-link-jams-java-client, links/full-link-to-leader-exhausts-listener
 
@@ -11,12 +11,24 @@ A client with 65,536 writes in flight retried none after a handover. Behind a fu
 
 ## Cause
 
-Retries queue behind new writes. `NettyConnection` never looks at writability, so the bytes of calls that have ended stay queued.
+Retries queued behind new writes, which waited for room in the write session, which only those retries could make.
+`NettyConnection` never looked at writability, so the bytes of calls that had ended stayed queued.
 
 ## Fix
 
-None has been tried. Send retries first, and keep calls in `Router` while the channel is full.
+`Router` has a queue for writes that have their ids, and empties it first.
+
+It also keeps calls while their connection is full, so a call that ends there is never encoded. A connection holds about 1 MiB and one request beyond the socket's buffer.
+A full connection is pinged even when it owes no reply. Otherwise one that was cut would stay full and open for good.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`FullLinkTest`, and in `WriteRoutingTest`: `retriesPassTheWritesThatWaitForRoomInTheSession`, `aWriteThatEndsWhileItsConnectionIsFullIsNeverSent` and `aFullConnectionThatStaysSilentIsClosedThoughItOwesNothing`.
+
+## Cost
+
+A call that finds its connection full waits for the next poll, up to 2 ms, even if room comes sooner.
+
+## What remains
+
+Writes leave in order. So while more are made than the link carries, many leave too late for their answers, and end as unknown.

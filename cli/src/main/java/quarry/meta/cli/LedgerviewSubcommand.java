@@ -12,11 +12,16 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.mirror.SourceReader;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** What the {@code ledgerview} commands share. Each connects only to what it needs. */
 abstract class LedgerviewSubcommand implements Callable<Integer> {
@@ -35,6 +40,9 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
               + " $QUARRY_META_DATABASE, or ledgerview.db.")
   private @Nullable String location;
 
+  /** Set once the first seed to answer has turned out not to be of the database's cluster. */
+  private @Nullable WrongDatabaseException mismatch;
+
   /**
    * Users' views run in this process, and the PostgreSQL driver sends its time zone. What is stored
    * must not differ between two machines' mirrors.
@@ -43,6 +51,21 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   public final Integer call() throws Exception {
     Locale.setDefault(Locale.ROOT);
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    try {
+      return runReconnecting();
+    } catch (WrongDatabaseException | ExecutionException e) {
+      Throwable failure = e instanceof ExecutionException ? e.getCause() : e;
+      if (failure instanceof WrongDatabaseException wrong
+          && !wrong.mirroredCluster().isEmpty()
+          && !cluster.fixesCluster()) {
+        mismatch = wrong;
+        return runReconnecting();
+      }
+      throw e;
+    }
+  }
+
+  private int runReconnecting() throws IOException, InterruptedException, ExecutionException {
     try {
       return run();
     } catch (DatabaseException | ExecutionException e) {
@@ -54,7 +77,10 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the exit code. Is called once more if the connection to the database fails. */
+  /**
+   * Returns the exit code. Is called once more if the connection to the database fails, or if the
+   * database's cluster may be at another seed.
+   */
   abstract int run() throws IOException, InterruptedException, ExecutionException;
 
   Dialect database() throws IOException {
@@ -73,7 +99,7 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   }
 
   ClientSource connect() throws IOException {
-    ClientSource source = ClientSource.connect(cluster.builder(TIMEOUT));
+    ClientSource source = connect(TIMEOUT);
     try {
       if (cluster.credentials() != null && !new SourceReader(source).seesAllBuckets()) {
         throw new IllegalArgumentException(
@@ -88,7 +114,26 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
 
   /** For a command that can do without the cluster: null unless the user has said where it is. */
   @Nullable ClientSource connectIfNamed() throws IOException {
-    return cluster.isNamed() ? ClientSource.connect(cluster.builder(BRIEF_TIMEOUT)) : null;
+    try {
+      return cluster.isNamed() ? connect(BRIEF_TIMEOUT) : null;
+    } catch (UnavailableException e) {
+      throw mismatch == null ? e : mismatch;
+    }
+  }
+
+  private ClientSource connect(Duration timeout) throws IOException {
+    QuarryClient.Builder settings = cluster.builder(timeout);
+    if (mismatch == null) {
+      return ClientSource.connect(settings);
+    }
+    ClientSource source = ClientSource.connect(settings.clusterId(mismatch.mirroredCluster()));
+    try {
+      var _ = source.client().admin().directory();
+      return source;
+    } catch (QuarryException e) {
+      source.close();
+      throw e.code() == ErrorCode.WRONG_CLUSTER ? mismatch : e;
+    }
   }
 
   /** Prints a record as JSON, or else the text. */

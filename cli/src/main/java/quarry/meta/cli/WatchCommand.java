@@ -117,7 +117,8 @@ final class WatchCommand extends ClientCommand {
   private void requireAccess(QuarryClient client, String bucket) {
     try {
       if (!bucket.isEmpty()) {
-        var _ = client.statBucket(bucket);
+        // In the cursor's cluster, or the client would keep whichever answered first.
+        var _ = client.resume(new Cursor(position.cursor().clusterId(), 0)).statBucket(bucket);
       }
     } catch (UnavailableException e) {
       output.err().println("Still waiting: " + e.getMessage());

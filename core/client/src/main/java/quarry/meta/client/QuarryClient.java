@@ -107,7 +107,10 @@ public final class QuarryClient extends Session implements AutoCloseable {
       this.seeds = addresses("seed", seeds);
     }
 
-    /** Sends nothing to a node of any other cluster. The default is the first that answers. */
+    /**
+     * Sends nothing to a node of any other cluster. The default is the cluster of a cursor that the
+     * client starts with, or else the first that answers.
+     */
     public Builder clusterId(String id) {
       if (id.isEmpty()) {
         throw new IllegalArgumentException("A cluster id cannot be empty");
@@ -180,7 +183,12 @@ public final class QuarryClient extends Session implements AutoCloseable {
       Scope.positiveNanos(timeout);
       return new QuarryClient(
           new Scope(
-              new IoThreads(options, new ClusterIdentity(clusterId), ioThreads, maxInFlight, tls),
+              new IoThreads(
+                  options,
+                  new ClusterIdentity(clusterId, tls != null),
+                  ioThreads,
+                  maxInFlight,
+                  tls),
               timeout));
     }
 

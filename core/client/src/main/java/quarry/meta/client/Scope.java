@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.client.transport.PendingCall;
 import quarry.meta.client.transport.PendingResult;
-import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -126,13 +124,6 @@ record Scope(
     return lanes.start(
         new PendingCall<T>(request, timeoutNanos, node, retry) {
           @Override
-          protected Reply screen(Reply reply) {
-            return reply.getIndex() < seen && request.hasReadChanges() && isUnconfirmed(reply)
-                ? Replies.unavailable("this node runs 0.1.0, and is behind the session")
-                : reply;
-          }
-
-          @Override
           protected T decode(Reply reply, String address) throws InvalidProtocolBufferException {
             if (reply.getIndex() < seen && reply.getIndex() != 0) {
               throw wentBack(reply.getIndex(), seen);
@@ -144,19 +135,6 @@ record Scope(
             return decoder.decode(decodeErrors ? reply : checked(reply), address);
           }
         });
-  }
-
-  /**
-   * Release 0.1.0 gives changes as far as it has them, so its being behind is no sign of another
-   * history. Its pages are those without a cursor.
-   */
-  private static boolean isUnconfirmed(Reply changes) {
-    try {
-      return changes.getError() == ErrorCode.OK
-          && !ChangePage.parseFrom(changes.getBody()).hasCursor();
-    } catch (InvalidProtocolBufferException reportedByTheDecoder) {
-      return false;
-    }
   }
 
   /** Where histories have no id, this is the only sign of another. */

@@ -24,7 +24,6 @@ import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
-import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadIndex;
@@ -208,23 +207,15 @@ class QuarryClientTest {
   }
 
   @Test
-  void changesFromBehindTheSessionMeanAnotherHistoryUnlessAnOldNodeGaveThem() {
-    ChangePage old = ChangePage.newBuilder().setLastIndex(20).build();
-    ChangePage confirmed = old.toBuilder().setCursor(LogCursor.newBuilder().setIndex(20)).build();
-    Iterator<Reply> replies =
-        List.of(
-                Replies.ok(30, old),
-                Replies.ok(25, old),
-                Replies.ok(31, old),
-                Replies.ok(25, confirmed))
-            .iterator();
+  void changesFromBehindTheSessionMeanAnotherHistoryEvenAtAnOldNode() {
+    node.newestLevel = 0;
+    ChangePage page = ChangePage.newBuilder().setLastIndex(20).build();
+    Iterator<Reply> replies = List.of(Replies.ok(30, page), Replies.ok(25, page)).iterator();
     node.script = request -> replies.next();
     ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));
 
     stream.next(Duration.ZERO);
-    stream.next(Duration.ZERO);
 
-    assertThat(stream.lag()).isEqualTo(11);
     assertThatThrownBy(() -> stream.next(Duration.ZERO)).hasMessageContaining("another history");
   }
 

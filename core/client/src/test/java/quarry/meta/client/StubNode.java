@@ -39,6 +39,9 @@ final class StubNode implements AutoCloseable {
   /** How fast the replies leave, or 0 for at once. Set it before any connection. */
   volatile int bytesPerSecond;
 
+  /** While this is set, its connections read nothing after their next request. */
+  volatile boolean deaf;
+
   private final EventLoopGroup loops;
   private final Channel server;
 
@@ -99,8 +102,16 @@ final class StubNode implements AutoCloseable {
       }
       Request request = Frames.parse(frame, Request.parser());
       Reply reply = answer(request);
+      stopReadingIfDeaf(context);
       if (reply != null) {
         Frames.writeWithId(out, reply, request.getId());
+      }
+    }
+
+    private void stopReadingIfDeaf(ChannelHandlerContext context) {
+      context.channel().config().setAutoRead(!deaf);
+      if (deaf) {
+        context.executor().schedule(() -> stopReadingIfDeaf(context), 10, TimeUnit.MILLISECONDS);
       }
     }
 

@@ -43,6 +43,11 @@ public class ClusterOptions {
     return dir != null || addresses != null || System.getenv("QUARRY_META_SEEDS") != null;
   }
 
+  /** Whether only one cluster can answer, whatever has become of its addresses. */
+  public final boolean fixesCluster() {
+    return dir != null || credentials != null;
+  }
+
   public final List<String> seeds() throws IOException {
     if (dir != null && addresses != null) {
       throw new IllegalArgumentException("give either --dir or --seeds, not both");

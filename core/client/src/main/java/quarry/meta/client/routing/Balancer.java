@@ -74,6 +74,7 @@ final class Balancer {
         || burstLeft-- <= 0
         || now - burstAt > BURST_NANOS
         || !link.isOpen()
+        || link.isFull()
         || link.remote.isRefusing(now)) {
       Remote remote = choose(null, now);
       link = remote == null ? null : remote.nextLink();
@@ -85,16 +86,14 @@ final class Balancer {
     return link;
   }
 
-  /** For a read that these nodes can never answer: another listener, or else a voter. */
+  /** For a read that these nodes can never answer: another listener, a follower, or the leader. */
   @Nullable Link pickBeyond(List<String> addresses, long now) {
     List<Remote> nodes = new ArrayList<>(subset);
     nodes.removeIf(node -> addresses.contains(node.address));
-    if (options.readNodes().isEmpty() && !isWorthWaitingFor(nodes, now)) {
-      discovery.voters().stream()
-          .filter(voter -> !addresses.contains(voter))
-          .forEach(voter -> nodes.add(remotes.get(voter, now)));
-    }
     Remote best = bestOf(nodes, null, options.connectionsPerNode(), now);
+    if (best == null && options.readNodes().isEmpty() && !isWorthWaitingFor(nodes, now)) {
+      best = bestVoter(addresses, null, now);
+    }
     return best == null ? null : best.nextLink();
   }
 
@@ -129,18 +128,26 @@ final class Balancer {
     if (now - updatedAt > REPLACE_GAP_NANOS) {
       updateSubset(now);
     }
+    best = bestVoter(List.of(), avoid, now);
+    return unlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+  }
+
+  private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
     List<Remote> followers = new ArrayList<>();
     String leader = discovery.leader();
     for (String voter : discovery.voters()) {
-      if (!voter.equals(leader)) {
+      if (!voter.equals(leader) && !unfit.contains(voter)) {
         followers.add(remotes.get(voter, now));
       }
     }
-    best = bestOf(followers, avoid, options.connectionsPerNode(), now);
-    if (best == null && leader != null && !isWorthWaitingFor(followers, now)) {
+    Remote best = bestOf(followers, avoid, options.connectionsPerNode(), now);
+    if (best == null
+        && leader != null
+        && !unfit.contains(leader)
+        && !isWorthWaitingFor(followers, now)) {
       best = bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
     }
-    return unlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+    return best;
   }
 
   private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {

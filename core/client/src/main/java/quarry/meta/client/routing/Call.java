@@ -81,11 +81,6 @@ public abstract class Call {
    */
   protected abstract void complete(Reply reply, String address);
 
-  /** The reply to act on in place of a node's own, such as a refusal for one that will not do. */
-  protected Reply screen(Reply reply) {
-    return reply;
-  }
-
   /** When its time began to run, on the dispatcher's clock. */
   protected long startedAt(long submittedAt) {
     return submittedAt;

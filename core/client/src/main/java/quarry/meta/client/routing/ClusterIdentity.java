@@ -1,24 +1,36 @@
 package quarry.meta.client.routing;
 
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The one cluster that a client talks to: the one it was given, or else the first it meets. An
- * address that another cluster takes over later is treated as dead, since indexes and sessions mean
- * nothing there. Thread-safe.
+ * The one cluster that a client talks to: the one it was given, or else the first it meets that its
+ * calls do not rule out. An address that another cluster takes over later is treated as dead, since
+ * indexes and sessions mean nothing there. Thread-safe.
  */
 public final class ClusterIdentity {
   private final AtomicReference<String> id;
   private final AtomicLong historyId = new AtomicLong();
 
+  private final boolean certified;
+
+  /** While there is no id: the cluster that every call has named, else empty; null before any. */
+  private volatile @Nullable String sought;
+
   public ClusterIdentity() {
-    this("");
+    this("", false);
   }
 
-  /** An empty id stands for the first cluster that is met. */
-  public ClusterIdentity(String id) {
+  /**
+   * An empty id stands for the first cluster that is met.
+   *
+   * @param certified whether TLS already keeps other clusters' nodes away
+   */
+  public ClusterIdentity(String id, boolean certified) {
     this.id = new AtomicReference<>(id);
+    this.certified = certified;
   }
 
   /** Returns the id, which is empty until one is given or a node has been reached. */
@@ -36,7 +48,27 @@ public final class ClusterIdentity {
     historyId.compareAndSet(0, named);
   }
 
+  /**
+   * A consumer that resumes from a cursor must not be bound to another cluster at one of its seeds.
+   * Nor to the cursor's, which may be gone, so a call that names none takes any again.
+   */
+  void onCall(Call call) {
+    if (!certified && id().isEmpty()) {
+      String named = call.node == null ? call.request.getClusterId() : "";
+      synchronized (this) {
+        sought = sought == null || named.equals(sought) ? named : "";
+      }
+    }
+  }
+
+  /** The cluster whose nodes are admitted, or empty for any. */
+  String wanted() {
+    return id().isEmpty() ? Objects.requireNonNullElse(sought, "") : id();
+  }
+
   boolean admit(String clusterId) {
-    return clusterId.equals(id.updateAndGet(known -> known.isEmpty() ? clusterId : known));
+    String wanted = wanted();
+    return (wanted.isEmpty() || wanted.equals(clusterId))
+        && clusterId.equals(id.updateAndGet(known -> known.isEmpty() ? clusterId : known));
   }
 }

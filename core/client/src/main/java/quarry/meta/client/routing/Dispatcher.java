@@ -65,6 +65,7 @@ public final class Dispatcher {
     }
     readClock();
     submittedAt = now;
+    identity.onCall(call);
     router.start(call);
     if (router.discovery.answers() == 0 && call.node == null) {
       router.discovery.search(now);
@@ -157,7 +158,7 @@ public final class Dispatcher {
         Replies.error(
             ErrorCode.WRONG_CLUSTER,
             "Cluster %s is at none of its addresses; %s belongs to cluster %s"
-                .formatted(identity.id(), address, clusterId));
+                .formatted(identity.wanted(), address, clusterId));
     router
         .removeWaiting(
             call -> call.node == null && !call.mayHappen() && foreign.areAll(known, call))
@@ -323,7 +324,7 @@ public final class Dispatcher {
     public void onOpen(Link link, String clusterId) {
       readClock();
       if (!identity.admit(clusterId)) {
-        link.close("it belongs to cluster " + clusterId + ", not " + identity.id());
+        link.close("it belongs to cluster " + clusterId + ", not " + identity.wanted());
         onForeign(link.remote.address, clusterId);
         return;
       }
@@ -342,7 +343,7 @@ public final class Dispatcher {
       if (attempt == null || !attempt.link.equals(link)) {
         return;
       }
-      Dispatcher.this.onReply(attempt, attempt.call.screen(reply));
+      Dispatcher.this.onReply(attempt, reply);
       // These may be the answers to discovery, or to the opening of a session.
       if (attempt.call.kind != Call.Kind.QUICK_READ && !attempt.call.stamped) {
         advance();

@@ -7,8 +7,9 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * One connection, from opening to closing; never reused. While it owes replies and says nothing, it
- * is pinged, which tells a node that is waiting for the cluster from one that is paused or cut off.
+ * One connection, from opening to closing; never reused. While it owes replies or is full, and says
+ * nothing, it is pinged, which tells a node that is waiting for the cluster from one that is paused
+ * or cut off.
  */
 final class Link implements Network.Events {
   /** Learns what happens on links. */
@@ -67,6 +68,10 @@ final class Link implements Network.Events {
     return nodeId;
   }
 
+  boolean isFull() {
+    return connection.isFull();
+  }
+
   boolean owesReplies() {
     return owed > 0;
   }
@@ -112,7 +117,7 @@ final class Link implements Network.Events {
 
   /** Returns whether a ping is now unanswered. */
   boolean pingIfQuietFor(long nanos, long now) {
-    if (open && !probing && owed > 0 && now - quietSince > nanos) {
+    if (open && !probing && (owed > 0 || isFull()) && now - quietSince > nanos) {
       probing = true;
       probedAt = now;
       sendUnheeded(PING);

@@ -28,6 +28,11 @@ public interface Network {
       send(id, request);
     }
 
+    /** Whether so much waits to leave that calls should wait instead, where they can still end. */
+    default boolean isFull() {
+      return false;
+    }
+
     /** Closes the connection. Later events are ignored. */
     void close();
   }

@@ -20,6 +20,8 @@ final class Remote {
   /** Long enough to ask whoever answered for a newer directory, and to space out new attempts. */
   private static final long WRONG_NODE_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final String FULL = "requests are made faster than the connection carries them";
+
   final String address;
   final Latency latency = new Latency();
   final ReadWindow window = new ReadWindow();
@@ -234,7 +236,9 @@ final class Remote {
 
   /** The last thing that went wrong, for a caller's error message. */
   String problem() {
-    return address + ": " + problem;
+    return address
+        + ": "
+        + (links.stream().anyMatch(link -> link.isOpen() && link.isFull()) ? FULL : problem);
   }
 
   void close(String reason) {

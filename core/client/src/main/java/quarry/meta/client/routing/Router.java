@@ -22,12 +22,16 @@ final class Router {
   private final InFlight inFlight;
   private final Hedging hedging;
 
-  // Within each of the first two queues, all calls wait for the same thing.
+  // Within each of the first three queues, all calls wait for the same thing.
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
   private final ArrayDeque<Call> writes = new ArrayDeque<>();
+
+  /** Writes that have their ids. Those that have none may be waiting for these to end. */
+  private final ArrayDeque<Call> retries = new ArrayDeque<>();
+
   private final ArrayDeque<Call> others = new ArrayDeque<>();
   private final ArrayDeque<Call> held = new ArrayDeque<>();
-  private final List<ArrayDeque<Call>> queues = List.of(others, writes, reads, held);
+  private final List<ArrayDeque<Call>> queues = List.of(others, retries, writes, reads, held);
 
   /** The time of the input being handled. */
   private long now;
@@ -63,7 +67,8 @@ final class Router {
 
   void route(Call call) {
     ArrayDeque<Call> queue = queueFor(call);
-    boolean mustQueue = !queue.isEmpty() && !queue.equals(others);
+    boolean mustQueue =
+        (!queue.isEmpty() && !queue.equals(others)) || (queue.equals(writes) && !retries.isEmpty());
     if (mustQueue || !trySend(call)) {
       queue.add(call);
     }
@@ -80,7 +85,10 @@ final class Router {
     for (int left = others.size(); left > 0; left--) {
       route(others.removeFirst());
     }
-    drainInOrder(writes);
+    drainInOrder(retries);
+    if (retries.isEmpty()) {
+      drainInOrder(writes);
+    }
     drainNewestWhileOverloaded();
     drainInOrder(reads);
   }
@@ -122,7 +130,7 @@ final class Router {
       // Asked again, because the hedges before it may have used up the budget.
       if (hedging.wants(attempt, now)) {
         Link second = balancer.pickInsteadOf(attempt.link.remote, now);
-        if (second != null) {
+        if (second != null && !second.isFull()) {
           hedging.onHedged(attempt, now);
           send(attempt.call, second);
         }
@@ -136,13 +144,14 @@ final class Router {
   }
 
   boolean hasWaiting() {
-    return !reads.isEmpty() || !writes.isEmpty() || !others.isEmpty();
+    return !reads.isEmpty() || !writes.isEmpty() || !retries.isEmpty() || !others.isEmpty();
   }
 
   /** Whether calls wait that a better picture of the cluster could help. */
   boolean needsDiscovery() {
     return (!reads.isEmpty() && !balancer.isOverloaded(now))
         || !writes.isEmpty()
+        || !retries.isEmpty()
         || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null));
   }
 
@@ -176,7 +185,10 @@ final class Router {
     if (call.isRead()) {
       return call.node == null && call.tooSmall.isEmpty() && call.search == null ? reads : others;
     }
-    return call.stamped || WriteSession.needsId(call) ? writes : others;
+    if (call.stamped) {
+      return retries;
+    }
+    return WriteSession.needsId(call) ? writes : others;
   }
 
   /** Returns false if the call must wait. */
@@ -196,7 +208,7 @@ final class Router {
       Remote leader = leader();
       link = leader == null ? null : linkTo(leader, leader.isRefusing(now));
     }
-    if (link == null || (WriteSession.needsId(call) && !session.stamp(call))) {
+    if (link == null || link.isFull() || (WriteSession.needsId(call) && !session.stamp(call))) {
       return call.done;
     }
     send(call, link);

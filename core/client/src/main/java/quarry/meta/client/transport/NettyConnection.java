@@ -38,6 +38,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   /** One TLS record. More would save little for each request. */
   private static final int GATHERED_BYTES = 16 << 10;
 
+  /** What one flush may add to a socket that has room. A full one is tried again at each poll. */
+  private static final int MAX_PENDING_BYTES = 1 << 20;
+
   /** Not final, since the node may only have missed the upgrade. */
   private static final Reply NO_HISTORY =
       Replies.unavailable("it runs release 0.1.0, so cannot hold the history that this caller saw");
@@ -224,7 +227,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(FIRST_BUFFER_BYTES);
     }
-    Frames.writeWithId(pending, request, id);
+    Frames.writeWithId(pending, oldNode ? checkedByOldNode(request) : request, id);
     if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
       if (first) {
         timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);
@@ -233,6 +236,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
       stopTimer();
       flushSoon.accept(this);
     }
+  }
+
+  @Override
+  public boolean isFull() {
+    return (pending != null && pending.readableBytes() >= MAX_PENDING_BYTES)
+        || (channel != null && !channel.isWritable());
   }
 
   private void stopTimer() {
@@ -253,6 +262,20 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private static @Nullable Reply refusalByOldNode(Request request) {
     boolean tied = request.getHistoryId() != 0 && !request.hasGetStatus() && !request.hasDiscover();
     return tied ? NO_HISTORY : NewFields.refusalOf(request, "a node runs release 0.1.0");
+  }
+
+  /**
+   * By default an old node answers these reads from whatever it has applied. A bound of zero makes
+   * it wait for a check that begins after the request has arrived, as newer nodes do unasked.
+   */
+  private static Request checkedByOldNode(Request request) {
+    boolean unchecked =
+        request.hasReadChanges()
+            || request.hasClosePin()
+            || (request.hasScan() && request.getScan().getPinId() == 0);
+    return unchecked && !request.hasMaxStalenessMs()
+        ? request.toBuilder().setMaxStalenessMs(0).build()
+        : request;
   }
 
   void flush() {

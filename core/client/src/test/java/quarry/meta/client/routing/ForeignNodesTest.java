@@ -62,6 +62,30 @@ class ForeignNodesTest {
     assertThat(cluster.finish(write).code()).isEqualTo(OUTCOME_UNKNOWN);
   }
 
+  @Test
+  void aNewClientLooksForTheClusterThatItsFirstCallNames() {
+    ScriptedCluster fresh = new ScriptedCluster(0, RoutingOptions.of(List.of("v1", "v2")));
+    fresh.node("v1").clusterId = "two";
+    fresh.node("v2").dead = true;
+    Request resumed = READ.toBuilder().setClusterId("one").build();
+    assertThat(fresh.call(resumed).code()).isEqualTo(UNAVAILABLE);
+    fresh.run(1000);
+
+    fresh.node("v2").dead = false;
+
+    assertThat(fresh.call(resumed).code()).isEqualTo(OK);
+    assertThat(fresh.node("v1").reads).isEmpty();
+  }
+
+  @Test
+  void ifThatIsGoneItCanStartAgainInTheNewOne() {
+    ScriptedCluster fresh = new ScriptedCluster(0, RoutingOptions.of(List.of("v1", "v2")));
+
+    assertThat(fresh.call(READ.toBuilder().setClusterId("old").build()).code())
+        .isEqualTo(WRONG_CLUSTER);
+    assertThat(fresh.call(READ).code()).isEqualTo(OK);
+  }
+
   /** Kills every node, and starts the named ones in a cluster. */
   private void replaceWith(String clusterId, String... names) {
     cluster.nodes.values().forEach(ScriptedCluster.Node::kill);

@@ -69,6 +69,16 @@ class LogSearchTest {
   }
 
   @Test
+  void soIsAVoterBehindSmallListenersAndALargeOneWhoseLogIsShort() {
+    for (int i = 2; i <= 40; i++) {
+      cluster.node("l" + i).script = request -> Replies.tooLarge();
+    }
+    withTheChanges("v2");
+
+    assertThat(cluster.call(CHANGES).from).isEqualTo("v2");
+  }
+
+  @Test
   void theyAreGivenUpAtOnceWhenEveryNodeHasSaidSo() {
     Result read = cluster.call(CHANGES);
 

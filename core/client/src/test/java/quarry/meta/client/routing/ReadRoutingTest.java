@@ -249,6 +249,18 @@ class ReadRoutingTest {
   }
 
   @Test
+  void suchAReplyComesFromTheLeaderOnlyIfNoFollowerCanGiveIt() {
+    Request changes = Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+    List.of("l1", "l2", "l3")
+        .forEach(id -> cluster.node(id).script = request -> Replies.tooLarge());
+
+    assertThat(cluster.stream(changes, 50, 1)).extracting(r -> r.from).containsOnly("v2", "v3");
+
+    List.of("v2", "v3").forEach(id -> cluster.node(id).script = request -> Replies.tooLarge());
+    assertThat(cluster.call(changes).from).isEqualTo("v1");
+  }
+
+  @Test
   void leaderServesWhenNobodyElseCan() {
     ScriptedCluster alone = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
     alone.node("v2").kill();

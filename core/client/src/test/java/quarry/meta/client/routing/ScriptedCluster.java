@@ -32,6 +32,10 @@ final class ScriptedCluster implements Network {
     String clusterId = "one";
     boolean paused;
     boolean dead;
+
+    /** Whether its connections take no more. */
+    boolean full;
+
     int pings;
 
     /** How long the last request was allowed to wait for others. */
@@ -248,6 +252,11 @@ final class ScriptedCluster implements Network {
       public void sendWithin(long nanos, long id, Request request) {
         node.lastWaitNanos = nanos;
         send(id, request);
+      }
+
+      @Override
+      public boolean isFull() {
+        return node.full;
       }
 
       @Override

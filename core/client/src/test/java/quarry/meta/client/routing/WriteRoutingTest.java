@@ -9,12 +9,14 @@ import static quarry.meta.protocol.wire.ErrorCode.SESSION_EXPIRED;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Cause;
@@ -57,6 +59,48 @@ class WriteRoutingTest {
     assertThat(first.writes)
         .as("not the session from before any history had an id")
         .allMatch(write -> write.getWriteId().getSession() == 2);
+  }
+
+  @Test
+  void retriesPassTheWritesThatWaitForRoomInTheSession() {
+    first.script = request -> null;
+    List<Result> writes =
+        Stream.generate(() -> cluster.start(WRITE)).limit(Limits.UNSETTLED_WRITES).toList();
+    cluster.run(5);
+    assertThat(first.writes).hasSizeLessThan(writes.size());
+
+    cluster.elect("v2");
+    writes.forEach(cluster::finish);
+
+    assertThat(writes.stream().map(Result::code).distinct()).containsExactly(OK);
+    assertThat(second.writes.size()).isEqualTo(writes.size());
+  }
+
+  @Test
+  void aWriteThatEndsWhileItsConnectionIsFullIsNeverSent() {
+    first.full = true;
+    Result late = cluster.call(WRITE);
+    Result next = cluster.start(WRITE);
+    cluster.run(100);
+
+    first.full = false;
+
+    assertThat(late.code()).isEqualTo(UNAVAILABLE);
+    assertThat(String.valueOf(late.reply)).contains("faster than the connection");
+    assertThat(cluster.finish(next).code()).isEqualTo(OK);
+    assertThat(first.writes).hasSize(1);
+  }
+
+  @Test
+  void aFullConnectionThatStaysSilentIsClosedThoughItOwesNothing() {
+    cluster.run(10);
+    List<Network.Events> stuck = List.copyOf(first.connections);
+    first.full = true;
+    first.paused = true;
+
+    cluster.call(WRITE);
+
+    assertThat(first.connections).doesNotContainAnyElementsOf(stuck);
   }
 
   @Test

@@ -3,11 +3,9 @@ package quarry.meta.faults.check;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
-import quarry.meta.faults.history.Query;
 
 /** What a first pass gathers, so that a second can judge each read by itself. */
 final class Facts {
@@ -30,27 +28,22 @@ final class Facts {
     return facts;
   }
 
-  /** Whether any node ran 0.1.0 during a call. */
-  boolean metOldRelease(Call call) {
-    return oldReleasesDuring(call).findAny().isPresent();
+  /** Whether a node of 0.1.0 answered a call with no Java client between them to make up for it. */
+  boolean isAnsweredByOldRelease(Call call) {
+    return !call.way().equals(Call.JAVA)
+        && oldReleases.stream()
+            .filter(span -> span.startUs() <= call.endUs() && call.startUs() <= span.endUs())
+            .anyMatch(span -> span.node().equals(call.node()));
   }
 
   /**
-   * Whether 0.1.0 may have answered a read that it does not confirm: one of changes, a scan, or one
-   * for an index alone, among which are scans.
+   * Whether 0.1.0 may have answered without a check. Over HTTP that is a read of changes or the
+   * closing of a pin, and both are recorded as reads of an index alone.
    */
   boolean isUnconfirmedByOldRelease(Event.Read read) {
-    String node = read.call().node();
-    return (read instanceof Event.Changes
-            || (read instanceof Event.Page page && page.query().maxKeys() == Query.SCAN)
-            || (read instanceof Event.Stat stat && stat.keys().isEmpty()))
-        && oldReleasesDuring(read.call())
-            .anyMatch(span -> node.isEmpty() || node.equals(span.node()));
-  }
-
-  private Stream<Event.OldRelease> oldReleasesDuring(Call call) {
-    return oldReleases.stream()
-        .filter(span -> span.startUs() <= call.endUs() && call.startUs() <= span.endUs());
+    return read instanceof Event.Stat stat
+        && stat.keys().isEmpty()
+        && isAnsweredByOldRelease(read.call());
   }
 
   private void add(Event event) {

@@ -88,7 +88,7 @@ final class Replay {
                 w ->
                     !w.got504()
                         || latestStartUs <= w.call().endUs()
-                        || facts.metOldRelease(w.call()))
+                        || facts.isAnsweredByOldRelease(w.call()))
             .toList();
     EntrySearch search = new EntrySearch(before, changes, answered, begun);
     if (search.run()) {

@@ -11,6 +11,8 @@ import quarry.meta.protocol.wire.ErrorCode;
  */
 public record Call(
     String client, String node, long startUs, long endUs, ErrorCode outcome, long index) {
+  public static final String JAVA = "java";
+
   /** This way in shows no versions or locations. */
   public static final String S3 = "s3";
 

@@ -344,7 +344,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private Caller caller(Api api) {
-    String way = api instanceof S3Api ? Call.S3 : api instanceof JsonApi ? "json" : "java";
+    String way = api instanceof S3Api ? Call.S3 : api instanceof JsonApi ? "json" : Call.JAVA;
     String name = way + "-" + ++callers;
     return new Caller(name, keyspace.isSecondLevel() ? author(api) : null, api, recorder);
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Step;
 
 /** What wrong clocks and release 0.1.0 excuse, and what they do not. */
 class ClocksAndReleasesTest {
@@ -45,10 +46,33 @@ class ClocksAndReleasesTest {
   @Test
   void onlyAnOldNodeMayLeaveAnIndexUnconfirmed() throws IOException {
     story.put(2, A);
+    story.client = "json-1";
     story.add(new Event.Stat(story.call(OK, 1), Freshness.DEFAULT, BUCKET, List.of(), List.of()));
     story.add(new Event.OldRelease("voter-1", 0, END_US));
     story.add(new Event.OldRelease(NODE, 0, 1));
     assertThat(story.broken()).containsExactly("P2");
+
+    story.add(new Event.OldRelease(NODE, 0, END_US));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void theJavaClientMustGetAFreshIndexEvenFromAnOldNode() throws IOException {
+    story.put(2, A);
+    story.add(new Event.Stat(story.call(OK, 1), Freshness.DEFAULT, BUCKET, List.of(), List.of()));
+    story.add(new Event.OldRelease(NODE, 0, END_US));
+
+    assertThat(story.broken()).containsExactly("P2");
+  }
+
+  @Test
+  void onlyAnOldNodesOwn504MayBeFollowedByItsWrite() throws IOException {
+    story.client = "json-1";
+    story.got504(Step.put(A));
+    story.put(1, item("f/a", "e2", 2));
+    story.logged(2, "f/a", A.at("f/a", 3));
+    story.add(new Event.OldRelease("listener-2", 0, END_US));
+    assertThat(story.broken()).containsExactly("P7");
 
     story.add(new Event.OldRelease(NODE, 0, END_US));
     assertThat(story.broken()).isEmpty();
