@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** the project's own notes, and shown by independent model-run testing of the known bugs
-- **Cases:** known/damaged-log-tail-loses-writes-silently, also with `--block` and `--backup`
+- **Cases:** known/damaged-log-tail-loses-writes-silently, also with `--block` and `--backup`; core4/flipped-bit-in-frame-passes-for-tear
 
 ## How it showed
 
@@ -24,11 +24,14 @@ The rule as first suggested knew only zero-filled segments. The first segment af
 The first fix took 16 zeros at any sector's end for a gap, and an independent model-run test supplied them in an object's body (protocol2/flipped-bit-in-record-with-zeros-passes-for-tear).
 A gap is now a whole sector, or the end. And a record with a gap is still damage if the checksum points at one bit outside it, and flipping that gives the next entry of the hash chain.
 
+That tried only the body. Independent model-run testing of the core then flipped a bit in a frame that began in a sector's last three bytes, where the zeros of its length passed for a gap.
+Now each of a bad frame's 128 bits is tried too, and the record is damage if one outside the gap satisfies both checksums.
+
 A damaged log is set aside whole, and a sole voter can copy no other. So `backup --data-dir` now reads `damaged/log` when the live log adds nothing, and warns.
 
 ## Tests
 
-`LogEndTest` flips every bit of a last record, garbles a last block, and tears a write in every set of sectors, in filled and bare files. `LogPowerCutTest` cuts power before every
+`LogEndTest` flips every bit of a last record, also of one that begins at a sector's end, garbles a last block, and tears a write in every set of sectors, in filled and bare files. `LogPowerCutTest` cuts power before every
 sync, from just after a start, with segments rolling faster than they are filled. `StoppedNodeSourceTest` rescues from a log that was set aside.
 
 ## Cost
@@ -37,6 +40,6 @@ The rule assumes that a disk writes a sector whole or not at all, and that a fil
 
 ## What remains
 
-A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage of several bits to a last record whose own data has a sector of zeros, or ends in them. The start mark notices
-both after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a sole voter, or on a majority.
+A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage of several bits to a last record whose own data has a sector of zeros, or ends in them, and the loss of the only set bit that a record has in a sector. The start mark notices
+these after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a sole voter, or on a majority.
 Noticing it always would take a second sync, in another block, before each acknowledgement. That was not built.

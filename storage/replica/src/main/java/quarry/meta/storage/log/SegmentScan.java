@@ -92,7 +92,9 @@ final class SegmentScan {
     long to = (long) end + SegmentFormat.FRAME_BYTES + Math.max(body, 0);
     if (to <= bytes.limit()
         && !isUnwritten()
-        && (!hasGap(from, (int) to) || (body > 0 && hasOneFlippedBit(from, (int) to)))) {
+        && (!hasGap(from, (int) to)
+            || (body < 0 && hasOneFlippedFrameBit())
+            || (body > 0 && hasOneFlippedBit(from, (int) to)))) {
       throw file.damagedAt(end);
     }
     requireNothingDurableIsLost();
@@ -136,6 +138,27 @@ final class SegmentScan {
     } catch (InvalidProtocolBufferException e) {
       return false;
     }
+  }
+
+  /**
+   * A frame begins with zeros, which look like a gap at a sector's end. The record was whole if
+   * flipping one bit of the frame outside the gaps satisfies both checksums.
+   */
+  private boolean hasOneFlippedFrameBit() {
+    int bodyAt = end + SegmentFormat.FRAME_BYTES;
+    for (int bit = 0; bit < 8 * SegmentFormat.FRAME_BYTES; bit++) {
+      byte[] frame = new byte[SegmentFormat.FRAME_BYTES];
+      bytes.get(end, frame);
+      frame[bit / 8] ^= (byte) (1 << (bit % 8));
+      ByteBuffer mended = ByteBuffer.wrap(frame);
+      int body = format.bodyLength(mended, 0, end);
+      if (body >= 0 && body <= bytes.limit() - bodyAt) {
+        return !isInGap(end + bit / 8, bodyAt + body)
+            && SegmentFormat.bodyChecksum(mended, 0)
+                == StoredFile.checksum(bytes.slice(bodyAt, body));
+      }
+    }
+    return false;
   }
 
   /** Where the run of zeros that ends at an offset begins, but not before the last good record. */

@@ -120,6 +120,30 @@ class LogEndTest {
     }
   }
 
+  /** A frame begins with the zeros of its length, which may be all that it has in a sector. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFlippedBitInAFrameThatBeginsAtASectorsEndIsDamage(int inFirstSector) throws IOException {
+    int synced = writeSyncedUpTo(SECTOR - inFirstSector);
+    append(100, synced);
+    for (int bit = 8 * synced; bit < 8 * segment.position(); bit++) {
+      byte[] bytes = file(true);
+      bytes[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThatThrownBy(() -> scan(bytes), "bit %d", bit).isInstanceOf(DamagedDataException.class);
+    }
+  }
+
+  @Test
+  void aLostSectorThatHeldOneBitOfAFrameIsStillATear() throws IOException {
+    int synced = writeSyncedUpTo(SECTOR - 3);
+    append(300, synced);
+    byte[] bytes = file(true);
+    assertThat(bytes[SECTOR - 1]).isOne();
+    bytes[SECTOR - 1] = 0;
+
+    assertThat(scan(bytes)).isEqualTo(1);
+  }
+
   @Test
   void aLostSectorThatHeldOneBitIsStillATear() throws IOException {
     int synced = writeSynced(3);
@@ -174,6 +198,15 @@ class LogEndTest {
       append(100, segment.position());
     }
     return segment.position();
+  }
+
+  /** Begins the segment with one synced entry that ends at an offset. */
+  private int writeSyncedUpTo(int offset) throws IOException {
+    begin();
+    int framing = SegmentFormat.recordBytes(Logs.after(last, 200, random)) - 200;
+    append(offset - segment.position() - framing, segment.position());
+    assertThat(segment.position()).isEqualTo(offset);
+    return offset;
   }
 
   private void append(int payloadBytes, int synced) throws IOException {
