@@ -82,7 +82,7 @@ public final class Node {
       throw new IllegalArgumentException(
           "only a new cluster's first voters are created; start " + config.id() + " as it is");
     }
-    return new Sizing(config).storage();
+    return new Sizing(config).storage().withVotersAdded(config.votersAdded());
   }
 
   /**

@@ -37,7 +37,7 @@ public final class NewVoter {
           DataFolder.STATE, path -> start.set(LiveStore.create(disk, path, options, contents)));
       // With a log that began at 0, a store that was lost would pass for an empty one.
       folder.create(DataFolder.LOG, path -> FileLog.create(disk, path, start.get()));
-      FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark);
+      FileVoterStore.create(disk, folder.path(DataFolder.VOTER), mark, options.votersAdded());
       folder.finishCreating();
     }
   }

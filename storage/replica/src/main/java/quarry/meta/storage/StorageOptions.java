@@ -15,6 +15,7 @@ import quarry.meta.storage.runs.RunOptions;
  * @param runs null unless the node keeps its rows in the listeners' store
  * @param markFolder where a voter keeps its start mark; must be lost when the machine restarts
  * @param watermarkFile where a voter keeps its watermark, outside the data folder; null for nowhere
+ * @param votersAdded what the configuration records, for a folder that is being created
  */
 public record StorageOptions(
     Path folder,
@@ -25,7 +26,8 @@ public record StorageOptions(
     StoreOptions store,
     @Nullable RunOptions runs,
     Path markFolder,
-    @Nullable Path watermarkFile) {
+    @Nullable Path watermarkFile,
+    int votersAdded) {
   /** For a folder that is not opened from a configuration file. */
   public StorageOptions(
       Path folder,
@@ -36,13 +38,19 @@ public record StorageOptions(
       StoreOptions store,
       @Nullable RunOptions runs,
       Path markFolder) {
-    this(folder, clusterId, nodeId, voter, log, store, runs, markFolder, null);
+    this(folder, clusterId, nodeId, voter, log, store, runs, markFolder, null, 0);
   }
 
   /** These options, for a voter that keeps its watermark beside a configuration file. */
   public StorageOptions withWatermarkBeside(Path configFile) {
     Path file = configFile.resolveSibling(fileName(clusterId, nodeId) + ".watermark");
-    return new StorageOptions(folder, clusterId, nodeId, voter, log, store, runs, markFolder, file);
+    return new StorageOptions(
+        folder, clusterId, nodeId, voter, log, store, runs, markFolder, file, votersAdded);
+  }
+
+  public StorageOptions withVotersAdded(int count) {
+    return new StorageOptions(
+        folder, clusterId, nodeId, voter, log, store, runs, markFolder, watermarkFile, count);
   }
 
   Engine engine() {

@@ -102,6 +102,40 @@ class TwoHistoriesTest {
     }
   }
 
+  @Test
+  void aConfigurationThatCountedAddedVotersServesARestoreAcrossAReboot(
+      SharedCluster source, @TempDir Path temp) throws Exception {
+    String bucket = source.newBucket();
+    Path backup = temp.resolve("backup.qmb");
+    Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
+    Path dir = temp.resolve("c");
+    Cli.PLAIN.ok(
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
+    LocalCluster cluster =
+        LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
+    ClusterFile.Node voter = cluster.describe().voters().getFirst();
+    try (QuarryClient old = QuarryClient.connect(voter.address());
+        QuarryClient fresh = QuarryClient.connect(voter.address())) {
+      old.put(bucket, PutOp.of("first", 1, "e"));
+      Path mark =
+          StorageOptions.defaultMarkFolder()
+              .resolve(StorageOptions.markName(old.clusterId(), voter.id()));
+      Path config = dir.resolve(voter.id() + "/node.json");
+      cluster.process(voter.id()).kill();
+      Files.writeString(
+          config, Files.readString(config).replaceFirst("\\{", "{\"votersAdded\":2,"));
+      Disk.deleteTree(Path.of(voter.dataDir()));
+      Files.delete(mark);
+      Cli.PLAIN.ok("restore", backup, "--config", config);
+      Files.delete(mark);
+      cluster.process(voter.id()).restart();
+
+      assertThat(fresh.withTimeout(PATIENCE).stat(bucket, "first").exists()).isFalse();
+    } finally {
+      cluster.discard();
+    }
+  }
+
   /** The outcome of a request that passes on one field of an earlier reply. */
   private static String errorOf(ClusterFile.Node node, String call, String field, JsonNode reply) {
     return ReadSite.post(node, call, Map.of(field, reply.required(field))).path("error").asText();

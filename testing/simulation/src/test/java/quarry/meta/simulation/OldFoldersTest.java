@@ -3,19 +3,25 @@ package quarry.meta.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.World;
 
 /** Old folders, and parts of them, that look current unless something outside them remembers. */
 class OldFoldersTest {
@@ -78,6 +84,71 @@ class OldFoldersTest {
       restart(voters, Machine::kill, copies);
       assertRefused(story);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "2, true"})
+  void imagesFromBeforeTheFirstElectionAreRefused(int imaged, boolean trusted) {
+    Story story = new Story(new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST));
+    List<Machine> voters = story.cluster.voters();
+    story.world.runFor(20 * MILLIS);
+    List<DiskImage> images = copies(voters);
+    assertThat(voters).allMatch(voter -> voter.disk().lastIndex() == 0);
+    story.write();
+    voters.forEach(story::read);
+    story.world.runFor(SECONDS);
+    voters.getLast().cutPower();
+    story.write();
+    story.world.runFor(6 * SECONDS);
+
+    voters.forEach(Machine::cutPower);
+    for (int i = 0; i < imaged; i++) {
+      voters.get(i).disk().restore(images.get(i));
+    }
+    voters.forEach(voter -> voter.start(trusted));
+
+    assertRefused(story);
+  }
+
+  @Test
+  void votersThatWereCreatedAgainMayRebootBeforeTheirFirstElection() {
+    Cluster cluster = new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST);
+    List<Machine> voters = cluster.voters();
+    voters.forEach(Machine::cutPower);
+    for (Machine voter : voters) {
+      voter.disk().restore(new Disk(cluster.world(), voter.id()).copy());
+      voter.disk().keep(new Watermark(7, 99, 1));
+      voter.start();
+      cluster.world().runFor(SECONDS);
+      voter.cutPower();
+    }
+    voters.forEach(Machine::start);
+
+    new Story(cluster).write();
+  }
+
+  /** They pass for folders that were just restored, and the other has not seen a commit. */
+  @Test
+  void imagesFromBeforeTheFirstStartElectNoLogThatLacksTheirWatermarks() {
+    Story story = new Story(new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST));
+    List<Machine> voters = story.cluster.voters();
+    Machine laggard = story.followers().getFirst();
+    while (laggard.disk().lastIndex() == 0) {
+      story.world.runFor(MILLIS / 100);
+    }
+    DiskImage founding = laggard.disk().copy();
+    story.write();
+    story.world.runFor(6 * SECONDS);
+    long term = story.term();
+
+    voters.forEach(Machine::cutPower);
+    voters.forEach(voter -> voter.disk().restore(new Disk(story.world, voter.id()).copy()));
+    laggard.disk().restore(founding);
+    laggard.disk().loseWatermarkFile();
+    voters.forEach(Machine::start);
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
   }
 
   @OnManySeeds

@@ -49,7 +49,11 @@ public final class Raft {
       VoterStore store,
       StateMetadata stateMetadata) {
     AwakeClock awake = new AwakeClock(clock, options.heartbeatNanos());
-    log = new RaftLog(entries, stateMetadata, Memberships.of(options.startupVoters()));
+    Membership founders =
+        Memberships.of(options.startupVoters()).toBuilder()
+            .setVotersAdded(store.initial().getVotersAddedAtCreation())
+            .build();
+    log = new RaftLog(entries, stateMetadata, founders);
     record = new VoterRecord(store, options, log, random);
     voter = new VoterContext(options, awake, random, transport, record, log);
     role = new Follower(voter);

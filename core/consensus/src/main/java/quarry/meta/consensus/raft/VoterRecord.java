@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.wire.FirstStart;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
@@ -51,6 +52,13 @@ final class VoterRecord {
     this.random = random;
     this.runId = random.nextLong();
     this.state = store.initial();
+    if (state.getStartId().isEmpty()) {
+      FirstStart.Builder first = FirstStart.newBuilder();
+      state =
+          state.toBuilder()
+              .setFirstStart(first.addAllWatermarks(watermarks.asLostEntries()))
+              .build();
+    }
     VoterStore.Disk disk = watermarks.foundBehind() ? VoterStore.Disk.LOST : store.disk();
     // A configuration that is used again for a new cluster speaks of the old one.
     boolean justCreated = disk == VoterStore.Disk.CURRENT && state.getStartId().isEmpty();
@@ -98,7 +106,13 @@ final class VoterRecord {
         || incarnation.getLoggedHistory() != loggedHistory
         || (incarnation.getBlankStartIdsCount() > 0) != blank) {
       Incarnation.Builder next =
-          incarnation.toBuilder().setLoggedHistory(loggedHistory).clearBlankStartIds();
+          incarnation.toBuilder()
+              .setLoggedHistory(loggedHistory)
+              .clearBlankStartIds()
+              .clearLostEntries();
+      if (blank || incarnation.getLost()) {
+        next.addAllLostEntries(watermarks.asLostEntries());
+      }
       if (blank) {
         next.addAllBlankStartIds(state.getFormerStartIdsList()).addBlankStartIds(startId());
       }
@@ -252,7 +266,6 @@ final class VoterRecord {
                 .setStartId(state.getStartId())
                 .setVerified(state.getVerified())
                 .setLost(state.getLost())
-                .addAllLostEntries(state.getLost() ? watermarks.asLostEntries() : List.of())
                 .addAllVouchedStartIds(
                     state.getVerified() ? state.getFormerStartIdsList() : List.of())
                 .addAllConfiguredVoters(state.getVerified() ? List.of() : configuredVoters));

@@ -9,6 +9,8 @@ import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.LostEntry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.VoterState;
 
 /** Judges the log that a voter starts with by its {@link Watermark}s, and keeps them recent. */
 final class WatermarkKeeper {
@@ -34,7 +36,7 @@ final class WatermarkKeeper {
     this.store = store;
     this.log = log;
     for (Watermark found : store.watermarks()) {
-      if (!found.speaksOf(log.membership())) {
+      if (!speaksOf(found, log.membership(), log.isBlank(), store.initial())) {
         continue;
       }
       if (found.isMissingFrom(log.entries())) {
@@ -49,17 +51,34 @@ final class WatermarkKeeper {
     }
   }
 
-  /** The watermarks found at start, for a voter that has lost its data to tell candidates. */
+  /**
+   * Whether a watermark says anything of the voter's own folder. One that has yet to join a history
+   * may be new, beside the watermark of an earlier cluster. But a watermark that has appeared since
+   * its first start shows that the voter has gone on, and that this is a copy from before.
+   *
+   * @param blank whether the log holds no membership
+   */
+  static boolean speaksOf(Watermark watermark, Membership newest, boolean blank, VoterState state) {
+    boolean hasRun = !state.getStartId().isEmpty();
+    boolean unjoined =
+        !state.hasHistory() && (blank || (newest.hasHistory() && state.hasFirstStart()));
+    return watermark.speaksOf(newest)
+        || (hasRun
+            && unjoined
+            && !state.getFirstStart().getWatermarksList().contains(asLostEntry(watermark)));
+  }
+
+  /** The watermarks found at start. */
   List<LostEntry> asLostEntries() {
-    return store.watermarks().stream()
-        .map(
-            found ->
-                LostEntry.newBuilder()
-                    .setHistory(found.history())
-                    .setIndex(found.index())
-                    .setHash(found.hash())
-                    .build())
-        .toList();
+    return store.watermarks().stream().map(WatermarkKeeper::asLostEntry).toList();
+  }
+
+  private static LostEntry asLostEntry(Watermark watermark) {
+    return LostEntry.newBuilder()
+        .setHistory(watermark.history())
+        .setIndex(watermark.index())
+        .setHash(watermark.hash())
+        .build();
   }
 
   /** Whether a log lacks a committed entry that another voter has had and lost. */

@@ -17,6 +17,7 @@ import quarry.meta.consensus.raft.ModelState.Event;
  *     and pauses
  * @param partial appends stop anywhere, and acknowledgements are lost
  * @param firstLevel with {@code level1}: format level 1, and configurations that are always current
+ * @param early a wipe puts back an image of the disk from before the first election
  * @param checksInvariants false with {@code visible}, which looks only for what a client could see
  */
 record ModelBounds(
@@ -28,10 +29,13 @@ record ModelBounds(
     boolean late,
     boolean partial,
     boolean firstLevel,
+    boolean early,
     boolean checksInvariants,
     Map<Event, Integer> events) {
   private static final Set<String> SETTINGS =
-      Set.of("voters", "spares", "grown", "terms", "log", "late", "partial", "level1", "visible");
+      Set.of(
+          "voters", "spares", "grown", "terms", "log", "late", "partial", "level1", "early",
+          "visible");
 
   static ModelBounds parse(String text) {
     Map<String, Integer> settings = new HashMap<>();
@@ -53,6 +57,7 @@ record ModelBounds(
         settings.containsKey("late"),
         settings.containsKey("partial"),
         settings.containsKey("level1"),
+        settings.containsKey("early"),
         !settings.containsKey("visible"),
         events);
   }

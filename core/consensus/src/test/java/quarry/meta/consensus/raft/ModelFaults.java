@@ -61,11 +61,13 @@ final class ModelFaults {
       next.accept(after);
     }
     if (state.may(Event.WIPE)) {
-      ModelState after = state.then("%d restarts on an empty disk", n).spend(Event.WIPE);
+      String step =
+          bounds.early() ? "%d restarts on an early image" : "%d restarts on an empty disk";
+      ModelState after = state.then(step, n).spend(Event.WIPE);
       if (state.may(Event.RETURN) && node.former == null) {
         after.nodes[n].former = node.folder();
       }
-      rollBack(after, n, 0);
+      rollBack(after, n, 0, !bounds.early() || rules.noticesEarlyImage(node.log.upTo(0)));
       next.accept(after);
     }
     if (state.may(Event.RETURN) && node.former != null) {
@@ -132,9 +134,13 @@ final class ModelFaults {
   }
 
   private void rollBack(ModelState state, int n, int kept) {
+    rollBack(state, n, kept, kept == 0);
+  }
+
+  private void rollBack(ModelState state, int n, int kept, boolean lost) {
     ModelNode node = state.nodes[n];
     ModelLog log = node.log.upTo(kept);
-    Start forgotten = new Start(0, false, kept == 0, 0, node.start.recorded(), 0);
+    Start forgotten = new Start(0, false, lost, 0, node.start.recorded(), 0);
     node.runOn(new Folder(log, log.term, false, forgotten));
     startAgain(state, n);
   }

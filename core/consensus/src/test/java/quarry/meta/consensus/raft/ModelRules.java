@@ -6,6 +6,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.wire.FirstStart;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -115,6 +117,12 @@ enum ModelRules {
   KEEPS_NO_WATERMARK {
     @Override
     boolean isBehind(ModelLog log, @Nullable ModelLog watermark) {
+      return false;
+    }
+  },
+  EXCUSES_EVERY_BLANK_LOG {
+    @Override
+    boolean noticesEarlyImage(ModelLog blank) {
       return false;
     }
   },
@@ -288,9 +296,20 @@ enum ModelRules {
         VoterStore.Disk.CURRENT, VoterState.newBuilder().setVerified(verified).build());
   }
 
-  /** As {@link quarry.meta.consensus.Watermark#isMissingFrom}, for logs that are never trimmed. */
+  /** As {@link Watermark#isMissingFrom}, for logs that are never trimmed. */
   boolean isBehind(ModelLog log, @Nullable ModelLog watermark) {
     return watermark != null && !log.holds(watermark);
+  }
+
+  /** For a founder's disk that had only started. Every founder has since kept a watermark. */
+  boolean noticesEarlyImage(ModelLog blank) {
+    long history = Memberships.isAtFirstLevel(blank.membership) ? 0 : 1;
+    VoterState started =
+        VoterState.newBuilder()
+            .setStartId(ModelNode.startId(1))
+            .setFirstStart(FirstStart.getDefaultInstance())
+            .build();
+    return WatermarkKeeper.speaksOf(new Watermark(history, 1, 1), blank.membership, true, started);
   }
 
   /** As {@link VoterRecord#ledLastTerm}. */

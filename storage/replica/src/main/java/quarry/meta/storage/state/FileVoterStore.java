@@ -37,9 +37,6 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   /** That of a file that has been created and never opened. */
   static final long FIRST_COUNTER = 1;
 
-  private static final VoterRecord FIRST =
-      VoterRecord.newBuilder().setCounter(FIRST_COUNTER).build();
-
   private final quarry.meta.storage.Disk storage;
   private final Path file;
   private final StartMark mark;
@@ -57,18 +54,32 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   /** The opening thread's, then the worker's. */
   private VoterRecord stored;
 
-  /** Writes the file of a new cluster's voter, and the mark that vouches for it. */
-  public static void create(quarry.meta.storage.Disk storage, Path file, StartMark mark)
+  /**
+   * Writes the file of a new cluster's voter, and the mark that vouches for it.
+   *
+   * @param votersAdded what its configuration records, if that has served an earlier cluster
+   */
+  public static void create(
+      quarry.meta.storage.Disk storage, Path file, StartMark mark, int votersAdded)
       throws IOException {
-    FORMAT.write(storage, file, FIRST);
+    FORMAT.write(storage, file, first(votersAdded));
     mark.stateIsDurable(VoterState.getDefaultInstance(), FIRST_COUNTER);
+  }
+
+  private static VoterRecord first(int votersAdded) {
+    VoterState state = VoterState.newBuilder().setVotersAddedAtCreation(votersAdded).build();
+    return VoterRecord.newBuilder()
+        .setState(state.toByteString())
+        .setCounter(FIRST_COUNTER)
+        .build();
   }
 
   /** Whether a file is as {@link #create} left it, so that no voter has run on its folder. */
   public static boolean isUnused(Path file) throws IOException {
     try {
-      return FORMAT.read(file).equals(FIRST);
-    } catch (DamagedDataException e) {
+      VoterRecord found = FORMAT.read(file);
+      return found.equals(first(VoterState.parseFrom(found.getState()).getVotersAddedAtCreation()));
+    } catch (DamagedDataException | InvalidProtocolBufferException e) {
       return false;
     }
   }

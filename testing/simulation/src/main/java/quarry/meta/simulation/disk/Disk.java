@@ -149,7 +149,7 @@ public final class Disk {
         .toList();
   }
 
-  void keep(Watermark watermark) {
+  public void keep(Watermark watermark) {
     outside.watermarkInMark = watermark;
     if (!isConfigurationReadOnly.getAsBoolean()) {
       outside.watermarkFile = watermark;
