@@ -1,22 +1,45 @@
-# Disk that is kept for others stops a node, or new keys
+# Disk that was kept for others stopped a node, or new keys
 
 - **Kind:** crash or hang
-- **State:** open
-- **Found by:** independent model-run testing of the listener store and of overload
+- **State:** fixed
+- **Found by:** independent model-run testing of consensus, of the listener store and of overload
 - **Cases:** stress/pins-on-voters-stop-new-keys, lstore/pins-copies-fill-listener-disk, lstore/deleted-objects-fill-listener-disk, consensus/hung-listeners-fill-voters-disks-and-block-writes
 
 ## How it showed
 
-Pins filled a listener's disk, and made voters refuse new keys. Deleted objects kept their room on a listener.
+Voters refused new keys for as long as a reader held pins there, or a listener with a hung disk held a checkpoint. A listener's disk filled with
+a copy of its write buffer for each pin, and with the bodies of deleted objects.
 
 ## Cause
 
-Nothing takes room back from pins, checkpoints and dead rows when the disk is short.
+Only the log gave way as a disk filled. Nothing bounded what a pin kept on a voter. A hung receiver went on asking for its checkpoint, which
+renewed it. A listener asked for room before a merge, but not before a pin's copy, and it priced a delete at 128 bytes whatever lay below.
 
 ## Fix
 
-None has been tried. Have `SpaceWatch` take it back in one order, on both engines.
+`SpaceWatch` takes room back on both engines, in the order of `DiskReserve.TakeBack`, and the last step comes before the node is short.
+
+1. Checkpoints whose receivers have stopped asking for chunks, or are listeners and have had a minute. A hung receiver gets no new one until it
+   moves again. A first version took a lapsed place for a stopped copy, and the simulator showed a slow copy that never ended.
+2. Tenants' pins and idle pins, and then all pins, so a running backup's goes last.
+3. Deleted rows. A listener now sinks deletes once the rows below them take a quarter of its base, or a 64th while it is short.
+
+Only what keeps enough to matter is taken, so a full cluster can still be backed up and copied. A listener that has no room for a pin's copy ends
+that pin, and not the oldest. A short node flushes each second only while rows are being replaced: each flush rewrote a small store, which
+doubled what a checkpoint kept.
 
 ## Tests
 
-`testing/cases/run-open` runs its cases, and expects them to fail.
+`CatchUpTest.aSourceThatNeedsRoom*`, `PinAndScanTest.aShortDiskTakesBackIdlePinsFirstAndNoneThatKeepsLittle`,
+`LastingViewTest.pinsWhoseCopiesWouldFillTheDiskExpireAndAnOlderOneStays`, `DeletesTest.deletedLargeRowsGiveTheirRoomBack`, `DiskReserveTest`, and
+`SmallDiskTest.pinsThatKeepOldRowsAreLostAndNewKeysGoOn`.
+
+## Cost
+
+Near its reserve, a node can lose a backup's pin to overwrites and deletes, and a listener's copy from it can start again. Listeners merge more after large objects are deleted.
+
+## What remains
+
+Room comes back with the next merge, so a disk that fills quickly can still refuse keys for a few seconds. The log does not hold an old row's
+size, so pins and deletes are priced by the mean row. A few large rows among many small ones are underpriced, and a large row that a small one
+overwrites waits for an ordinary merge on a listener. Catching up and converting ask for no room, and only an operator deletes `damaged/`.

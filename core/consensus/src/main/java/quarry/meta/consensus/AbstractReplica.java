@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -27,6 +28,11 @@ abstract class AbstractReplica implements Replica {
   @Override
   public void onSpace(DiskAllowance space) {
     parts().onSpace(space);
+  }
+
+  @Override
+  public void takeBackCheckpoints(Set<String> storeFiles, long leastBytes) {
+    parts().catchUp().source().takeBack(storeFiles, leastBytes);
   }
 
   @Override

@@ -53,6 +53,10 @@ final class CatchUp {
     this.checks = checks;
   }
 
+  CheckpointSource source() {
+    return source;
+  }
+
   /** Returns when to poll again. */
   long poll(long now) {
     if (receiver == null && applier.needsCheckpoint()) {

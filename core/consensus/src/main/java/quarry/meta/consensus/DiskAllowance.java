@@ -3,7 +3,8 @@ package quarry.meta.consensus;
 /**
  * What a replica's disk allows just now.
  *
- * @param isShort whether the disk is down to its reserve
+ * @param isShort whether the disk is down to its reserve, or a voter's memory has no room for more
+ *     keys
  * @param logBytes how much applied log to keep
  * @param flushBytes how much log may be applied before the state machine is asked to flush
  */

@@ -1,6 +1,7 @@
 package quarry.meta.consensus;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -32,6 +33,12 @@ public interface Replica {
 
   /** Takes what the disk allows. The directory tells other nodes whether it is short. */
   void onSpace(DiskAllowance space);
+
+  /**
+   * Drops the checkpoints that keep so many bytes in files that the store no longer has, unless a
+   * receiver is getting on with its copy.
+   */
+  void takeBackCheckpoints(Set<String> storeFiles, long leastBytes);
 
   /** Has the directory stop offering this node, which goes on answering until it is stopped. */
   void leave();

@@ -77,6 +77,7 @@ public final class Namespace implements AutoCloseable {
       List<Map.Entry<Long, Payload>> step = decodeStep(rest);
       long index = rest.hasNext() ? step.getLast().getKey() : lastIndex;
       state.apply(step, index, stateMetadataAt.apply(index));
+      step.forEach(applied -> pins.onApplied(applied.getValue().effects()));
     } while (rest.hasNext());
   }
 
@@ -105,6 +106,16 @@ public final class Namespace implements AutoCloseable {
   public void tidy() {
     pins.expire();
     state.views().refresh();
+  }
+
+  /** See {@link Pins#takeBack}. Any thread. */
+  public int takeBackPins(long leastBytes, long storeBytes, boolean all) {
+    return pins.takeBack(leastBytes, storeBytes / Math.max(1, totals().objects()), all);
+  }
+
+  /** Grows with each row that is deleted or overwritten. Any thread. */
+  public long replacedRows() {
+    return pins.replacedRows();
   }
 
   /** Empties the row cache. Each applied row must be looked up in one that holds anything. */

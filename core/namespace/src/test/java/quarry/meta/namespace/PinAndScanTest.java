@@ -161,6 +161,26 @@ class PinAndScanTest {
     assertThat(audit.step(100)).isEqualTo(Audit.Verdict.UNCHECKED);
   }
 
+  @Test
+  void aShortDiskTakesBackIdlePinsFirstAndNoneThatKeepsLittle() {
+    long idle = pin(0).getPinId();
+    long backup = pin(0).getPinId();
+    node.write(put("new", "e"));
+    assertThat(node.namespace.takeBackPins(1000, 4000, true)).isZero();
+    node.write(Requests.delete("b"));
+    long fresh = pin(0).getPinId();
+    node.nanos += Pins.DEFAULT_LEASE.toNanos() / 2;
+    use(backup);
+
+    node.namespace.takeBackPins(1000, 4000, false);
+    assertThat(use(idle)).isEqualTo(ErrorCode.PIN_LOST);
+    assertThat(use(backup)).isEqualTo(ErrorCode.OK);
+
+    node.namespace.takeBackPins(1000, 4000, true);
+    assertThat(use(backup)).isEqualTo(ErrorCode.PIN_LOST);
+    assertThat(use(fresh)).isEqualTo(ErrorCode.OK);
+  }
+
   private static Row row(String key, byte @Nullable [] value) {
     return new Row(Keys.object(Requests.utf8(Requests.BUCKET), Requests.utf8(key)), value);
   }

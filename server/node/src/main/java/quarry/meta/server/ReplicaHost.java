@@ -131,6 +131,7 @@ final class ReplicaHost {
         openParts.keep(
             new SpaceWatch(
                 storage,
+                state::namespace,
                 new LogRetention(config.tuning().logRetentionBytes()),
                 applier::flushedIndex,
                 replica,

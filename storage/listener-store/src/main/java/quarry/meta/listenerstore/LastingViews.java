@@ -1,11 +1,13 @@
 package quarry.meta.listenerstore;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.buffer.WriteBuffer;
+import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.read.LastingView;
 import quarry.meta.listenerstore.read.LayerView;
 import quarry.meta.listenerstore.run.StoreLimits;
@@ -37,14 +39,25 @@ final class LastingViews {
     return views.getLast();
   }
 
-  /** Returns a view that is the last to hold some write buffer, or null. */
-  synchronized @Nullable LastingView holdingFlushedBuffer() {
+  /**
+   * Returns a view that is the last to hold some write buffer, or null. One whose copy the disk
+   * cannot spare is expired instead, well before {@link #limit} would expire the older ones too.
+   */
+  synchronized @Nullable LastingView toCopy(long deadBytes, Folder folder) throws IOException {
     views.removeIf(LastingView::isClosed);
     for (LastingView view : views) {
       List<WriteBuffer.Snapshot> buffers = buffersOf(view);
-      if (!buffers.isEmpty() && !contents.holds(buffers.getLast().buffer())) {
+      if (view.isExpired() || buffers.isEmpty() || contents.holds(buffers.getLast().buffer())) {
+        continue;
+      }
+      long copyBytes = buffers.stream().mapToLong(WriteBuffer.Snapshot::bytes).sum();
+      long freeBytes = folder.freeBytes();
+      if (freeBytes - copyBytes >= 2 * Math.min(limits.spareBytes(), deadBytes + copyBytes)) {
         return view;
       }
+      LOG.warn(
+          "Expiring a pin: its rows need a copy, and {} MiB of disk are free", freeBytes >> 20);
+      view.expire();
     }
     return null;
   }

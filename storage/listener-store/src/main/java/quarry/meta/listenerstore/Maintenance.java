@@ -49,6 +49,9 @@ final class Maintenance {
   /** The runs of which the policy has nothing to merge. */
   private @Nullable RunSet settled;
 
+  private boolean settledWhileShort;
+  private volatile boolean isShort;
+
   Maintenance(
       Folder folder,
       PagePool pool,
@@ -62,6 +65,11 @@ final class Maintenance {
     this.files = files;
     this.lasting = lasting;
     this.pages = new WaitingPages(pool, new SparePages());
+  }
+
+  /** Any thread. */
+  void setShortOfSpace(boolean isShort) {
+    this.isShort = isShort;
   }
 
   /** Returns false if there was nothing to do. */
@@ -91,14 +99,15 @@ final class Maintenance {
   }
 
   private @Nullable Job plan() throws IOException {
-    LastingView pinned = lasting.holdingFlushedBuffer();
+    LastingView pinned = lasting.toCopy(files.openBytes() - contents.runs().bytes(), folder);
     LayerView held = pinned == null ? null : pinned.acquire();
     if (pinned != null && held != null) {
       return copyBuffers(pinned, held);
     }
     RunSet runs = contents.runs();
     boolean mayFlush = contents.fullBuffers() > 0;
-    if (!mayFlush && runs.equals(settled)) {
+    boolean needsRoom = isShort;
+    if (!mayFlush && runs.equals(settled) && settledWhileShort == needsRoom) {
       return null;
     }
     MergePolicy policy = new MergePolicy(runs.levels(), limits);
@@ -106,9 +115,10 @@ final class Maintenance {
       LayerView full = contents.fullView();
       return mergeInto(policy.top(), full.buffers(), List.of(), full);
     }
-    MergePolicy.Choice choice = policy.choose();
+    MergePolicy.Choice choice = policy.choose(needsRoom);
     if (choice == null) {
       settled = runs;
+      settledWhileShort = needsRoom;
       return null;
     }
     List<Run> sinking = List.of(choice.run());

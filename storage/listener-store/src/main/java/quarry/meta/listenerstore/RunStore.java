@@ -209,6 +209,11 @@ public final class RunStore implements OrderedStore {
     }
   }
 
+  /** While the disk is short, merges free even a few deleted rows. Any thread. */
+  public void setShortOfSpace(boolean isShort) {
+    maintenance.setShortOfSpace(isShort);
+  }
+
   /** As {@link #maintain}, and beside it, for reading a newly opened store into the pool. */
   public boolean preload() {
     return work(files::preload);

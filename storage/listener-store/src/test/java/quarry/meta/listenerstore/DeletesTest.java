@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PagePool;
@@ -113,5 +114,27 @@ class DeletesTest {
     store.flush();
 
     assertThat(store.usage().writtenBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,2", "true,10"})
+  void deletedLargeRowsGiveTheirRoomBack(boolean isShort, int oneIn) {
+    RunStore store = open(4 << 20);
+    for (int i = 0; i < 4000; i++) {
+      byte[] body = new byte[4096];
+      random.nextBytes(body);
+      store.write(List.of(new Row(key(i), body, Prior.ABSENT)));
+    }
+    store.flush();
+    while (store.maintain()) {}
+    long full = store.usage().liveBytes();
+
+    store.write(IntStream.range(0, 4000 / oneIn).mapToObj(DeletesTest::delete).toList());
+    store.flush();
+    while (store.maintain()) {}
+    store.setShortOfSpace(isShort);
+    while (store.maintain()) {}
+
+    assertThat(full - store.usage().liveBytes()).isGreaterThan(full / oneIn * 3 / 4);
   }
 }

@@ -89,4 +89,26 @@ class LastingViewTest {
     rewrite(store);
     assertThat(pin.isExpired()).isTrue();
   }
+
+  @Test
+  void pinsWhoseCopiesWouldFillTheDiskExpireAndAnOlderOneStays() {
+    RunStore store = open(1 << 30);
+    StoreView backup = requireNonNull(store.lastingView());
+    byte[] value = new byte[4000];
+    for (int i = 0; i < 50; i++) {
+      random.nextBytes(value);
+      store.write(List.of(new Row(("new" + i).getBytes(UTF_8), value.clone())));
+    }
+    folder.setCapacity(folder.usedBytes() + (4 << 20));
+    List<StoreView> pins =
+        IntStream.range(0, 50).mapToObj(_ -> requireNonNull(store.lastingView())).toList();
+
+    store.flush();
+    while (store.maintain()) {}
+    rewrite(store);
+
+    assertThat(backup.isExpired()).isFalse();
+    assertThat(pins.getFirst().isExpired()).isFalse();
+    assertThat(pins.getLast().isExpired()).isTrue();
+  }
 }

@@ -19,6 +19,17 @@ public final class DiskReserve {
   /** A merge may end between the parts of one measurement, so the best of this many counts. */
   private static final int RECENT_MEASUREMENTS = 3;
 
+  /** What a node takes back as it nears its reserve. Each step includes those before it. */
+  public enum TakeBack {
+    NOTHING,
+    /** Checkpoints whose receivers have stopped, or are listeners and take long. */
+    CHECKPOINTS,
+    /** Tenants' pins, and those that nobody is reading. */
+    SOME_PINS,
+    /** A backup's too. */
+    ALL_PINS
+  }
+
   /**
    * One measurement.
    *
@@ -34,20 +45,46 @@ public final class DiskReserve {
       return DiskReserve.isNearlyFull(totalBytes, freeBytes);
     }
 
+    /** The log has given way by the first step, and the last comes before the node is short. */
+    public TakeBack takeBack() {
+      if (isShort || spareBytes < floorBytes() / 8) {
+        return TakeBack.ALL_PINS;
+      } else if (spareBytes < floorBytes() / 3) {
+        return TakeBack.SOME_PINS;
+      }
+      return spareBytes < floorBytes() / 2 ? TakeBack.CHECKPOINTS : TakeBack.NOTHING;
+    }
+
+    /**
+     * What keeps less than this is left alone, so a full cluster can still be copied and backed up.
+     */
+    public long worthTakingBytes() {
+      return Math.max(floorBytes() / 16, -spareBytes / 2);
+    }
+
     /** The log can be trimmed only behind a flush, so one must always fit. */
     long maxUnflushedBytes() {
       return floorBytes() / 4;
     }
 
-    /** Shares the disk with a log that holds so much, and would keep its retention. */
-    public DiskAllowance allow(long heldBytes, long retentionBytes) {
+    /**
+     * Shares the disk with a log that holds so much, and would keep its retention.
+     *
+     * @param flushFrees whether rows have lately been deleted or replaced
+     * @param isShortOfMemory which stops new keys by the same rules
+     */
+    public DiskAllowance allow(
+        long heldBytes, long retentionBytes, boolean flushFrees, boolean isShortOfMemory) {
       long floor = floorBytes();
       // Without some log, every slow replica would need a copy, and room for it.
       long logBytes =
           Math.min(retentionBytes, Math.max(floor / 16, heldBytes + spareBytes - floor));
       // Deletes free nothing until they are flushed, and no other writes will push them out.
+      // Any other flush would only have a small store rewritten, with no room to spare.
       return new DiskAllowance(
-          isShort, logBytes, isShort ? 0 : Math.min(logBytes, maxUnflushedBytes()));
+          isShort || isShortOfMemory,
+          logBytes,
+          isShort && flushFrees ? 0 : Math.min(logBytes, maxUnflushedBytes()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
@@ -89,6 +90,11 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
     // A file that has just been deleted has a length of 0.
     long all = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     return Math.max(0, all - store.finishedBytes());
+  }
+
+  Set<String> fileNames() {
+    String[] names = folder.live().toFile().list();
+    return names == null ? Set.of() : Set.copyOf(Arrays.asList(names));
   }
 
   /** The index at which the store stood when it was first opened. */

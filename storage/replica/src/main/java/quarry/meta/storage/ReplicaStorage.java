@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,11 @@ public final class ReplicaStorage implements AutoCloseable {
     }
     long unflushed = log.bytesUpTo(Long.MAX_VALUE) - log.bytesUpTo(flushedIndex);
     return space.measure(store().bytes() + unflushed, state::mergingBytes);
+  }
+
+  /** The names of the live store's files. A checkpoint's other files take room of their own. */
+  public Set<String> storeFiles() {
+    return state.fileNames();
   }
 
   public FileLog log() {

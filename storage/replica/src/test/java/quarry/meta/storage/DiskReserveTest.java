@@ -2,6 +2,7 @@ package quarry.meta.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The disk has 80 MiB, so the floor is 10. */
@@ -31,6 +32,33 @@ class DiskReserveTest {
     assertThat(isShort(11, 30, 0)).isFalse();
     assertThat(isShort(11, 30, 0)).isFalse();
     assertThat(isShort(11, 30, 0)).isTrue();
+  }
+
+  @Test
+  void everythingIsTakenBackInOrderBeforeTheNodeIsShort() {
+    assertThat(
+            IntStream.of(6, 4, 3, 1)
+                .mapToObj(
+                    spare -> new DiskReserve().judge(80 << 20, (10L + spare) << 20, 0, () -> 0)))
+        .noneMatch(DiskReserve.Reading::isShort)
+        .extracting(DiskReserve.Reading::takeBack)
+        .containsExactly(DiskReserve.TakeBack.values());
+  }
+
+  @Test
+  void aShortNodeFlushesAtOnceOnlyIfThatCanFreeSomething() {
+    DiskReserve.Reading disk = reserve.judge(80 << 20, 9 << 20, 0, () -> 0);
+
+    assertThat(disk.allow(0, 1 << 30, true, false).flushBytes()).isZero();
+    assertThat(disk.allow(0, 1 << 30, false, false).flushBytes()).isPositive();
+  }
+
+  @Test
+  void aNodeThatLacksMemoryReportsThatItIsShort() {
+    DiskReserve.Reading ample = reserve.judge(80 << 20, 70 << 20, 0, () -> 0);
+
+    assertThat(ample.allow(0, 1 << 30, false, false).isShort()).isFalse();
+    assertThat(ample.allow(0, 1 << 30, false, true).isShort()).isTrue();
   }
 
   private boolean isShort(long freeMib, long storeMib, long mergingMib) {

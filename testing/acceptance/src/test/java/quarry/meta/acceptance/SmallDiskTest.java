@@ -18,15 +18,18 @@ import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.opentest4j.TestAbortedException;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 
 /**
@@ -45,14 +48,29 @@ class SmallDiskTest {
   @ParameterizedTest
   @ValueSource(strings = {"voter", ""})
   void aClusterThatRunsShortRefusesNewKeysUntilSomeAreDeleted(String small) throws Exception {
+    // A disk this small has a reserve of only a second or two at full speed.
+    fillAndFree(small, Duration.ofMillis(50), SMALL_BYTES / 3);
+  }
+
+  /** Expected to fail. It does so in about half of its runs, so a pass cannot be an error. */
+  @Test
+  void atFullSpeedTwoFifthsOfTheDiskAreFilled() throws Exception {
+    try {
+      fillAndFree("voter", Duration.ZERO, SMALL_BYTES * 2 / 5);
+    } catch (AssertionError | QuarryException | ConditionTimeoutException known) {
+      throw new TestAbortedException("journal/bugs/small-disk-at-full-speed.md", known);
+    }
+  }
+
+  private void fillAndFree(String small, Duration pause, long leastBytes) throws Exception {
     try (SecureCluster cluster = start(small);
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
-      int batches = fill(client);
+      int batches = fill(client, pause);
 
       assertThat((long) batches * BATCH_KEYS * BODY_BYTES)
           .as("the log gave way")
-          .isGreaterThan(SMALL_BYTES / 3);
+          .isGreaterThan(leastBytes);
       assertThat(client.at(cluster.listener()).stat("data", "0/0").exists()).isTrue();
       assertThat(cluster.as("admin", "status").out()).contains("New keys are refused");
       // Its disk is new, so it must copy and convert a store of voters that may be short.
@@ -65,6 +83,31 @@ class SmallDiskTest {
         client.batch("data", keys(batch).map(DeleteOp::of).toList());
       }
 
+      awaitNewKey(client);
+      assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
+    }
+  }
+
+  @Test
+  void pinsThatKeepOldRowsAreLostAndNewKeysGoOn() throws Exception {
+    try (SecureCluster cluster = start("voter");
+        QuarryClient client = cluster.client("admin")) {
+      client.createBucket("data");
+      // Each pin keeps one round's rows, and together they would keep more than half of a disk.
+      for (int round = 0; round < 15; round++) {
+        for (int batch = 0; batch < 20; batch++) {
+          client.batch("data", puts(batch));
+          LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+        for (String voter :
+            SecureCluster.NODES.stream().filter(id -> id.contains("voter")).toList()) {
+          var _ = client.at(cluster.address(voter)).snapshot(1, Duration.ofMinutes(10));
+        }
+      }
+
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(() -> cluster.logs().contains("pins that kept old rows"));
       awaitNewKey(client);
       assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
     }
@@ -170,7 +213,7 @@ class SmallDiskTest {
   }
 
   /** Returns how many batches were taken before the refusal. */
-  private int fill(QuarryClient client) {
+  private int fill(QuarryClient client, Duration pause) {
     for (int batch = 0; ; batch++) {
       try {
         client.batch("data", puts(batch));
@@ -178,8 +221,7 @@ class SmallDiskTest {
         assertThat(e).hasMessageContaining("short of disk space");
         return batch;
       }
-      // A disk this small has a reserve of only a second or two at full speed.
-      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      LockSupport.parkNanos(pause.toNanos());
     }
   }
 

@@ -8,6 +8,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,43 @@ class CatchUpTest {
     story.world.runFor(5 * SECONDS);
 
     assertThat(Tree.statusOf(source).logBaseIndex()).isGreaterThan(committedAtStall);
+  }
+
+  @OnManySeeds
+  void aSourceThatNeedsRoomTakesItsCheckpointFromAHungListenerUntilThatRecovers(long seed) {
+    Story story = story(seed, 1);
+    Machine listener = story.cluster.machine("l1");
+    story.world.runFor(10 * SECONDS);
+    comeBackEmpty(story, List.of(listener));
+    story.await(() -> Tree.statusOf(listener).transfer() != null);
+    String sourceId = Objects.requireNonNull(Tree.statusOf(listener).transfer()).sourceId();
+    Node source = node(story.cluster.machine(sourceId));
+    node(listener).checkpoints().stallReceiver(30 * SECONDS);
+    story.world.runFor(10 * SECONDS);
+
+    source.replica().takeBackCheckpoints(Set.of(), 1 << 30);
+    assertThat(source.checkpoints().kept()).as("it keeps too little to matter").isOne();
+    source.replica().takeBackCheckpoints(Set.of(), 1);
+    story.world.runFor(10 * SECONDS);
+
+    assertThat(source.checkpoints().kept()).isZero();
+    story.world.runFor(30 * SECONDS);
+    story.read(listener);
+  }
+
+  @OnManySeeds
+  void aSourceThatNeedsRoomLetsACopyEndThatIsGettingOn(long seed) {
+    Story story = story(seed, 1);
+    Machine listener = story.cluster.machine("l1");
+    story.every(
+        100 * MILLIS,
+        () ->
+            story
+                .cluster
+                .voters()
+                .forEach(voter -> node(voter).replica().takeBackCheckpoints(Set.of(), 1)));
+
+    assertOneCheckpointIsEnough(story, listener);
   }
 
   @OnManySeeds

@@ -32,6 +32,12 @@ final class CatchUpLimits {
   /** Long enough for a receiver to restart and resume. */
   static final long LINGER_NANOS = SECONDS.toNanos(60);
 
+  /**
+   * How long a listener may copy from a source that needs the room. It keeps the files that the
+   * next checkpoint also has, which in a large store are most.
+   */
+  static final long TIGHT_COPY_NANOS = SECONDS.toNanos(60);
+
   /** Voters may take places beyond those that listeners can, and their chunks go first. */
   static final int MAX_PLACES = 4;
 

@@ -6,13 +6,18 @@ import static quarry.meta.consensus.catchup.CatchUpLimits.LISTENER_PLACES;
 import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_CHUNK_BYTES;
 import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_PLACES;
 import static quarry.meta.consensus.catchup.CatchUpLimits.PLACE_TIMEOUT_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.STALL_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.TIGHT_COPY_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.LocalProgress;
@@ -34,6 +39,8 @@ import quarry.meta.consensus.wire.NodeInfo;
  * the core thread.
  */
 public final class CheckpointSource {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
+
   /** Time lost to a late poll is made up for, up to this much. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(5);
 
@@ -44,6 +51,19 @@ public final class CheckpointSource {
     @Nullable CheckpointRequest unanswered;
     int reading;
     long heardNanos;
+    long checkpointId;
+
+    /** When it last asked for a chunk, or was given another checkpoint. A hung disk stops both. */
+    long advancedNanos;
+
+    /**
+     * Its checkpoint was taken back as it stood still. It gets no other until it asks for a chunk.
+     */
+    boolean isParked;
+
+    boolean isStalled(long now) {
+      return now - advancedNanos > STALL_NANOS;
+    }
 
     Place(Peer receiver, boolean voter) {
       this.receiver = receiver;
@@ -103,6 +123,28 @@ public final class CheckpointSource {
     checkpoints.dropIdle(host.clock().nanos());
   }
 
+  /** See {@link quarry.meta.consensus.Replica#takeBackCheckpoints}. */
+  public void takeBack(Set<String> storeFiles, long leastBytes) {
+    long now = host.clock().nanos();
+    checkpoints.dropIdle(now);
+    for (String id : checkpoints.dropCostly(storeFiles, leastBytes, this::isCopying)) {
+      LOG.warn("Took back the checkpoint that {} was copying, for want of disk space", id);
+      Place place = places.get(id);
+      if (place != null) {
+        place.isParked = place.isStalled(now);
+      }
+    }
+  }
+
+  private boolean isCopying(String receiverId, long offeredNanos, long usedNanos) {
+    long now = host.clock().nanos();
+    Place place = places.get(receiverId);
+    // A place lapses sooner than a copy stalls, and its receiver may be about to ask again.
+    return place == null
+        ? now - usedNanos <= STALL_NANOS
+        : !place.isStalled(now) && (place.voter || now - offeredNanos < TIGHT_COPY_NANOS);
+  }
+
   public long bytesSent() {
     return bytesSent;
   }
@@ -131,6 +173,10 @@ public final class CheckpointSource {
 
   public void onChunkRequest(Peer from, ChunkRequest range) {
     Place place = places.get(from.id());
+    if (place != null) {
+      place.advancedNanos = host.clock().nanos();
+      place.isParked = false;
+    }
     if (place != null
         && range.getLength() > 0
         && range.getLength() <= MAX_CHUNK_BYTES
@@ -181,13 +227,17 @@ public final class CheckpointSource {
 
   private void answer(Place place, long now) {
     CheckpointRequest request = place.unanswered;
-    if (request == null) {
+    if (request == null || place.isParked) {
       return;
     }
     long atLeastIndex = request.getAtLeast().getIndex();
     CheckpointManifest manifest = checkpoints.assign(place.receiver.id(), atLeastIndex, now);
     if (manifest != null) {
       place.unanswered = null;
+      if (manifest.getId() != place.checkpointId) {
+        place.checkpointId = manifest.getId();
+        place.advancedNanos = now;
+      }
       place.wanted.removeIf(range -> range.getCheckpointId() != manifest.getId());
       lane.send(place.receiver, CatchUpMessage.newBuilder().setManifest(manifest));
     } else if (!canServe(atLeastIndex)) {

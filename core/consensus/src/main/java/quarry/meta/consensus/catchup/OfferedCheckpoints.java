@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Host;
+import quarry.meta.consensus.wire.CheckpointFile;
 import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.ChunkRequest;
 
@@ -35,8 +36,16 @@ final class OfferedCheckpoints {
     NEVER
   }
 
+  /**
+   * Whether a receiver may keep a checkpoint that was offered, and last asked for, at those times.
+   */
+  interface Excuse {
+    boolean holds(String receiverId, long offeredNanos, long usedNanos);
+  }
+
   private static final class Offer {
     final CheckpointManifest manifest;
+    final long addedNanos;
     final Set<String> unfinished = new LinkedHashSet<>();
 
     /** Until the checkpoint is installed here. */
@@ -49,7 +58,15 @@ final class OfferedCheckpoints {
 
     Offer(CheckpointManifest manifest, long now) {
       this.manifest = manifest;
+      this.addedNanos = now;
       this.usedNanos = now;
+    }
+
+    long bytesBeside(Set<String> storeFiles) {
+      return manifest.getFilesList().stream()
+          .filter(file -> !storeFiles.contains(file.getName()))
+          .mapToLong(CheckpointFile::getSize)
+          .sum();
     }
 
     /** A stalled download is not offered, which also dissolves any loop of receivers. */
@@ -163,6 +180,21 @@ final class OfferedCheckpoints {
             offer.download == null
                 && offer.unfinished.isEmpty()
                 && (offer.retired || now - offer.usedNanos > SHORT_LINGER_NANOS));
+  }
+
+  /** Drops those that take so much room of their own, and returns their receivers. */
+  List<String> dropCostly(Set<String> storeFiles, long leastBytes, Excuse excuse) {
+    List<Offer> costly =
+        offers.stream()
+            .filter(offer -> offer.download == null && offer.bytesBeside(storeFiles) >= leastBytes)
+            .filter(offer -> !offer.unfinished.isEmpty())
+            .filter(
+                offer ->
+                    offer.unfinished.stream()
+                        .noneMatch(id -> excuse.holds(id, offer.addedNanos, offer.usedNanos)))
+            .toList();
+    removeIf(costly::contains);
+    return costly.stream().flatMap(offer -> offer.unfinished.stream()).toList();
   }
 
   void expire(long now) {

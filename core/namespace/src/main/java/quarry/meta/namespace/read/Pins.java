@@ -10,12 +10,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.wire.Request;
 
 /**
  * Views held open for callers. They keep old rows on disk, so they are bounded in number, in time,
- * and by the store in the disk that they keep. Any thread may call it.
+ * and in the disk that they keep: by {@link #takeBack}, and by the store. Any thread may call it.
  */
 public final class Pins {
   public static final int MAX_PINS = 256;
@@ -29,15 +30,29 @@ public final class Pins {
   /** However often it is used. Long enough to export two billion keys, or audit them slowly. */
   public static final Duration MAX_AGE = Duration.ofHours(12);
 
+  /** A backup or an export reads far more often than this. */
+  private static final Duration IDLE = Duration.ofSeconds(10);
+
+  /** Counts the rows that have been deleted or overwritten, and the bytes that took their place. */
+  private record Replaced(long rows, long bytes) {}
+
   private static final class Held {
     final NamespaceView view;
     final String owner;
     final boolean ofTenant;
     final long leaseNanos;
     final long openedNanos;
+    final Replaced before;
     long usedNanos;
 
-    Held(NamespaceView view, String owner, boolean ofTenant, long leaseNanos, long nowNanos) {
+    Held(
+        NamespaceView view,
+        String owner,
+        boolean ofTenant,
+        long leaseNanos,
+        long nowNanos,
+        Replaced before) {
+      this.before = before;
       this.view = view;
       this.owner = owner;
       this.ofTenant = ofTenant;
@@ -56,6 +71,7 @@ public final class Pins {
   private final Map<Long, Held> pins = new HashMap<>();
   private final LongSupplier nanoClock;
   private final LongSupplier random;
+  private volatile Replaced replaced = new Replaced(0, 0);
   private boolean closed;
 
   public Pins(LongSupplier nanoClock, LongSupplier random) {
@@ -107,7 +123,8 @@ public final class Pins {
             owner,
             ofTenant,
             TimeUnit.MILLISECONDS.toNanos(grantedMs),
-            nanoClock.getAsLong()));
+            nanoClock.getAsLong(),
+            replaced));
     return id;
   }
 
@@ -134,6 +151,49 @@ public final class Pins {
       long now = nanoClock.getAsLong();
       List.copyOf(pins.keySet()).forEach(id -> releaseIfExpired(id, now));
     }
+  }
+
+  /** Notes the rows that these replace, which pins go on keeping. On the apply thread. */
+  public void onApplied(List<Effect> effects) {
+    long rows = replaced.rows;
+    long bytes = replaced.bytes;
+    for (Effect effect : effects) {
+      if (effect.before() != null) {
+        rows++;
+        byte[] after = effect.after();
+        bytes += after == null ? 0 : after.length;
+      }
+    }
+    replaced = new Replaced(rows, bytes);
+  }
+
+  public long replacedRows() {
+    return replaced.rows;
+  }
+
+  /**
+   * Loses the pins that may keep so much of the disk, and returns how many. The log lacks an old
+   * row's size, so it is taken for the mean, or for its successor's where those are larger.
+   *
+   * @param all false to spare those that are being read, unless by a tenant
+   */
+  public synchronized int takeBack(long leastBytes, long meanRowBytes, boolean all) {
+    long now = nanoClock.getAsLong();
+    Replaced total = replaced;
+    int lost = 0;
+    for (long id : List.copyOf(pins.keySet())) {
+      Held held = requireNonNull(pins.get(id));
+      double kept =
+          Math.max(
+              (double) (total.rows - held.before.rows) * meanRowBytes,
+              (double) (total.bytes - held.before.bytes));
+      if (kept >= (double) leastBytes
+          && (all || held.ofTenant || now - held.usedNanos > IDLE.toNanos())) {
+        release(id);
+        lost++;
+      }
+    }
+    return lost;
   }
 
   /** Loses every pin, and refuses new ones. */

@@ -3,33 +3,33 @@ package quarry.meta.server.status;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Replica;
 import quarry.meta.consensus.VoterReplica;
-import quarry.meta.consensus.wire.NodeInfo;
+import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.wire.DiskStatus;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.DiskReserve;
+import quarry.meta.storage.DiskReserve.TakeBack;
 import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.log.ColdLog;
 import quarry.meta.storage.log.FileLog;
 
 /**
- * Tells a replica what its disk allows and, on the leader, decides whether the cluster has room for
- * new keys. One full disk must not stop a cluster, and equal disks must not all fill. Nor must
- * equal memories.
+ * Tells a replica what its disk allows, takes back what it keeps for others before the disk is
+ * short and, on the leader, decides whether the cluster has room for new keys. One full disk must
+ * not stop a cluster, and equal disks must not all fill. Nor must equal memories.
  */
 public final class SpaceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceWatch.class);
@@ -38,7 +38,11 @@ public final class SpaceWatch implements AutoCloseable {
   /** Long enough to hear whether the other voters are short too. */
   private static final int PERIODS_BEFORE_HANDOVER = 20;
 
+  /** Longer than the wait between two flushes. */
+  private static final int PERIODS_OF_FLUSHING = 30;
+
   private final ReplicaStorage storage;
+  private final Supplier<Namespace> namespace;
   private final LogRetention retention;
   private final LongSupplier flushedIndex;
   private final LogStart logStart;
@@ -49,8 +53,13 @@ public final class SpaceWatch implements AutoCloseable {
   private volatile String problem = "";
   private int periodsShortAlone;
 
+  // The timer's.
+  private long replacedRows;
+  private int periodsToFlush = PERIODS_OF_FLUSHING;
+
   public SpaceWatch(
       ReplicaStorage storage,
+      Supplier<Namespace> namespace,
       LogRetention retention,
       LongSupplier flushedIndex,
       Replica replica,
@@ -58,6 +67,7 @@ public final class SpaceWatch implements AutoCloseable {
     this.flushedIndex = flushedIndex;
     this.self = self;
     this.storage = storage;
+    this.namespace = namespace;
     this.retention = retention;
     this.logStart = new LogStart(storage.log());
     this.replica = replica;
@@ -100,72 +110,66 @@ public final class SpaceWatch implements AutoCloseable {
       DiskReserve.Reading disk = storage.measureSpace(flushedIndex.getAsLong());
       long logBytes = retention.replayableBytes(storeBytes, storage.requiredLevel());
       boolean isShortOfMemory = storage.store().isShortOfMemory();
-      core.execute(() -> act(disk, logBytes, isShortOfMemory));
-      storage.store().setShortOfSpace(disk.isShort());
+      boolean flushFrees = periodsToFlush > 0;
+      core.execute(() -> act(disk, logBytes, flushFrees, isShortOfMemory));
       ColdLog cold = storage.log().cold();
       cold.trim(
           retention.coldBytes(disk, cold.bytes(), logBytes), retention.coldSince(Instant.now()));
+      takeBack(disk, storeBytes, core);
     } catch (IOException | StoreException e) {
       // A disk that has failed stops the node at the log's next write.
       LOG.debug("Cannot measure the disk", e);
     }
   }
 
-  private void act(DiskReserve.Reading disk, long logBytes, boolean isShortOfMemory) {
+  /** After the log: checkpoints, then pins, and then the rows that those no longer keep. */
+  private void takeBack(DiskReserve.Reading disk, long storeBytes, Executor core) {
+    TakeBack step = disk.takeBack();
+    if (step != TakeBack.NOTHING) {
+      Set<String> files = storage.storeFiles();
+      core.execute(() -> replica.takeBackCheckpoints(files, disk.worthTakingBytes()));
+    }
+    Namespace rows = namespace.get();
+    int lostPins =
+        step.compareTo(TakeBack.SOME_PINS) < 0
+            ? 0
+            : rows.takeBackPins(disk.worthTakingBytes(), storeBytes, step == TakeBack.ALL_PINS);
+    if (lostPins > 0) {
+      LOG.warn(
+          "Ended {} pins that kept old rows, with {} MiB of disk free",
+          lostPins,
+          disk.freeBytes() >> 20);
+    }
+    long replacedBefore = replacedRows;
+    replacedRows = rows.replacedRows();
+    boolean mayFree = !disk.isShort() || lostPins > 0 || replacedRows != replacedBefore;
+    periodsToFlush = mayFree ? PERIODS_OF_FLUSHING : Math.max(0, periodsToFlush - 1);
+    storage.store().setShortOfSpace(disk.isShort());
+  }
+
+  private void act(
+      DiskReserve.Reading disk, long logBytes, boolean flushFrees, boolean isShortOfMemory) {
     logStart.poll(replica.gate().appliedIndex());
-    replica.onSpace(disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), logBytes));
+    replica.onSpace(
+        disk.allow(storage.log().bytesUpTo(Long.MAX_VALUE), logBytes, flushFrees, isShortOfMemory));
     Peer leader = replica.leader();
     if (!(replica instanceof VoterReplica voter) || leader == null || !leader.equals(self)) {
       problem = "";
       return;
     }
-    List<NodeInfo> nodes = replica.directory();
-    boolean clusterIsShort = isShort(nodes, replica.status().voters().size());
-    if (clusterIsShort || disk.isShort()) {
-      problem = describe(nodes);
-    } else {
-      problem = isShortOfMemory ? describeMemory() : "";
-    }
-    periodsShortAlone = disk.isShort() && !clusterIsShort ? periodsShortAlone + 1 : 0;
+    Shortage shortage =
+        new Shortage(
+            replica.directory(),
+            replica.status().voters().size(),
+            self.id(),
+            disk.isShort(),
+            isShortOfMemory);
+    problem = shortage.problem();
+    periodsShortAlone = shortage.isLeadersAlone() ? periodsShortAlone + 1 : 0;
     if (periodsShortAlone >= PERIODS_BEFORE_HANDOVER) {
       periodsShortAlone = 0;
-      voter.giveWayToOneOf(
-          nodes.stream()
-              .filter(node -> node.getServing() && !node.getShortOfSpace())
-              .map(NodeInfo::getId)
-              .toList());
+      voter.giveWayToOneOf(shortage.successors());
     }
-  }
-
-  /** Whether losing the voters that are short would cost the quorum. */
-  static boolean isShort(List<NodeInfo> nodes, int voters) {
-    long roomy = votersAmong(nodes).filter(voter -> !voter.getShortOfSpace()).count();
-    return votersAmong(nodes).anyMatch(NodeInfo::getShortOfSpace) && roomy <= voters / 2;
-  }
-
-  /** No fault of a listener may block a write (P1). One that fills up stops by itself. */
-  private static Stream<NodeInfo> votersAmong(List<NodeInfo> nodes) {
-    return nodes.stream().filter(node -> node.getRole() != NodeInfo.Role.LISTENER);
-  }
-
-  private String describeMemory() {
-    return "New keys are refused, since the leader, "
-        + self.id()
-        + ", is short of memory for their filters. Reads and deletes go on. Give the voters more"
-        + " memory.";
-  }
-
-  private static String describe(List<NodeInfo> nodes) {
-    return votersAmong(nodes)
-        .filter(NodeInfo::getShortOfSpace)
-        .map(NodeInfo::getId)
-        .sorted()
-        .limit(5)
-        .collect(
-            Collectors.joining(
-                ", ",
-                "New keys are refused, since the cluster is short of disk space (on ",
-                "). Reads and deletes go on. Delete keys, or enlarge the disks."));
   }
 
   @Override

@@ -40,6 +40,11 @@ public final class MergePolicy {
   /** A delete will free a row below, and until then lists must step over both. */
   private static final int EXTRA_BYTES_PER_DELETE = 128;
 
+  /** Deleted rows may take this share of the base, which those of usual sizes never reach. */
+  private static final double MAX_DELETED_SHARE = 0.25;
+
+  private static final double MAX_DELETED_SHARE_WHEN_SHORT = 1 / 64.0;
+
   /** A run to merge from its level into the next. */
   public record Choice(int level, Run run) {}
 
@@ -74,11 +79,11 @@ public final class MergePolicy {
     return IntStream.range(0, RunSet.BASE).anyMatch(level -> fullness(level) > 3);
   }
 
-  /** Returns null if every level is within its size. */
-  public @Nullable Choice choose() {
+  /** Returns null if every level is within its size, and deleted rows take little of the disk. */
+  public @Nullable Choice choose(boolean isShortOfSpace) {
     int level = fullness(0) > fullness(1) ? 0 : 1;
     if (fullness(level) <= 1) {
-      return null;
+      return chooseDeletes(isShortOfSpace ? MAX_DELETED_SHARE_WHEN_SHORT : MAX_DELETED_SHARE);
     }
     Level below = levels.get(level + 1);
     Run best =
@@ -110,6 +115,27 @@ public final class MergePolicy {
     return touched;
   }
 
+  /** The deletes of large rows never fill a level, so they sink for the room that they free. */
+  private @Nullable Choice chooseDeletes(double maxShare) {
+    Level base = levels.get(RunSet.BASE);
+    Choice best = null;
+    double bestShare = 0;
+    double deletedBytes = 0;
+    for (int level = 0; level < RunSet.BASE; level++) {
+      for (Run run : levels.get(level).runs()) {
+        List<Run> under = under(run, base);
+        long rows = under.stream().mapToLong(each -> each.summary().weight()).sum();
+        double share = rows == 0 ? 0 : Math.min(1, (double) run.summary().deletes() / rows);
+        deletedBytes += share * bytesUnder(run, base);
+        if (share > bestShare) {
+          bestShare = share;
+          best = new Choice(level, run);
+        }
+      }
+    }
+    return deletedBytes > maxShare * base.bytes() ? best : null;
+  }
+
   private double fullness(int level) {
     double burden = levels.get(level).runs().stream().mapToLong(MergePolicy::burden).sum();
     return burden == 0 ? 0 : burden / targets[level];
@@ -120,13 +146,16 @@ public final class MergePolicy {
   }
 
   private static long bytesUnder(Run run, Level below) {
+    return under(run, below).stream().mapToLong(each -> each.summary().bytes()).sum();
+  }
+
+  private static List<Run> under(Run run, Level below) {
     List<Run> runs = below.runs();
-    long bytes = 0;
-    for (int i = below.positionOf(run.firstKey());
-        i < runs.size() && Keys.isBelow(runs.get(i).firstKey(), run.end());
-        i++) {
-      bytes += runs.get(i).summary().bytes();
+    int from = below.positionOf(run.firstKey());
+    int to = from;
+    while (to < runs.size() && Keys.isBelow(runs.get(to).firstKey(), run.end())) {
+      to++;
     }
-    return bytes;
+    return runs.subList(from, to);
   }
 }

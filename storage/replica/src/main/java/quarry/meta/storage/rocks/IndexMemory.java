@@ -77,9 +77,8 @@ final class IndexMemory {
     if (percent >= nextWarningPercent) {
       nextWarningPercent = percent + PERCENT_PER_WARNING;
       LOG.warn(
-          "Indexes and filters hold {}% of the {} MiB that the memory limit leaves them. From {}% a"
-              + " leader refuses new keys. Past 100% the node may be killed, and will not start."
-              + " {}",
+          "Indexes and filters hold {}% of the {} MiB that the memory limit leaves them. From {}%"
+              + " it is short of space. Past 100% the node may be killed, and will not start. {}",
           percent, roomBytes >> 20, FULL_PERCENT, ADVICE);
     }
     return percent >= FULL_PERCENT;

@@ -89,6 +89,11 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
+  public void setShortOfSpace(boolean isShort) {
+    runs.setShortOfSpace(isShort);
+  }
+
+  @Override
   public void flush() {
     runs.flush();
   }

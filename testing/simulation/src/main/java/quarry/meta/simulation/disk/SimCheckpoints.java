@@ -66,6 +66,16 @@ public final class SimCheckpoints implements Checkpoints {
     source.stall(nanos);
   }
 
+  /** Stalls the writing of received chunks. */
+  public void stallReceiver(long nanos) {
+    receiver.stall(nanos);
+  }
+
+  /** How many checkpoints hold files here. */
+  public int kept() {
+    return checkpoints.size();
+  }
+
   /** Has the last chunk of every checkpoint fail, as at a bad sector. */
   public void failAtLastChunk(Runnable failure) {
     onLastChunk = failure;
