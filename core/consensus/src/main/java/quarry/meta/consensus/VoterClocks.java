@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
@@ -165,10 +166,21 @@ public final class VoterClocks {
     return 2 * agreeing > others.size() + 1 ? OptionalLong.of(now) : OptionalLong.empty();
   }
 
-  /** If this voter's clock is far from a majority's, returns that majority; otherwise nobody. */
-  public synchronized List<String> fitterToLead() {
+  /**
+   * If this voter's clock is far from a majority's, returns that majority. Where no majority
+   * agrees, a clock at which its own certificate is not valid counts as wrong.
+   */
+  public synchronized List<String> fitterToLead(LongPredicate isCertifiedAt) {
     OptionalLong agreed = majorityMillis();
-    if (agreed.isEmpty() || Math.abs(clock.wallMillis() - agreed.getAsLong()) <= UNFIT_MILLIS) {
+    if (agreed.isEmpty()) {
+      return isCertifiedAt.test(clock.wallMillis())
+          ? List.of()
+          : othersClocks().entrySet().stream()
+              .filter(voter -> isCertifiedAt.test(voter.getValue()))
+              .map(Map.Entry::getKey)
+              .toList();
+    }
+    if (Math.abs(clock.wallMillis() - agreed.getAsLong()) <= UNFIT_MILLIS) {
       return List.of();
     }
     return othersClocks().entrySet().stream()

@@ -32,12 +32,20 @@ class VoterClocksTest implements Clock {
   @Test
   void onlyAMajorityThatAgreesOnAFarOtherTimeIsFitterToLead() {
     hear("b", NOW + DAY);
-    assertThat(clocks.fitterToLead()).isEmpty();
+    assertThat(clocks.fitterToLead(_ -> true)).isEmpty();
     hear("c", NOW + DAY);
-    assertThat(clocks.fitterToLead()).containsExactly("b", "c");
+    assertThat(clocks.fitterToLead(_ -> true)).containsExactly("b", "c");
 
     wallMillis += DAY - 30_000;
-    assertThat(clocks.fitterToLead()).isEmpty();
+    assertThat(clocks.fitterToLead(_ -> true)).isEmpty();
+  }
+
+  @Test
+  void ofTwoClocksThatDisagreeOneThatRejectsItsCertificateIsWrong() {
+    hear("b", NOW + DAY);
+
+    assertThat(clocks.fitterToLead(millis -> millis > NOW)).containsExactly("b");
+    assertThat(clocks.fitterToLead(_ -> false)).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
@@ -44,8 +45,8 @@ final class AutomaticHandover {
    * A leader with a wrong clock may take every new client's certificate for invalid, while its open
    * links to the other voters keep it in office. On the core thread.
    */
-  static void beginIfClockIsWrong(VoterReplica voter) {
-    String successor = voter.giveWayToOneOf(voter.clocks().fitterToLead());
+  static void beginIfClockIsWrong(VoterReplica voter, Access access) {
+    String successor = voter.giveWayToOneOf(voter.clocks().fitterToLead(access::isCertifiedAt));
     if (successor != null) {
       LOG.warn("This leader's clock is wrong, so it hands over to {}", successor);
     }

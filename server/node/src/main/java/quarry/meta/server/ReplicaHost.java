@@ -51,6 +51,7 @@ final class ReplicaHost {
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Access access;
   private final OldRecordWaits oldRecordWaits;
   private Runnable onReadsAdvanced = () -> {};
 
@@ -61,6 +62,7 @@ final class ReplicaHost {
       Vouching vouching,
       OpenParts openParts)
       throws IOException {
+    this.access = access;
     Sizing sizing = new Sizing(config);
     core = new PolledLoop(openParts.loops("core", 1).next(), this::fail);
     storage =
@@ -149,7 +151,7 @@ final class ReplicaHost {
     replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
-      AutomaticHandover.beginIfClockIsWrong(watched);
+      AutomaticHandover.beginIfClockIsWrong(watched, access);
     }
   }
 

@@ -23,6 +23,7 @@ public final class NodeSecurity {
   private final Supplier<SslContext> nativeTls;
   private final Supplier<SslContext> httpTls;
   private volatile List<X509Certificate> authorities;
+  private volatile Instant begins = Instant.EPOCH;
   private volatile Instant expires = Instant.EPOCH;
   private volatile AccessKeys accessKeys;
   private volatile AdoptedKeys adoptedKeys;
@@ -49,6 +50,7 @@ public final class NodeSecurity {
     return folder.tls(
         (key, certificate) -> {
           hosts = Certificates.hosts(certificate);
+          begins = certificate.getNotBefore().toInstant();
           expires = certificate.getNotAfter().toInstant();
           return SslContextBuilder.forServer(key, chainOf(certificate))
               .sslProvider(SslProvider.OPENSSL)
@@ -104,6 +106,10 @@ public final class NodeSecurity {
   /** When the certificate in use expires. */
   public Instant expires() {
     return expires;
+  }
+
+  public boolean isCertifiedAt(Instant time) {
+    return !time.isBefore(begins) && !time.isAfter(expires);
   }
 
   /** For calling other nodes. Ask for each connection, so that a renewal takes effect. */

@@ -14,6 +14,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.faults.inject.Network;
 import quarry.meta.launcher.ClusterSpec;
@@ -50,8 +52,10 @@ class SilenceTest {
   }
 
   /** Needs libfaketime. */
-  @Test
-  void aLeaderWhoseClockRefusesEveryCertificateHandsOver() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWhoseClockRefusesEveryCertificateHandsOver(boolean isThirdVoterDown)
+      throws IOException {
     String[] ips = {"127.0.0.11", "127.0.0.12", "127.0.0.13"};
     Path offset = Files.writeString(dir.resolve("offset"), "+0d");
     try (NamedCluster cluster = new NamedCluster(dir, ips)) {
@@ -71,6 +75,9 @@ class SilenceTest {
         admin.admin().transferLeader(VOTERS.get(0));
       }
 
+      if (isThirdVoterDown) {
+        cluster.kill(VOTERS.get(2));
+      }
       Files.writeString(offset, "-2d");
 
       await().atMost(PATIENCE).until(() -> cluster.log(VOTERS.get(0)).contains("clock is wrong"));

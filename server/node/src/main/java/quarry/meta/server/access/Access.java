@@ -46,6 +46,9 @@ public interface Access extends AutoCloseable {
   /** Whether a node admitted under this id has a voter's credentials. */
   boolean isVoter(String nodeId);
 
+  /** Whether this node's own certificate, if it has one, is valid at a time. */
+  boolean isCertifiedAt(long millis);
+
   /** Whether an admitted client is known to be a node. */
   boolean isNode(Channel channel);
 

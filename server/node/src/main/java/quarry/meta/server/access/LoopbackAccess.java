@@ -29,6 +29,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   }
 
   @Override
+  public boolean isCertifiedAt(long millis) {
+    return true;
+  }
+
+  @Override
   public boolean isVoter(String nodeId) {
     return true;
   }

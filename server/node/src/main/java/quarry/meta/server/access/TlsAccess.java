@@ -162,6 +162,11 @@ public final class TlsAccess implements Access {
   }
 
   @Override
+  public boolean isCertifiedAt(long millis) {
+    return security.isCertifiedAt(Instant.ofEpochMilli(millis));
+  }
+
+  @Override
   public boolean isVoter(String nodeId) {
     return Holder.isVoterId(nodeId);
   }
