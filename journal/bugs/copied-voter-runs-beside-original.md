@@ -22,6 +22,8 @@ The first fix asked only when the voter's own `node.json` showed a majority at n
 
 A `move` command that retires the old folder was not built. It cannot serve a disk taken from a dead machine, so the flag is needed anyway.
 
+Independent model-run testing of that found a voter that had moved, and then lost its log, refused for the address in its store. A disk that has lost data is now let in, as an empty one is.
+
 ## Tests
 
 `CopyGuardTest`, and `OldFolderTest.aSoleVotersCopyStartsElsewhereOnlyOnceTheMoveIsVouchedFor`. The model and the simulator have no addresses that could tell.

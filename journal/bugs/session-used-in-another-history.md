@@ -18,11 +18,14 @@ Sessions are numbered from 1 in each history. The guard judged only the history 
 `WriteSession` learns its history when it opens, names it in every write, and refuses a write that names another. A session from before the history had an id is replaced at the first write that names one.
 `Forwarder` passes on no request that names another history than the node's. The node's own guard answers it: 503 if the node is the one that is behind.
 
+The first form opened the session in whatever history answered. Independent model-run testing of it gave a client one write while the wrong voters ran, after which it refused every write for good.
+Now the opening names the history that the waiting write names.
+
 Mixing the history into session ids would protect older clients too, but the ids have no room for enough of it.
 
 ## Tests
 
-`WriteRoutingTest.aSessionIsUsedOnlyInTheHistoryThatOpenedIt` and `ForwarderTest.aWriteThatNamesAnotherHistoryIsNotForwarded`.
+`WriteRoutingTest.aWriteThatMetAnotherHistoryDoesNotTieTheClientToIt`, `WriteRoutingTest.aSessionIsUsedOnlyInTheHistoryThatOpenedIt` and `ForwarderTest.aWriteThatNamesAnotherHistoryIsNotForwarded`.
 
 ## Cost
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Member;
@@ -52,11 +53,13 @@ final class CopyGuard {
    * An original that is paused, cut off or started later is as silent as a dead one. A majority of
    * those would go on beside their copies, and no copy can tell how many others there are or will
    * be. Release 0.1.0 did not log a voter's own address, so a log at level 1 may differ from it
-   * with no move.
+   * with no move. A disk that has lost data may have lost the move, and counts no more than an
+   * empty one.
    */
-  void refuseMove() throws UnusableFolderException {
+  void refuseMove(VoterStore.Disk disk) throws UnusableFolderException {
     Member logged = Memberships.find(newest, config.id());
-    if (logged != null
+    if (disk != VoterStore.Disk.LOST
+        && logged != null
         && !logged.getAddress().equals(config.advertise())
         && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {
       throw new UnusableFolderException(

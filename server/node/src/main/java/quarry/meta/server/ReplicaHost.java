@@ -87,7 +87,7 @@ final class ReplicaHost {
               config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
       guard.refuseSecondProcess(access, bulkLoop);
       if (!vouching.moved()) {
-        guard.refuseMove();
+        guard.refuseMove(storage.voterStore().disk());
       }
     }
     WriteThreads writeThreads =

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 
@@ -50,7 +51,9 @@ class CopyGuardTest {
             List.of(),
             NodeConfig.Tuning.DEFAULTS);
 
-    var outcome = assertThatCode(new CopyGuard(config, logged.build(), List.of())::refuseMove);
+    CopyGuard guard = new CopyGuard(config, logged.build(), List.of());
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.LOST)).doesNotThrowAnyException();
+    var outcome = assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN));
 
     if (refused) {
       outcome.hasMessageContainingAll("v0 last ran at old-0:7100", "--moved");

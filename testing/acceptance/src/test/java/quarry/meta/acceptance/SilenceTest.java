@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static quarry.meta.acceptance.MixedCluster.PATIENCE;
 import static quarry.meta.acceptance.NamedCluster.VOTERS;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -55,7 +54,7 @@ class SilenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeaderWhoseClockRefusesEveryCertificateHandsOver(boolean isThirdVoterDown)
-      throws IOException {
+      throws Exception {
     String[] ips = {"127.0.0.11", "127.0.0.12", "127.0.0.13"};
     Path offset = Files.writeString(dir.resolve("offset"), "+0d");
     try (NamedCluster cluster = new NamedCluster(dir, ips)) {
@@ -77,6 +76,8 @@ class SilenceTest {
 
       if (isThirdVoterDown) {
         cluster.kill(VOTERS.get(2));
+        // Its last reading of the time counts for ten seconds more.
+        Thread.sleep(11_000);
       }
       Files.writeString(offset, "-2d");
 

@@ -9,6 +9,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.ConfirmedRequest;
@@ -88,6 +89,18 @@ class OperatorsRequestsTest {
     assertThat(story.cluster.voters())
         .filteredOn(voter -> voter.disk().voterState().hasHistory())
         .hasSizeGreaterThan(voters / 2);
+  }
+
+  @Test
+  void aRepeatThatBeganWhileTheVoterWasJoiningDoesNotUndoItsRemoval() {
+    Story story = new Story(1, 3, 0);
+    Machine node = story.cluster.machine("v4");
+    story.askUntil(voter -> voter.addVoter(node.peer()), () -> story.cluster.isMember(node));
+    long since = story.committed();
+
+    story.removeVoter(node);
+
+    assertThat(node(story.leader()).voter().mayBeUndone(node.id(), true, since)).isTrue();
   }
 
   private static void change(Story story, Machine machine, boolean adding) {

@@ -167,7 +167,7 @@ final class Story {
     }
   }
 
-  private void askUntil(Function<VoterReplica, AdminResult> request, BooleanSupplier isDone) {
+  void askUntil(Function<VoterReplica, AdminResult> request, BooleanSupplier isDone) {
     await(
         () -> {
           currentLeader().ifPresent(node -> ask(node.machine(), request));

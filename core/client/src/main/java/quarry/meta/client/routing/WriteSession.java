@@ -30,7 +30,6 @@ final class WriteSession {
   private static final Request OPEN =
       Request.newBuilder()
           .setWrite(Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
-          .setHistoryId(0)
           .build();
 
   private static final Reply OTHER_HISTORY =
@@ -52,9 +51,6 @@ final class WriteSession {
    * number may be another client's session.
    */
   private long historyId;
-
-  /** While that is 0: the history that a write last named. The session is younger than that. */
-  private long namedHistoryId;
 
   private long nextSequence;
   private boolean opening;
@@ -83,12 +79,11 @@ final class WriteSession {
    */
   boolean stamp(Call call) {
     long named = call.request.getHistoryId();
-    if (named != 0 && historyId == 0 && named != namedHistoryId) {
-      namedHistoryId = named;
+    if (named != 0 && historyId == 0) {
       forget();
     }
     if (session == 0) {
-      open();
+      open(call);
       return false;
     }
     if (named != 0 && historyId != 0 && named != historyId) {
@@ -147,27 +142,33 @@ final class WriteSession {
     }
   }
 
-  private void open() {
+  /** Opens it only in the history that the write names, if that names one. */
+  private void open(Call write) {
     if (opening) {
       return;
     }
     opening = true;
+    long named = write.request.getHistoryId();
     submit.accept(
-        new Call(OPEN, OPEN_TIMEOUT_NANOS) {
+        new Call(OPEN.toBuilder().setHistoryId(named).build(), OPEN_TIMEOUT_NANOS) {
           @Override
           protected void complete(Reply reply, String address) {
             opening = false;
-            onOpened(reply);
+            if (named != 0 && reply.getError() == ErrorCode.WRONG_CLUSTER) {
+              write.finish(reply, address);
+            } else {
+              onOpened(reply, named);
+            }
           }
         });
   }
 
-  private void onOpened(Reply reply) {
+  private void onOpened(Reply reply, long named) {
     switch (reply.getError()) {
       case OK -> {
         try {
           session = WriteResult.parseFrom(reply.getBody()).getSession();
-          historyId = reply.getHistoryId();
+          historyId = named != 0 ? named : reply.getHistoryId();
           nextSequence = 1;
         } catch (InvalidProtocolBufferException e) {
           onDenied.accept(Replies.error(ErrorCode.INTERNAL, "Unreadable reply: " + e.getMessage()));

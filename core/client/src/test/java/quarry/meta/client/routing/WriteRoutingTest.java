@@ -104,6 +104,17 @@ class WriteRoutingTest {
   }
 
   @Test
+  void aWriteThatMetAnotherHistoryDoesNotTieTheClientToIt() {
+    Request write = WRITE.toBuilder().setHistoryId(7).build();
+    cluster.historyId = 8;
+    assertThat(cluster.call(write).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+
+    cluster.historyId = 7;
+
+    assertThat(cluster.call(write).code()).isEqualTo(OK);
+  }
+
+  @Test
   void aConnectionThatReachedAnotherNodeIsNotKept() {
     cluster.reached.put("v2", "v3");
     second.kill();

@@ -106,14 +106,18 @@ final class RaftLog {
     return null;
   }
 
-  /** Whether a node is known to have been a member, or none, in each membership after an index. */
+  /** Whether a node is known to have been a member, or none, at an index and ever since. */
   boolean hasStayed(String id, boolean member, long index) {
     if (index < log.base().getIndex() && index < membership().getIndex()) {
       return false;
     }
-    return log.membershipEntries().stream()
-        .filter(entry -> entry.getIndex() > index)
-        .allMatch(entry -> (Memberships.find(HashChain.membershipOf(entry), id) != null) == member);
+    NavigableMap<Long, Membership> known = new TreeMap<>(memberships);
+    log.membershipEntries()
+        .forEach(entry -> known.put(entry.getIndex(), HashChain.membershipOf(entry)));
+    Long inForce = known.floorKey(index);
+    return inForce != null
+        && known.tailMap(inForce, true).values().stream()
+            .allMatch(each -> (Memberships.find(each, id) != null) == member);
   }
 
   /** How much of the log is both committed and on this voter's disk. */
