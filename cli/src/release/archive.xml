@@ -31,6 +31,13 @@
       <outputDirectory>flags</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../ledgerview/src/test/java/example</directory>
+      <outputDirectory>examples</outputDirectory>
+      <includes>
+        <include>UsageByExtension.java</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/src/release/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
     </fileSet>

@@ -42,7 +42,7 @@ final class ListCommand extends ClientCommand {
   @Option(names = "--limit", paramLabel = "N", description = "Stop after this many entries.")
   private long remaining = Long.MAX_VALUE;
 
-  @Option(names = "--pinned", description = "Show one log index throughout, however long it takes.")
+  @Option(names = "--pinned", description = "Show one log index throughout, or fail.")
   private boolean pinned;
 
   @Option(names = "--full-records", description = "With --json, show all that stat would.")

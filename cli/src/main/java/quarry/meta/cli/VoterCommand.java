@@ -135,7 +135,8 @@ final class VoterCommand {
 
   @Command(
       name = "remove",
-      description = "Remove a voter, whether it is up or not. A leader hands over first.")
+      description =
+          "Remove a voter. It may be down, unless it is one of two. A leader hands over first.")
   static final class Remove extends Action {
     @Parameters(paramLabel = "ID", description = "The voter.")
     private String id;
