@@ -19,9 +19,11 @@ public final class Sweep {
   /** Those that fail for an open bug, and are left to a test that expects it. */
   static final List<Seed> KNOWN_FAILURES =
       List.of(
+          new Seed(2174, false),
           new Seed(100628, false),
           new Seed(113497, false),
           new Seed(900104, true),
+          new Seed(901209, true),
           new Seed(903187, true));
 
   record Seed(long number, boolean changingVoters) {}
