@@ -30,4 +30,4 @@ A voter whose syncs take over 1 s counts only now and then, so a change of voter
 
 ## What remains
 
-A hung disk shows only once an entry is owed. That takes up to 2 s in an idle cluster, and until the next write at format level 1 or while the log's time is stuck.
+A hung disk shows only once an entry is owed. That takes up to 2 s in an idle cluster, and until the next write at format level 1.

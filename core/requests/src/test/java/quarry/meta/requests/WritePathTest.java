@@ -43,6 +43,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   private int formatLevel = FormatLevel.NEWEST;
   private boolean commits = true;
   private long nanos;
+  private long wallOffsetMs;
   private long pollAt;
   private long session;
 
@@ -215,6 +216,19 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     assertThat(namespace.totals().timeMs() / 1000).isEqualTo(wallMillis() / 1000);
   }
 
+  @Test
+  void anIdleLeaderLogsAnEntryASecondWhileTheLogsTimeIsAheadOfItsClock() {
+    wallOffsetMs = 3_600_000;
+    idleFor(2);
+    long index = log.last().getIndex();
+    long stuckMs = namespace.totals().timeMs();
+
+    wallOffsetMs = 0;
+    idleFor(3);
+    assertThat(log.last().getIndex()).isEqualTo(index + 3);
+    assertThat(namespace.totals().timeMs()).isEqualTo(stuckMs);
+  }
+
   private void idleFor(int seconds) {
     for (long end = nanos + seconds * 1_000_000_000L; nanos < end; ) {
       run();
@@ -357,6 +371,6 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
 
   @Override
   public long wallMillis() {
-    return nanos / 1_000_000;
+    return nanos / 1_000_000 + wallOffsetMs;
   }
 }

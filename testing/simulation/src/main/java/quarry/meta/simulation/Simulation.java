@@ -19,9 +19,6 @@ import quarry.meta.simulation.world.World;
 
 /** One run: a random cluster under load and faults for some seconds, then healed. */
 public final class Simulation {
-  /** The voters' clocks soon pass a log that is less far ahead. */
-  private static final long STUCK_MS = 1_000;
-
   private Simulation() {}
 
   /**
@@ -119,28 +116,9 @@ public final class Simulation {
       progress.await("the view catch up", () -> cluster.checkers().views().highestIndex() >= index);
       // At the first level, a meter that has skipped entries waits for the next write.
       if (cluster.checkers().history().isAtSecondLevel()) {
-        writeWhileTimeIsStuck(cluster, workload);
         progress.await(
             "the meter catch up", () -> cluster.checkers().periods().highestIndex() >= index);
       }
-    }
-  }
-
-  /**
-   * A log whose time is ahead of the clocks gets no entries while it is idle, so this stands in for
-   * the leader's one a second. More would outrun a reader of a log that keeps a single entry.
-   */
-  private static void writeWhileTimeIsStuck(Cluster cluster, Workload workload) {
-    cluster.world().after(World.SECONDS, () -> writeWhileTimeIsStuck(cluster, workload));
-    long logMs = cluster.checkers().history().timeMs();
-    long behind =
-        cluster.voters().stream()
-            .filter(voter -> voter.clock().wallMillis() < logMs - STUCK_MS)
-            .count();
-    if (2 * behind >= cluster.voters().size()) {
-      cluster
-          .leaders()
-          .forEach(node -> workload.writeAt(node, workload.putOrCreateBucket(), _ -> {}));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
@@ -52,6 +53,7 @@ public final class Epoch {
 
   private int gatheredKeys;
   private @Nullable Draft open;
+  private long begunNanos;
   private Totals totals;
   private int uncommitted;
   private int heldKeys;
@@ -63,6 +65,7 @@ public final class Epoch {
     this.state = state;
     this.host = host;
     this.limits = limits;
+    this.begunNanos = host.nanoTime();
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.undecided = new UndecidedWrites(state, host, old, pending);
     EpochStart epochStart = state.epochStart();
@@ -107,16 +110,18 @@ public final class Epoch {
 
   /**
    * Starts an entry, which may stay empty, unless the log has one in this second. So its readers
-   * see time pass while nobody writes. Returns the milliseconds until the next second.
+   * see time pass while nobody writes. While the log's time is stuck, they still get an entry a
+   * second. Returns the milliseconds after which to call it again.
    */
   public long tick() {
     long nowMs = host.logMillis(totals.timeMs());
-    if (open == null
-        && uncommitted < limits.entriesInFlight()
-        && nowMs / TICK_MS > totals.timeMs() / TICK_MS) {
-      begin(nowMs);
+    boolean stuck = nowMs < totals.timeMs();
+    long quietMs = TimeUnit.NANOSECONDS.toMillis(host.nanoTime() - begunNanos);
+    boolean due = stuck ? quietMs >= TICK_MS : nowMs / TICK_MS > totals.timeMs() / TICK_MS;
+    if (due && open == null && uncommitted < limits.entriesInFlight()) {
+      begin(Math.max(nowMs, totals.timeMs()));
     }
-    return TICK_MS - Math.floorMod(nowMs, TICK_MS);
+    return TICK_MS - (stuck ? (due ? 0 : quietMs) : Math.floorMod(nowMs, TICK_MS));
   }
 
   /** Answers every waiting caller. Only what was proposed can still take effect. */
@@ -206,6 +211,7 @@ public final class Epoch {
   private Draft begin(long timeMs) {
     Draft draft = new Draft(totals, timeMs);
     open = draft;
+    begunNanos = host.nanoTime();
     decider.startEntry(draft);
     return draft;
   }

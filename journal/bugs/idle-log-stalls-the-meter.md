@@ -1,0 +1,30 @@
+# The meter stalled while an idle log's time was ahead of the clocks
+
+- **Kind:** crash or hang
+- **State:** narrowed
+- **Found by:** the simulator
+- **Cases:** none
+
+## How it showed
+
+A meter that had skipped entries never caught up, in at least eight seeds. The simulator came to write once a second for it, which hid the bug.
+
+## Cause
+
+Such a meter needs one more entry to learn the time. An idle leader logged one only when its clock had passed the last entry's second, so none while the log's time was stuck ahead.
+
+## Fix
+
+While the time is stuck, the leader logs an entry after each second without one, by its monotonic clock. The entry keeps the log's time. The simulator no longer writes for the meter.
+
+## Tests
+
+`WritePathTest.anIdleLeaderLogsAnEntryASecondWhileTheLogsTimeIsAheadOfItsClock`, and the check in every simulated run that the meter catches up.
+
+## Cost
+
+An idle cluster whose time is stuck now logs as much as any other idle one.
+
+## What remains
+
+At format level 1 an idle leader logs nothing, so such a meter waits for the next write, and the simulator does not check it there. Run `upgrade`. No period closes while the time is stuck.
