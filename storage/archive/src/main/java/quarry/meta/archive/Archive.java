@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
@@ -73,8 +75,32 @@ public final class Archive {
         .filter(
             base ->
                 base.index() <= manifest.getExpiredBefore()
+                    || looksTrimmedBySecondRelease(base)
                     || end().timeMs() - base.timeMs() >= manifest.getRetentionMs())
         .orElse(start());
+  }
+
+  /** Release 0.2.0 did not record what expired. It kept all of the file with the first base in it. */
+  private boolean looksTrimmedBySecondRelease(Point firstBase) {
+    return manifest.getBases(0).getAddedAtSteadyMs() == 0
+        && firstBase.index() <= files().getFirst().getEnd().getIndex();
+  }
+
+  /** The tokens of the pins whose bases it still hopes to get, by index. */
+  public SortedMap<Long, String> awaitedPins() {
+    SortedMap<Long, String> pins = new TreeMap<>();
+    manifest.getEarlierBasesList().forEach(pin -> pins.put(pin.getAt().getIndex(), pin.getToken()));
+    if (manifest.hasNextBase()) {
+      pins.put(manifest.getNextBase().getAt().getIndex(), manifest.getNextBase().getToken());
+    }
+    return pins;
+  }
+
+  /** Whether a base there would lead to moments that no other does. */
+  boolean wantsBaseAt(long index) {
+    return index >= firstMoment().index()
+        && (index > end().index() || startsFileAt(index))
+        && baseFor(Math.min(index, end().index())).isEmpty();
   }
 
   /**

@@ -4,9 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,9 +42,6 @@ final class ArchiveWriter implements Closeable {
 
   /** When the manifest was read or last written, by the monotonic clock. */
   private long committedAtMs;
-
-  /** The retention has just been shortened, which is how a filling disk is relieved. */
-  private boolean needsRoom;
 
   /** Takes the folder, and changes nothing in an archive that is there. */
   ArchiveWriter(Path path, DurableFiles disk, LongSupplier monotonicMs) throws IOException {
@@ -97,7 +96,12 @@ final class ArchiveWriter implements Closeable {
     if (!current().firstMoment().equals(current().start())) {
       next.setExpiredBefore(current().firstMoment().index());
     }
-    needsRoom = options.applyTo(next).getRetentionMs() < current().retention().toMillis();
+    if (options.applyTo(next).getRetentionMs() < current().retention().toMillis()) {
+      next.setNeedsRoom(true);
+    }
+    // It may be what filled the disk.
+    lock.requireInPlace();
+    Files.deleteIfExists(folder.nextChanges());
     // Even if it is unchanged: a killed run may have renamed it without making that durable.
     Archive begun = commit(next);
     createSubfolders();
@@ -118,6 +122,7 @@ final class ArchiveWriter implements Closeable {
    * @param completeAtMs by the wall clock: with these, it has every write from before this time
    */
   void append(ChangePage page, long completeAtMs) throws IOException {
+    blocks.requireWhole(current().files().getLast());
     append(current().files().size() - 1, page, completeAtMs);
   }
 
@@ -135,7 +140,6 @@ final class ArchiveWriter implements Closeable {
    * within a file, so an entry of {@code reset-time} is the last of its file.
    */
   private void append(int firstPlace, ChangePage page, long completeAtMs) throws IOException {
-    Point cut = Point.of(current().manifest.getNextBase().getAt());
     int place = firstPlace;
     ChangePage rest = page;
     while (true) {
@@ -145,6 +149,7 @@ final class ArchiveWriter implements Closeable {
         manifest.addFiles(++place, emptyFile(start));
       }
       ChangeFile file = manifest.getFiles(place);
+      Point cut = firstPinAfter(start);
       ChangePage part =
           Pages.throughFirstReset(
               cut.index() > start.index() ? Pages.through(rest, cut) : rest, start.timeMs());
@@ -156,7 +161,7 @@ final class ArchiveWriter implements Closeable {
               .filter(earlier -> earlier.page().getLastIndex() <= limit)
               .orElseGet(() -> Encoded.of(part, start));
       Point end = Pages.endOf(block.page(), start);
-      blocks.write(file, block.bytes());
+      write(file, block);
       manifest
           .getFilesBuilder(place)
           .setEnd(end.toStored())
@@ -176,12 +181,36 @@ final class ArchiveWriter implements Closeable {
     }
   }
 
+  /** Gives the point itself if there is none. */
+  private Point firstPinAfter(Point point) {
+    Manifest manifest = current().manifest;
+    return Stream.concat(manifest.getEarlierBasesList().stream(), Stream.of(manifest.getNextBase()))
+        .map(pin -> Point.of(pin.getAt()))
+        .filter(at -> at.index() > point.index())
+        .min(Comparator.comparingLong(Point::index))
+        .orElse(point);
+  }
+
+  /** The disk may be full, and then the next run needs the room more than a copy does. */
+  private void write(ChangeFile file, Encoded block) throws IOException {
+    try {
+      blocks.write(file, block.bytes());
+    } catch (IOException failure) {
+      try {
+        folder.deleteLeftovers(current().manifest, lock);
+      } catch (IOException alsoFailed) {
+        failure.addSuppressed(alsoFailed);
+      }
+      throw failure;
+    }
+  }
+
   /**
    * Records the next base, so that a later run can go on with it. A file starts there, now or once
    * the changes get there, so nothing before a base is needed after it.
    */
   void beginBase(NextBase base) throws IOException {
-    Manifest.Builder manifest = edit().setNextBase(base);
+    Manifest.Builder manifest = withNextBase(base);
     long index = base.getAt().getIndex();
     if (index == current().end().index() && !current().startsFileAt(index)) {
       manifest.addFiles(emptyFile(current().end()));
@@ -195,16 +224,36 @@ final class ArchiveWriter implements Closeable {
     if (gap.to().index() <= gap.from().index()) {
       throw new IllegalStateException("a gap cannot go " + gap);
     }
-    commit(edit().setNextBase(base).addFiles(emptyFile(gap.to())));
+    commit(withNextBase(base).addFiles(emptyFile(gap.to())));
     return gap;
+  }
+
+  /** Keeps the pin whose place it takes, for {@link EarlierPins}. */
+  private Manifest.Builder withNextBase(NextBase base) {
+    NextBase earlier = current().manifest.getNextBase();
+    Manifest.Builder manifest = edit().setNextBase(base);
+    long index = earlier.getAt().getIndex();
+    if (!earlier.getToken().isEmpty()
+        && index < base.getAt().getIndex()
+        && current().wantsBaseAt(index)) {
+      manifest.addEarlierBases(earlier);
+    }
+    return manifest;
+  }
+
+  void giveUp(NextBase earlier) throws IOException {
+    commit(edit().removeEarlierBases(current().manifest.getEarlierBasesList().indexOf(earlier)));
   }
 
   /** Takes in {@link ArchiveFolder#nextBase}, once the changes have reached it. */
   void addBase(BaseFile base) throws IOException {
     lock.requireInPlace();
     disk.rename(folder.nextBase(), folder.pathOf(base));
-    long steadyMs = steadyMs(monotonicMs.getAsLong());
-    commit(edit().clearNextBase().addBases(base.toBuilder().setAddedAtSteadyMs(steadyMs)));
+    // 0 marks a base that release 0.2.0 added.
+    long steadyMs = Math.max(1, steadyMs(monotonicMs.getAsLong()));
+    long index = base.getAt().getIndex();
+    int place = (int) current().bases().stream().filter(other -> other.index() < index).count();
+    commit(edit().clearNextBase().addBases(place, base.toBuilder().setAddedAtSteadyMs(steadyMs)));
   }
 
   /**
@@ -212,6 +261,7 @@ final class ArchiveWriter implements Closeable {
    * interval later, since a copy or an export may have begun with a manifest that names them.
    */
   void deleteExpired(long nowMs) throws IOException {
+    boolean needsRoom = current().manifest.getNeedsRoom();
     if (needsRoom || current().manifest.getDroppedAtSteadyMs() == 0) {
       dropExpired(nowMs);
     }
@@ -221,10 +271,11 @@ final class ArchiveWriter implements Closeable {
       folder.deleteLeftovers(current().manifest, lock);
       disk.syncFolder(folder.bases());
       disk.syncFolder(folder.changes());
-      commit(edit().clearDroppedAtSteadyMs());
+      commit(edit().clearDroppedAtSteadyMs().clearNeedsRoom());
       dropExpired(nowMs);
+    } else if (needsRoom) {
+      commit(edit().clearNeedsRoom());
     }
-    needsRoom = false;
   }
 
   private void dropExpired(long nowMs) throws IOException {

@@ -2,6 +2,7 @@ package quarry.meta.archive;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -58,6 +59,7 @@ public final class Archiver implements Closeable {
   private final BaseCopier bases;
   private final Executor gapThread;
   private final GapFiller gaps;
+  private final EarlierPins earlierPins;
   private final Backoff baseRetry;
   private final Lag lag;
 
@@ -88,6 +90,7 @@ public final class Archiver implements Closeable {
     this.bases = new BaseCopier(writer.folder, source, writer.disk, baseThread);
     this.gapThread = gapThread;
     this.gaps = new GapFiller(writer, source, gapThread, monotonicMs);
+    this.earlierPins = new EarlierPins(writer, source, gapThread, monotonicMs);
     this.monotonicMs = monotonicMs;
     this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
     this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
@@ -112,7 +115,7 @@ public final class Archiver implements Closeable {
         InstantSource.system(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()),
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("gaps").daemon().factory()));
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("gaps").daemon().factory()));
   }
 
   /** What is durable. A new archive has nothing until the cluster has been reached. */
@@ -152,6 +155,7 @@ public final class Archiver implements Closeable {
         write();
       }
       writer.deleteExpired(clock.millis());
+      earlierPins.step();
       tendBases();
       behind |= gaps.step();
     }
@@ -224,6 +228,8 @@ public final class Archiver implements Closeable {
   private void resume() throws IOException {
     if (!begun) {
       announce(writer.resume(options));
+      // Before the first block, which may need the room.
+      writer.deleteExpired(clock.millis());
     }
   }
 
@@ -272,14 +278,10 @@ public final class Archiver implements Closeable {
     Optional<BaseFile> copied = tryForBase(bases::result);
     if (copied.isPresent() && copied.get().getAt().getIndex() <= cursor().index()) {
       write();
-      writer.addBase(copied.get());
+      add(copied.get());
       bases.cancel();
       baseRetry.reset();
-      LOG.info(
-          "Added a base of {} objects at {}",
-          copied.get().getObjects(),
-          Point.of(copied.get().getAt()));
-    } else if (bases.isIdle() && !unavailable && baseRetry.isDue()) {
+    } else if (bases.isIdle() && !unavailable && baseRetry.isDue() && !startEarlierBase()) {
       Optional<Pinned> pinned = tryForBase(this::pinIfNeeded);
       if (pinned.isPresent()) {
         writer.beginBase(pinned.get().toStored());
@@ -288,9 +290,32 @@ public final class Archiver implements Closeable {
     }
   }
 
+  private void add(BaseFile base) throws IOException {
+    Point at = Point.of(base.getAt());
+    if (at.index() < writer.current().firstMoment().index()) {
+      // It expired during its copy.
+      Files.delete(writer.folder.nextBase());
+      return;
+    }
+    writer.addBase(base);
+    LOG.info("Added a base of {} objects at {}", base.getObjects(), at);
+  }
+
+  /** The newest moments get their base first. */
+  private boolean startEarlierBase() {
+    Archive archive = writer.current();
+    Optional<Pinned> held =
+        archive.baseFor(archive.end().index()).flatMap(_ -> earlierPins.takeHeld());
+    held.ifPresent(bases::start);
+    return held.isPresent();
+  }
+
   private Optional<Pinned> pinIfNeeded() throws IOException {
     Archive archive = writer.current();
     Optional<Cursor> earliest = BaseCopier.nextDue(archive);
+    if (earliest.isEmpty() && archive.awaitedPins().isEmpty()) {
+      bases.discardUnfinished();
+    }
     return earliest.isEmpty() || bases.takeUpFinished(earliest.get(), archive)
         ? Optional.empty()
         : Optional.of(bases.pin(earliest.get(), archive));

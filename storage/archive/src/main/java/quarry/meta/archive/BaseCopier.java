@@ -39,6 +39,7 @@ final class BaseCopier {
   private final DurableFiles disk;
   private final Executor thread;
   private @Nullable Copy copy;
+  private boolean mayHaveLeftovers = true;
 
   /** The executor must run one task at a time, since all copies use one file. */
   BaseCopier(ArchiveFolder folder, LogSource source, DurableFiles disk, Executor thread) {
@@ -75,7 +76,7 @@ final class BaseCopier {
     if (token.get().isEmpty()) {
       // Release 0.2.0 kept it only here.
       try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk)) {
-        token = partial.token();
+        token = partial.token().filter(own -> !archive.awaitedPins().containsValue(own));
       }
     }
     Pinned pinned = source.pin(token);
@@ -122,10 +123,20 @@ final class BaseCopier {
 
   private void start(IOFunction<AtomicBoolean, BaseFile> work) {
     cancel();
+    mayHaveLeftovers = true;
     AtomicBoolean cancelled = new AtomicBoolean();
     copy =
         new Copy(
             CompletableFuture.supplyAsync(() -> Uncheck.apply(work, cancelled), thread), cancelled);
+  }
+
+  /** Frees the room of a copy that will not go on. Only while it {@link #isIdle}. */
+  void discardUnfinished() throws IOException {
+    if (mayHaveLeftovers) {
+      PartialBackup.discard(folder.nextBase());
+      Files.deleteIfExists(folder.nextBase());
+      mayHaveLeftovers = false;
+    }
   }
 
   boolean isIdle() {

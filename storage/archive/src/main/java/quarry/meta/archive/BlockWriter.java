@@ -57,14 +57,24 @@ final class BlockWriter {
     this.lock = lock;
   }
 
-  /** Whether it takes another block. Throws if it has lost any that it had. */
-  boolean canGrow(ChangeFile file) throws IOException {
+  /** Throws if it has lost any block that it had. */
+  void requireWhole(ChangeFile file) throws IOException {
     Path path = folder.pathOf(file);
     lock.requireInPlace();
     if (file.getBytes() > 0 && Files.size(path) < file.getBytes()) {
       throw new IOException(path + " is damaged: it is shorter than the manifest says");
     }
-    return file.getBytes() == 0 || (made.contains(path) && file.getBytes() < MAX_FILE_BYTES);
+  }
+
+  /** Whether it takes another block. */
+  boolean canGrow(ChangeFile file) throws IOException {
+    Path path = folder.pathOf(file);
+    lock.requireInPlace();
+    return file.getBytes() == 0
+        || (made.contains(path)
+            && file.getBytes() < MAX_FILE_BYTES
+            && Presence.exists(path)
+            && Files.size(path) == file.getBytes());
   }
 
   /** The first block that an earlier run gave a file, if the manifest does not name it yet. */

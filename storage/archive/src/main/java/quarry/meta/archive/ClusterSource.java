@@ -25,7 +25,15 @@ final class ClusterSource implements LogSource {
 
   @Override
   public Pinned pin(Optional<String> token) {
-    PinnedSource source = PinnedSource.open(session, token);
+    return pinned(PinnedSource.open(session, token));
+  }
+
+  @Override
+  public Optional<Pinned> renew(String token) {
+    return PinnedSource.renew(session, token).map(ClusterSource::pinned);
+  }
+
+  private static Pinned pinned(PinnedSource source) {
     Snapshot snapshot = source.snapshot();
     return new Pinned(snapshot.cursor(), snapshot.timeMs(), source, snapshot::close);
   }

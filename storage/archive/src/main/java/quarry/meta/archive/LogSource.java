@@ -33,6 +33,9 @@ interface LogSource {
   /** Takes up the pin of this token if a node still has it, or else pins the newest namespace. */
   Pinned pin(Optional<String> token);
 
+  /** Renews the pin of this token, or gives nothing if it is lost. Throws if its node is silent. */
+  Optional<Pinned> renew(String token);
+
   /**
    * Returns a page of full entries, with the index that the node had reached. Fails with
    * CURSOR_COMPACTED only if no node can be found that has them.

@@ -15,6 +15,7 @@ import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ScanPage;
 
 /** A running node's namespace, through the public client. */
@@ -36,9 +37,27 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
     return new PinnedSource(snapshot);
   }
 
+  /** Takes up a snapshot, unless its node says that it is lost. Throws if it cannot tell. */
+  public static Optional<PinnedSource> renew(Session session, String token) {
+    Snapshot snapshot = session.resumeSnapshot(token);
+    try {
+      use(snapshot);
+      return Optional.of(new PinnedSource(snapshot));
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.PIN_LOST) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static void use(Snapshot snapshot) {
+    snapshot.scan(snapshot.ranges().getFirst(), false).iterator().next();
+  }
+
   private static boolean isHeld(Snapshot snapshot) {
     try {
-      snapshot.scan(snapshot.ranges().getFirst(), false).iterator().next();
+      use(snapshot);
       return true;
     } catch (QuarryException lost) {
       return false;

@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +16,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.CrashingDisk.Crash;
 import quarry.meta.archive.CrashingDisk.Image;
+import quarry.meta.files.DurableFiles;
 
 /** Copies a running archive as the manual says: the manifest, and then the rest of each file. */
 class ArchiveCopyTest extends ArchiveFixture {
@@ -106,6 +111,64 @@ class ArchiveCopyTest extends ArchiveFixture {
     try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(1), null))) {
       assertExact(churn(archiver, 1));
       assertThat(oldest).doesNotExist();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 99})
+  void aShorterRetentionGivesRoomThoughTheFirstStartWithItFails(int manifests) throws IOException {
+    Path oldest;
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      oldest = archive.folder.pathOf(archive.manifest.getBases(0));
+      for (int round = 0; round < 8; round++) {
+        churn(archiver, 20);
+      }
+    }
+    ArchiveOptions shorter = new ArchiveOptions(ofSeconds(1), null);
+    failOnAFullDisk(shorter, manifests);
+    try (Archiver archiver = archiver(shorter)) {
+      assertExact(churn(archiver, 1));
+      assertThat(oldest).doesNotExist();
+    }
+  }
+
+  @Test
+  void expiredFilesAreNotKeptForCopiesOnADiskThatTakesNoMoreChanges() throws IOException {
+    Path oldest;
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(20), ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      oldest = archive.folder.pathOf(archive.manifest.getBases(0));
+      while (archive.bases().getFirst().index() == 1) {
+        archive = churn(archiver, 20);
+      }
+    }
+    assertThat(oldest).exists();
+    failOnAFullDisk(ArchiveOptions.UNCHANGED, 99);
+    assertThat(oldest).doesNotExist();
+    try (Archiver archiver = archiver()) {
+      assertExact(churn(archiver, 1));
+    }
+  }
+
+  /** Runs an archiver on a disk that takes this many manifests, and nothing else. */
+  private void failOnAFullDisk(ArchiveOptions options, int manifests) throws IOException {
+    DurableFiles full =
+        new DurableFiles() {
+          private int left = manifests;
+
+          @Override
+          public void sync(Path file, FileChannel channel) throws IOException {
+            if (!file.endsWith("manifest.next") || left-- <= 0) {
+              throw new IOException("No space left on device");
+            }
+          }
+
+          @Override
+          public void syncFolder(Path folder) {}
+        };
+    try (Archiver archiver = archiver(folder(), options, full)) {
+      assertThatThrownBy(() -> churn(archiver, 1)).hasMessageContaining("No space");
     }
   }
 

@@ -34,7 +34,31 @@ class ArchiverCrashTest extends ArchiveFixture {
   void aCrashAtAnyStepLosesNothingDurableAndIsResumedWithNoGapOrRepeat() throws IOException {
     liveThroughBasesRetentionAndAGap();
     assertThat(crashes).hasSizeGreaterThan(150);
+    resumeFromEachCrash();
+  }
 
+  @Test
+  void aCrashAtAnyStepCostsNoBaseWhoseNodeWasSilent() throws IOException {
+    Path folder = temp.toRealPath().resolve("archive");
+    CrashingDisk disk =
+        new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver(folder, ArchiveOptions.UNCHANGED, disk)) {
+      durableIndex = catchUp(archiver).end().index();
+      cluster.failingRange = -1;
+      cluster.silentBelow = 2;
+      cluster.nowMs += Archiver.BASE_RETRY_MS;
+      churn(archiver, 7);
+      assertThat(churn(archiver, 1).gaps()).hasSize(1);
+      cluster.silentBelow = 0;
+      cluster.nowMs += Archiver.BASE_RETRY_MS;
+      churn(archiver, 1);
+      assertThat(churn(archiver, 1).gaps()).isEmpty();
+    }
+    resumeFromEachCrash();
+  }
+
+  private void resumeFromEachCrash() throws IOException {
     for (int i = 0; i < 2 * crashes.size(); i++) {
       Crashed crashed = crashes.get(i / 2);
       Path folder = crashed.image.writeTo(temp.resolve("crash-" + i));
@@ -45,8 +69,19 @@ class ArchiverCrashTest extends ArchiveFixture {
       }
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
+      List<Gap> missing = crashed.durableIndex > 0 ? Archive.open(folder).missingEntries() : List.of();
+      // No gap is filled at first, so one that the restart made would stay to be seen.
+      List<Runnable> questions = new ArrayList<>();
+      gapThread = questions::add;
       try (Archiver again = archiver(folder, keepAll, NO_SYNCS)) {
-        catchUp(again);
+        Archive unfilled = catchUp(again);
+        assertThat(unfilled.missingEntries()).as("after %s", crashed.image.crash()).isEqualTo(missing);
+        assertExact(unfilled);
+        for (int step = 0; !questions.isEmpty(); step++) {
+          assertThat(step).isLessThan(100);
+          questions.removeFirst().run();
+          again.step();
+        }
         // Files that had just expired are kept this long.
         cluster.nowMs += 2_000;
         Archive resumed = catchUp(again);

@@ -4,7 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +83,28 @@ class GapFillerTest extends ArchiveFixture {
       Archive archive = churn(archiver, 1);
       assertThat(archive.start().index()).isGreaterThan(10);
       assertExact(archive);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedFileBeforeAGapStopsNeitherItsFillingNorTheArchiver(boolean isMissing)
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 4);
+      Archive archive = miss(archiver, 13);
+      Path file = archive.folder.pathOf(archive.files().getFirst());
+      if (isMissing) {
+        Files.delete(file);
+      } else {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+      }
+      archive = withLogAfter(archiver, 0);
+
+      assertThat(entriesAfter(archive, 5)).isEqualTo(cluster.entries.subList(5, 19));
+      assertThat(String.join("\n", Verification.run(archive, temp, _ -> {})))
+          .contains(file.toString());
     }
   }
 

@@ -65,6 +65,7 @@ final class ModelCluster implements LogSource, InstantSource {
   long historyId = 7;
   long trimmedThrough;
   boolean down;
+  int renewals;
 
   /** How long a page of changes takes to arrive. */
   long pageMs;
@@ -74,6 +75,9 @@ final class ModelCluster implements LogSource, InstantSource {
 
   /** Pins at lower indexes cannot be taken up again. */
   long pinsFrom;
+
+  /** The node that holds the pins at lower indexes does not answer. */
+  long silentBelow;
 
   private final List<State> states = new ArrayList<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
@@ -208,7 +212,19 @@ final class ModelCluster implements LogSource, InstantSource {
   @Override
   public Pinned pin(Optional<String> token) {
     refuseIf(down, ErrorCode.UNAVAILABLE);
-    long index = token.map(Long::valueOf).filter(held -> held >= pinsFrom).orElse(index());
+    long from = Math.max(pinsFrom, silentBelow);
+    return pinAt(token.map(Long::valueOf).filter(held -> held >= from).orElse(index()));
+  }
+
+  @Override
+  public Optional<Pinned> renew(String token) {
+    long index = Long.parseLong(token);
+    renewals++;
+    refuseIf(down || index < silentBelow, ErrorCode.UNAVAILABLE);
+    return index < pinsFrom ? Optional.empty() : Optional.of(pinAt(index));
+  }
+
+  private Pinned pinAt(long index) {
     ChangeEntry entry = entries.get((int) index - 1);
     return new Pinned(
         new Cursor("model", historyId, index, entry.getHash()),
@@ -292,7 +308,7 @@ final class ModelCluster implements LogSource, InstantSource {
 
     @Override
     public void scan(int range, Runs runs) throws IOException {
-      refuseIf(range == failingRange, ErrorCode.UNAVAILABLE);
+      refuseIf(range == failingRange || index < silentBelow, ErrorCode.UNAVAILABLE);
       scannedRanges.add(range);
       int size = state.objects.size();
       for (int i = range * size / RANGES; i < (range + 1) * size / RANGES; i++) {

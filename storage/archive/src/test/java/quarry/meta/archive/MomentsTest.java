@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.namespace.read.Pins;
 
 /** An archive gives every moment that it lists, and damage costs no more of them than it must. */
 class MomentsTest extends ArchiveFixture {
@@ -67,6 +70,106 @@ class MomentsTest extends ArchiveFixture {
       Archive archive = churn(archiver, 5);
       assertThat(archive.bases()).extracting(Point::index).containsExactly(1L);
       assertExact(archive);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBaseWhoseNodeWasSilentForLessThanTheLeaseIsStillCopied(boolean restarts)
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      silenceTheFirstPin(archiver);
+      pass(archiver, Pins.MAX_LEASE.minusMinutes(1));
+      if (!restarts) {
+        assertFirstBaseIsCopied(archiver);
+        return;
+      }
+    }
+    try (Archiver archiver = archiver()) {
+      assertFirstBaseIsCopied(archiver);
+    }
+  }
+
+  private void assertFirstBaseIsCopied(Archiver archiver) throws IOException {
+    cluster.silentBelow = 0;
+    pass(archiver, ofSeconds(30));
+    Archive archive = churn(archiver, 2);
+    assertThat(archive.gaps()).isEmpty();
+    assertThat(archive.bases()).extracting(Point::index).containsExactly(1L, 10L);
+    assertThat(stateAt(archive, 5)).isEqualTo(cluster.stateAt(5));
+    assertExact(archive);
+  }
+
+  @Test
+  void aNodeThatIsSilentForLongerThanTheLeaseIsNoLongerAsked() throws IOException {
+    try (Archiver archiver = archiver()) {
+      silenceTheFirstPin(archiver);
+      pass(archiver, Pins.MAX_LEASE.plusMinutes(1));
+      assertThat(cluster.renewals).isPositive();
+      cluster.renewals = 0;
+      pass(archiver, ofSeconds(60));
+      assertThat(cluster.renewals).isZero();
+      assertThat(churn(archiver, 1).gaps()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aGapDoesNotCostTheBaseThatWasBeingCopied() throws IOException {
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 4);
+      cluster.churn(10);
+      cluster.trimmedThrough = cluster.index();
+      cluster.failingRange = -1;
+      catchUp(archiver);
+      pass(archiver, ofSeconds(30));
+      Archive archive = churn(archiver, 1);
+      assertThat(archive.gaps()).isEqualTo(archive.missingEntries());
+      assertExact(archive);
+    }
+  }
+
+  private void silenceTheFirstPin(Archiver archiver) throws IOException {
+    cluster.failingRange = 1;
+    catchUp(archiver);
+    cluster.failingRange = -1;
+    cluster.silentBelow = 2;
+    cluster.churn(9);
+    cluster.nowMs += Archiver.BASE_RETRY_MS;
+    catchUp(archiver);
+    // The newest moments do not wait for that node.
+    assertThat(churn(archiver, 3).bases()).extracting(Point::index).containsExactly(10L);
+  }
+
+  private void pass(Archiver archiver, Duration time) throws IOException {
+    for (long second = 0; second < time.toSeconds(); second++) {
+      cluster.nowMs += 1_000;
+      archiver.step();
+    }
+  }
+
+  @Test
+  void whatTheSecondReleaseTrimmedIsNoGapThoughItsRetentionThenGrew() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 20);
+    }
+    // That release starts no file at a base, and records neither its age nor what has expired.
+    Archive full = Archive.open(folder());
+    Point inFirstFile = new Point(9, 31 * 9, cluster.entries.get(8).getTimeMs());
+    full.folder.writeManifest(
+        full.manifest.toBuilder()
+            .clearSteadyMs()
+            .setBases(0, BaseFile.newBuilder().setAt(inFirstFile.toStored()))
+            .build(),
+        NO_SYNCS);
+    assertThat(Archive.open(folder()).gaps()).isEmpty();
+
+    try (Archiver archiver = archiver()) {
+      Archive archive = churn(archiver, 1);
+      assertThat(archive.firstMoment()).isEqualTo(inFirstFile);
+      assertThat(archive.gaps()).isEmpty();
     }
   }
 
