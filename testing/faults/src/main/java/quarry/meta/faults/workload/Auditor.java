@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.Gap;
 import quarry.meta.archive.Point;
+import quarry.meta.client.Session;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Contents;
 import quarry.meta.faults.history.Event;
@@ -35,6 +36,7 @@ final class Auditor implements Actor {
   private final long bucketsIndex;
   private final Recorder recorder;
   private final RandomGenerator random;
+  private final PinWatcher pins;
   private int steps;
 
   /**
@@ -45,6 +47,7 @@ final class Auditor implements Actor {
       Path folder,
       List<String> buckets,
       long bucketsIndex,
+      Session session,
       Recorder recorder,
       RandomGenerator random) {
     this.target = target;
@@ -54,6 +57,12 @@ final class Auditor implements Actor {
     this.bucketsIndex = bucketsIndex;
     this.recorder = recorder;
     this.random = random;
+    this.pins = new PinWatcher(folder, session);
+  }
+
+  /** Must run for as long as there are faults. */
+  PinWatcher pins() {
+    return pins;
   }
 
   @Override
@@ -86,7 +95,9 @@ final class Auditor implements Actor {
   /** Whether the namespace at this index, or a later one, can be had from the archive. */
   boolean hasReached(long index) {
     Archive archive = open();
-    return archive.end().index() >= index && archive.baseFor(archive.end().index()).isPresent();
+    return archive.end().index() >= index
+        && archive.baseFor(archive.end().index()).isPresent()
+        && !pins.isWaiting();
   }
 
   /** Exports the end, and has the product verify its archive and views. The cluster is well. */
@@ -94,8 +105,11 @@ final class Auditor implements Actor {
     export(new Event.Export.Asked(true, null, null, null, false));
     export(new Event.Export.Asked(false, null, null, null, false));
     Output verified = Output.of(List.of("archive", folder.toString(), "--verify"));
-    // Nodes keep seconds of log, and the archiver is away for longer. GapWatcher judges each gap.
-    boolean sound = verified.code() == 0 || verified.text().contains("Nothing is damaged");
+    // Nodes keep seconds of log, and the archiver is away for longer. GapWatcher judges
+    // each gap in the entries, and PinWatcher each gap in the bases.
+    boolean sound =
+        verified.code() == 0 || verified.text().contains("Nothing is damaged, but it has a gap.");
+    recorder.record(new Event.Audit("the archive's bases", String.join("; ", pins.problems())));
     recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text()));
     String database = target.ledgerview();
     if (database != null) {
@@ -113,7 +127,7 @@ final class Auditor implements Actor {
       Output output = Output.of(arguments(asked));
       long endUs = recorder.nowUs();
       boolean done = output.code() == 0;
-      if (!done && (hadGap || isAcrossGap(asked))) {
+      if (!done && output.text().contains("it has a gap") && (hadGap || isAcrossGap(asked))) {
         // Rightly refused: the deletes up to the archive's end are not all known.
         return;
       }

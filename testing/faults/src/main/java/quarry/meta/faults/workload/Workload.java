@@ -119,7 +119,7 @@ public final class Workload implements AutoCloseable {
     auditor =
         archive == null
             ? null
-            : new Auditor(target, archive, buckets, client.readIndex(), recorder, random.split());
+            : new Auditor(target, archive, buckets, client.readIndex(), client.newSession(), recorder, random.split());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */
@@ -160,6 +160,7 @@ public final class Workload implements AutoCloseable {
     }
     if (auditor != null) {
       traffic.start(auditor, EXPORT_PERIOD);
+      traffic.start(auditor.pins(), PinWatcher.PERIOD);
       Path archive = requireNonNull(target.archive());
       for (Target.Node node : target.nodes()) {
         traffic.start(

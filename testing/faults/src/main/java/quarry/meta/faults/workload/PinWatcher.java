@@ -1,0 +1,97 @@
+package quarry.meta.faults.workload;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.Gap;
+import quarry.meta.client.Session;
+import quarry.meta.client.Snapshot;
+
+/**
+ * Judges the gaps in which the archive has the entries, and no base. Each is excused only by a pin
+ * that its node no longer had when the archiver gave it up. Thread-safe.
+ */
+final class PinWatcher implements Actor {
+  /** Less than an archiver needs to start, so it sees every pin. */
+  static final Duration PERIOD = Duration.ofMillis(100);
+
+  private final Path folder;
+  private final Session session;
+  private final Map<Long, String> awaited = new HashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> wasStillHeld = new TreeMap<>();
+
+  PinWatcher(Path folder, Session session) {
+    this.folder = folder;
+    this.session = session;
+  }
+
+  @Override
+  public void step() {
+    look();
+  }
+
+  /** Whether the archiver still waits for a base, and so may yet close a gap. */
+  boolean isWaiting() {
+    Archive archive = look();
+    return archive.awaitedPins().keySet().stream().anyMatch(at -> lacksBase(archive, at));
+  }
+
+  synchronized List<String> problems() {
+    Archive archive = look();
+    List<String> problems = new ArrayList<>();
+    wasStillHeld.forEach(
+        (index, held) -> {
+          if (held.join()) {
+            problems.add("the pin at index " + index + " was given up, and its node still had it");
+          }
+        });
+    Stream.concat(Stream.of(archive.firstMoment()), archive.missingEntries().stream().map(Gap::to))
+        .filter(at -> lacksBase(archive, at.index()) && !wasStillHeld.containsKey(at.index()))
+        .forEach(at -> problems.add("there is no base at " + at + ", and no pin was lost there"));
+    return problems;
+  }
+
+  private synchronized Archive look() {
+    Archive archive = open();
+    Map<Long, String> now = archive.awaitedPins();
+    awaited.forEach(
+        (index, token) -> {
+          if (!now.containsKey(index) && lacksBase(archive, index)) {
+            wasStillHeld.put(index, isHeld(token));
+          }
+        });
+    awaited.clear();
+    awaited.putAll(now);
+    return archive;
+  }
+
+  private CompletableFuture<Boolean> isHeld(String token) {
+    Snapshot snapshot = session.resumeSnapshot(token);
+    return snapshot
+        .scanPage(snapshot.ranges().getFirst(), false)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private static boolean lacksBase(Archive archive, long index) {
+    return index >= archive.firstMoment().index()
+        && archive.holdsChangesAfter(index)
+        && archive.baseFor(index).isEmpty();
+  }
+
+  private Archive open() {
+    try {
+      return Archive.open(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
