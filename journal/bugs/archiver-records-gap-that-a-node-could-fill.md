@@ -37,4 +37,4 @@ While an archive has a gap, every node gets one small request a minute for it.
 ## What remains
 
 A node that returns with only the later part of a gap is of no use, since no base leads there. One that returns so far behind that it installs
-a checkpoint drops its log before it serves.
+a checkpoint [drops its log before it serves](returning-listener-drops-the-last-copy.md).
