@@ -80,7 +80,9 @@ public final class Archive {
         .orElse(start());
   }
 
-  /** Release 0.2.0 did not record what expired. It kept all of the file with the first base in it. */
+  /**
+   * Release 0.2.0 did not record what expired. It kept all of the file with the first base in it.
+   */
   private boolean looksTrimmedBySecondRelease(Point firstBase) {
     return manifest.getBases(0).getAddedAtSteadyMs() == 0
         && firstBase.index() <= files().getFirst().getEnd().getIndex();

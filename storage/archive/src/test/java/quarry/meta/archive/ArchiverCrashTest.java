@@ -69,13 +69,16 @@ class ArchiverCrashTest extends ArchiveFixture {
       }
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
-      List<Gap> missing = crashed.durableIndex > 0 ? Archive.open(folder).missingEntries() : List.of();
+      List<Gap> missing =
+          crashed.durableIndex > 0 ? Archive.open(folder).missingEntries() : List.of();
       // No gap is filled at first, so one that the restart made would stay to be seen.
       List<Runnable> questions = new ArrayList<>();
       gapThread = questions::add;
       try (Archiver again = archiver(folder, keepAll, NO_SYNCS)) {
         Archive unfilled = catchUp(again);
-        assertThat(unfilled.missingEntries()).as("after %s", crashed.image.crash()).isEqualTo(missing);
+        assertThat(unfilled.missingEntries())
+            .as("after %s", crashed.image.crash())
+            .isEqualTo(missing);
         assertExact(unfilled);
         for (int step = 0; !questions.isEmpty(); step++) {
           assertThat(step).isLessThan(100);

@@ -24,6 +24,8 @@ final class PinWatcher implements Actor {
   /** Less than an archiver needs to start, so it sees every pin. */
   static final Duration PERIOD = Duration.ofMillis(100);
 
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
   private final Path folder;
   private final Session session;
   private final Map<Long, String> awaited = new HashMap<>();
@@ -31,7 +33,7 @@ final class PinWatcher implements Actor {
 
   PinWatcher(Path folder, Session session) {
     this.folder = folder;
-    this.session = session;
+    this.session = session.withTimeout(TIMEOUT);
   }
 
   @Override
@@ -39,10 +41,11 @@ final class PinWatcher implements Actor {
     look();
   }
 
-  /** Whether the archiver still waits for a base, and so may yet close a gap. */
+  /** Whether the archiver has yet to copy a base whose node holds it. */
   boolean isWaiting() {
     Archive archive = look();
-    return archive.awaitedPins().keySet().stream().anyMatch(at -> lacksBase(archive, at));
+    return archive.awaitedPins().entrySet().stream()
+        .anyMatch(pin -> lacksBase(archive, pin.getKey()) && isHeld(pin.getValue()).join());
   }
 
   synchronized List<String> problems() {
@@ -56,6 +59,8 @@ final class PinWatcher implements Actor {
         });
     Stream.concat(Stream.of(archive.firstMoment()), archive.missingEntries().stream().map(Gap::to))
         .filter(at -> lacksBase(archive, at.index()) && !wasStillHeld.containsKey(at.index()))
+        // Its node is gone, and the lease has not run out. See isWaiting.
+        .filter(at -> !awaited.containsKey(at.index()))
         .forEach(at -> problems.add("there is no base at " + at + ", and no pin was lost there"));
     return problems;
   }

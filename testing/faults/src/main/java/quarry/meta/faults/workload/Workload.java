@@ -119,7 +119,14 @@ public final class Workload implements AutoCloseable {
     auditor =
         archive == null
             ? null
-            : new Auditor(target, archive, buckets, client.readIndex(), client.newSession(), recorder, random.split());
+            : new Auditor(
+                target,
+                archive,
+                buckets,
+                client.readIndex(),
+                client.newSession(),
+                recorder,
+                random.split());
   }
 
   /** Fills the buckets, and then starts about so many operations a second. */
