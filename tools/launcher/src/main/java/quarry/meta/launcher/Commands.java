@@ -33,7 +33,7 @@ public final class Commands {
   }
 
   /** {@code profile} names one of the flag files beside this class. */
-  static List<String> build(
+  public static List<String> build(
       @Nullable String cores, String profile, List<String> extraFlags, String... arguments) {
     List<String> command = new ArrayList<>();
     if (cores != null) {
@@ -57,7 +57,11 @@ public final class Commands {
 
   private static List<String> flags(String profile) {
     try (InputStream in = requireNonNull(Commands.class.getResourceAsStream(profile + ".flags"))) {
-      return new String(in.readAllBytes(), UTF_8).lines().filter(s -> s.startsWith("-")).toList();
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(s -> s.startsWith("-"))
+          .map(s -> s.replace("\"", ""))
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
