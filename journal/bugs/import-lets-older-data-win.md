@@ -21,7 +21,7 @@ for an exact one. `GZIPInputStream` takes a bad later header for the end.
 - A cluster's own export is older than all that the cluster holds, so `OwnExports` lets it change no stored object, and reads the deletes since its index from the change stream. For each chunk it stats the keys first and reads the
   stream second, so a key that is deleted meanwhile is seen one way or the other. Where the log is too short it refuses, and `--revive` vouches.
 - A local time that comes twice or never is a bad row. Carrying a range would not do, since a new key would be stored with a guess. Times within a minute that one may have been cut to, and times in the future, settle nothing.
-- `StrictGzipStream` requires that the last member ends the file.
+- `StrictGzipStream` requires that nothing but zeros follows the last member.
 
 ## Tests
 

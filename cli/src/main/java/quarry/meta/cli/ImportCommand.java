@@ -48,14 +48,15 @@ final class ImportCommand extends ClientCommand {
 
   @Option(
       names = "--overwrite",
-      description = "Let rows replace or remove whatever is stored, even if it is newer.")
+      description =
+          "Let rows replace or remove whatever is stored, even if it is newer. Implies --revive.")
   private boolean overwrite;
 
   @Option(
       names = "--revive",
       description =
-          "Let this cluster's own export bring back keys that were deleted since. You vouch that"
-              + " their data has not been freed.")
+          "Let this cluster's own export bring back keys and buckets that were deleted since. You"
+              + " vouch that their data has not been freed.")
   private boolean revive;
 
   @Option(
@@ -67,7 +68,8 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--state-dir",
       paramLabel = "D",
-      description = "Where to sort the rows and note progress. Default: here.")
+      description =
+          "An existing folder in which to sort the rows and note progress. Default: here.")
   private Path stateDir = Path.of(".");
 
   @Option(names = "--dry-run", description = "Check every row, without a cluster.")

@@ -180,6 +180,11 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   }
 
   @Override
+  public long historyId() {
+    return archive.historyId();
+  }
+
+  @Override
   public long index() {
     return index;
   }

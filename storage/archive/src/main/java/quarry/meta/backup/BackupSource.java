@@ -21,6 +21,11 @@ public interface BackupSource {
 
   String clusterId();
 
+  /** 0 if it is not known, as before the upgrade from 0.1.0. */
+  default long historyId() {
+    return 0;
+  }
+
   long index();
 
   /** Whether it is all of the namespace. The log has a count and a digest only for that. */

@@ -70,6 +70,11 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
   }
 
   @Override
+  public long historyId() {
+    return snapshot.cursor().historyId();
+  }
+
+  @Override
   public long index() {
     return snapshot.index();
   }

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -196,6 +197,127 @@ class ImportOrderTest {
   }
 
   @Test
+  void ofTwoExportsOfOneHistoryTheLaterWinsWhateverTheTimesSay() throws IOException {
+    Path monday = exportOf("another", 7, 100, row("a", "monday", JUNE), row("b", "monday", JUNE));
+    Path tuesday =
+        exportOf("another", 7, 200, row("a", "tuesday", JANUARY), row("b", "tuesday", JANUARY));
+
+    Cli.Run run = load(tuesday, monday);
+
+    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
+    assertThat(run.code()).isZero();
+    assertThat(run.out()).contains("2 superseded");
+    assertThat(load(monday, tuesday, "--overwrite").code()).isZero();
+    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
+  }
+
+  @Test
+  void theIndexesOfTwoHistoriesShowNoOrder() throws IOException {
+    Path first = exportOf("another", 7, 200, row("a", "old", JANUARY));
+    Path second = exportOf("another", 8, 100, row("a", "new", JUNE));
+
+    assertThat(load(first, second).code()).isZero();
+    assertThat(stored()).containsExactly("a new STANDARD");
+  }
+
+  @Test
+  void exportsThatNameNoHistoryAreReportedWhereTheirIndexesAndTimesDisagree() throws IOException {
+    Path monday = exportOf("another", 0, 100, row("a", "monday", JUNE), row("b", "monday", MARCH));
+    Path tuesday =
+        exportOf("another", 0, 200, row("a", "tuesday", JANUARY), row("b", "tuesday", JUNE));
+
+    Cli.Run run = load(monday, tuesday);
+
+    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
+    assertThat(run.out()).contains("1 superseded, 1 unsettled");
+    assertThat(run.err()).contains(monday + ":2: not imported", "names no history");
+  }
+
+  @Test
+  void ofTwoRowsOfOneObjectTheNewerGivesItsLocation() throws IOException {
+    client.put(bucket, PutOp.of("replaced", 9, "other").modified(JANUARY));
+    client.put(
+        bucket,
+        PutOp.of("stored", 5, "e").modified(JANUARY).location(ByteString.copyFromUtf8("OLD")));
+    StringBuilder rows = new StringBuilder("key,size,etag,modified,location\n");
+    for (String key : List.of("free", "replaced", "stored")) {
+      rows.append("%s,5,e,%s,\n".formatted(key, JUNE));
+      rows.append("%s,5,e,%s,TkVX\n%s,5,e,%s,T0xE\n".formatted(key, JUNE, key, MARCH));
+    }
+    rows.append("tied,5,e,%s,T0xE\n".formatted(MARCH));
+    rows.append("tied,5,e,%s,T0xE\ntied,5,e,%s,TkVX\n".formatted(JUNE, JUNE));
+
+    Cli.Run run = load(Files.writeString(dir.resolve("k.csv"), rows));
+
+    assertThat(client.listAll(ListQuery.of(bucket).fullRecords()).objects())
+        .extracting(object -> object.key() + " " + object.location().toStringUtf8())
+        .containsExactly("free NEW", "replaced NEW", "stored OLD", "tied OLD");
+    assertThat(run.out()).contains("2 unsettled");
+  }
+
+  @Test
+  void anExportOfAnotherHistoryOfThisClusterIsSettledByItsTimes() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "old").modified(JANUARY));
+    String cluster = client.clusterId();
+    long index = client.readIndex();
+    String newer = row("a", "new", JUNE);
+
+    assertThat(load(exportOf(cluster, client.historyId(), index, newer)).err())
+        .contains("has been written since");
+    assertThat(load(exportOf(cluster, ~client.historyId(), index, newer)).code()).isZero();
+    assertThat(stored()).containsExactly("a new STANDARD");
+    assertThat(load(exportOf(cluster, 0, index, row("a", "x", JUNE.plusSeconds(9)))).err())
+        .contains("names no history");
+  }
+
+  @Test
+  void anExportNamesItsHistory() throws IOException {
+    cli.ok("export", dir.resolve("all.jsonl"));
+
+    assertThat(dir.resolve("all.jsonl"))
+        .content()
+        .contains("\"historyId\":\"%016x\"".formatted(client.historyId()));
+  }
+
+  @Test
+  void theClustersOwnExportDoesNotBringBackADeletedBucket() throws IOException {
+    String cluster = client.clusterId();
+    long history = client.historyId();
+    Path empty = exportOf(cluster, history, client.readIndex(), "{'createdMs':5}");
+    Path full = exportOf(cluster, history, client.readIndex(), row("a", "e", MARCH));
+    client.deleteBucket(bucket);
+
+    for (Path file : List.of(empty, full)) {
+      Cli.Run run = load(file);
+
+      assertThat(client.statBucket(bucket)).isEmpty();
+      assertThat(run.code()).isEqualTo(4);
+      assertThat(run.out()).contains("1 unsettled");
+      assertThat(run.err()).contains(":2: not imported: the bucket was deleted at index");
+    }
+    assertThat(load(empty, "--revive").code()).isZero();
+    assertThat(client.statBucket(bucket)).isPresent();
+    assertThat(load(empty).code()).as("the bucket is there again").isZero();
+
+    client.deleteBucket(bucket);
+    Path undo = exportOf(cluster, history, client.readIndex(), row("a", "e", MARCH));
+    assertThat(load(undo).code()).isZero();
+    assertThat(stored()).containsExactly("a e STANDARD");
+  }
+
+  @Test
+  void aRowThatCannotBeParsedCountsTowardsTheLimitOfBadRows() throws IOException {
+    Path file = csv("a,1,e,,,", "b,x,e,,,");
+
+    Cli.Run run = load(file, "--max-bad-rows", 0);
+
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.err()).contains("size 'x'", "Stopped at bad row number 1");
+    assertThat(stored()).isEmpty();
+    assertThat(load(file, "--max-bad-rows", 1).out()).contains("Imported 1 objects", "1 bad");
+  }
+
+  @Test
   @ExpectedToFail("journal/bugs/import-lets-older-data-win.md")
   void aFileFromElsewhereDoesNotBringBackADeletedKey() throws IOException {
     client.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY));
@@ -208,16 +330,29 @@ class ImportOrderTest {
   }
 
   private Path export(String clusterId, String... keys) throws IOException {
+    String[] rows = Stream.of(keys).map(key -> row(key, "e", MARCH)).toArray(String[]::new);
+    return exportOf(clusterId, 0, client.readIndex(), rows);
+  }
+
+  /** Names no history if its id is 0. */
+  private Path exportOf(String clusterId, long historyId, long index, String... rows)
+      throws IOException {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "{'format':'quarry-meta-export','version':1,'clusterId':'%s','index':%d}"
-            .formatted(clusterId, client.readIndex()));
-    for (String key : keys) {
-      lines.add(
-          "{'key':'%s','size':5,'etag':'e','modifiedMs':%d}".formatted(key, MARCH.toEpochMilli()));
-    }
-    lines.add("{'end':'quarry-meta-export','rows':" + keys.length + "}");
-    return Files.writeString(dir.resolve("all.jsonl"), String.join("\n", lines).replace('\'', '"'));
+        "{'format':'quarry-meta-export','version':1,'clusterId':'%s',%s'index':%d}"
+            .formatted(
+                clusterId,
+                historyId == 0 ? "" : "'historyId':'%016x',".formatted(historyId),
+                index));
+    lines.addAll(List.of(rows));
+    lines.add("{'end':'quarry-meta-export','rows':" + rows.length + "}");
+    return Files.writeString(
+        Files.createTempFile(dir, "all", ".jsonl"), String.join("\n", lines).replace('\'', '"'));
+  }
+
+  private static String row(String key, String etag, Instant modified) {
+    return "{'key':'%s','size':5,'etag':'%s','modifiedMs':%d}"
+        .formatted(key, etag, modified.toEpochMilli());
   }
 
   private Path csv(String... rows) throws IOException {

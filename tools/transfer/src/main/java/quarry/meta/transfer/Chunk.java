@@ -15,4 +15,11 @@ final class Chunk {
   void add(String bucket, KeyRows key) {
     objects.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(key);
   }
+
+  void leaveOut(String bucket, String reason) {
+    List<KeyRows> keys = objects.remove(bucket);
+    if (keys != null) {
+      keys.forEach(key -> key.rows().forEach(row -> leftOut.unsettled(row.place(), reason)));
+    }
+  }
 }

@@ -1,12 +1,13 @@
 package quarry.meta.transfer;
 
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -38,7 +39,12 @@ final class ChunkWriter {
   private final OwnExports exports;
   private final ImportWriter batches;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
-  private final Set<String> knownBuckets = new HashSet<>();
+  private final Map<String, InputBucket> buckets;
+  private final Set<String> knownBuckets = ConcurrentHashMap.newKeySet();
+
+  /** Why each of them is not made again. */
+  private final Map<String, String> deletedBuckets = new HashMap<>();
+
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private ImportCounts tally = new ImportCounts();
 
@@ -52,23 +58,56 @@ final class ChunkWriter {
     this.changes = changes;
     this.onNotice = onNotice;
     this.cluster = client.async();
-    this.exports =
-        new OwnExports(
-            client,
-            input.exports(),
-            input.exportedBuckets,
-            options.revive() || options.overwrite());
+    this.buckets = input.buckets;
+    this.exports = new OwnExports(client, buckets, options.revive() || options.overwrite());
     this.batches = new ImportWriter(cluster, options.overwrite(), exports, this::count);
   }
 
-  /** Makes those that are missing, with these creation times. */
-  void makeBuckets(Map<String, Long> createdMs) {
-    createdMs.forEach(this::makeBucket);
+  /** Makes the missing buckets that have a row of their own. Returns the rows that it left out. */
+  ImportCounts makeBuckets() {
+    if (exports.followsDeletes()) {
+      findDeletedBuckets();
+    }
+    ImportCounts leftOut = new ImportCounts();
+    buckets.forEach(
+        (name, bucket) -> {
+          String objection = deletedBuckets.get(name);
+          if (bucket.row != null && objection != null) {
+            leftOut.unsettled(bucket.row, objection);
+          } else if (bucket.row != null) {
+            makeBucket(name, bucket.createdMs);
+          }
+        });
     awaitAll();
+    return leftOut;
+  }
+
+  /** As with keys, one that is deleted meanwhile is either found or known to be deleted. */
+  private void findDeletedBuckets() {
+    Map<String, InputBucket> exported = new HashMap<>(buckets);
+    exported.values().removeIf(bucket -> !exports.aloneName(bucket));
+    for (String name : exported.keySet()) {
+      start(
+          1,
+          () ->
+              cluster
+                  .statBucket(name)
+                  .thenAccept(found -> found.ifPresent(_ -> knownBuckets.add(name))));
+    }
+    awaitAll();
+    count(exports.catchUp());
+    exported.forEach(
+        (name, bucket) -> {
+          String objection = exports.vetoOfBucket(name, bucket);
+          if (objection != null && !knownBuckets.contains(name)) {
+            deletedBuckets.put(name, objection);
+          }
+        });
   }
 
   /** Returns once every row is durable, or has been left out. */
   ImportCounts write(Chunk chunk) {
+    deletedBuckets.forEach(chunk::leaveOut);
     chunk.objects.keySet().forEach(bucket -> makeBucket(bucket, 0));
     awaitAll();
     count(chunk.leftOut);

@@ -17,17 +17,34 @@ final class ExportFormat {
   static final String NAME = "quarry-meta-export";
   private static final int VERSION = 1;
 
-  /** The cluster that an export is of, and the index at which it was true. */
-  record Origin(String clusterId, long index) {}
+  /**
+   * The log that an export is of, and the index at which it was true.
+   *
+   * @param historyId 0 if the export names none
+   */
+  record Origin(String clusterId, long historyId, long index) {
+    /** Whether nothing shows that the two are of different logs. */
+    boolean mayShareLogWith(Origin other) {
+      return clusterId.equals(other.clusterId)
+          && (historyId == other.historyId || historyId == 0 || other.historyId == 0);
+    }
+
+    boolean sharesLogWith(Origin other) {
+      return clusterId.equals(other.clusterId) && historyId != 0 && historyId == other.historyId;
+    }
+  }
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, String clusterId, long index) throws IOException {
+  static void writeStart(JsonGenerator out, Origin origin) throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
     out.writeNumberField("version", VERSION);
-    out.writeStringField("clusterId", clusterId);
-    out.writeNumberField("index", index);
+    out.writeStringField("clusterId", origin.clusterId);
+    if (origin.historyId != 0) {
+      out.writeStringField("historyId", HexFormat.of().toHexDigits(origin.historyId));
+    }
+    out.writeNumberField("index", origin.index);
     endLine(out);
   }
 
@@ -40,8 +57,15 @@ final class ExportFormat {
     return true;
   }
 
-  static Origin originOf(JsonNode start) {
-    return new Origin(start.path("clusterId").asText(), Math.max(0, start.path("index").asLong()));
+  static Origin originOf(JsonNode start) throws IOException {
+    String historyId = start.path("historyId").asText("0");
+    if (!historyId.matches("\\p{XDigit}{1,16}")) {
+      throw new IOException("the export's historyId is not in hex, or has over 16 digits");
+    }
+    return new Origin(
+        start.path("clusterId").asText(),
+        HexFormat.fromHexDigitsToLong(historyId),
+        Math.max(0, start.path("index").asLong()));
   }
 
   static void writeEnd(JsonGenerator out, long rows, long objects, OptionalLong digest)

@@ -77,7 +77,8 @@ public final class Exporter {
     List<BucketRecord> buckets = source.buckets();
     append(
         out -> {
-          ExportFormat.writeStart(out, source.clusterId(), source.index());
+          ExportFormat.writeStart(
+              out, new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index()));
           for (BucketRecord bucket : buckets) {
             ExportFormat.writeBucket(out, bucket);
           }

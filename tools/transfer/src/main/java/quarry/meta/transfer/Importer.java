@@ -99,7 +99,9 @@ public final class Importer {
       QuarryClient client, SortedInput input, ResumePoint start, Path stateFile)
       throws IOException {
     ChunkWriter writer = new ChunkWriter(client, input, options, changes, observer::onNotice);
-    writer.makeBuckets(input.createdMs);
+    // Not part of any checkpoint, since a resumed import meets these rows again.
+    ImportCounts buckets = writer.makeBuckets();
+    buckets.notices().forEach(observer::onNotice);
     CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
       while (input.hasMore()) {
@@ -112,7 +114,7 @@ public final class Importer {
                 () -> record(writer.write(chunk), before, rows, input, stateFile), writing);
       }
     }
-    return stored.join().report();
+    return stored.join().report().plus(buckets.report());
   }
 
   private ResumePoint record(

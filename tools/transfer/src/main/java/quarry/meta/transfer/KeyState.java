@@ -22,6 +22,11 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
     return new KeyState(spelt.build(), true, false, record.getModifiedMs() % MINUTE_MS == 0);
   }
 
+  KeyState at(ByteString location) {
+    return new KeyState(
+        record.toBuilder().setLocation(location).build(), dated, deleted, toTheMinute);
+  }
+
   String key() {
     return record.getKey().toStringUtf8();
   }

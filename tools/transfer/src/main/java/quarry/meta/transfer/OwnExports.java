@@ -2,11 +2,11 @@ package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ChangeStream;
@@ -33,9 +33,13 @@ final class OwnExports {
   private record Name(String bucket, ByteString key) {}
 
   private final QuarryClient client;
-  private final String clusterId;
-  private final long startIndex;
-  private final Set<String> buckets;
+  private final Map<String, InputBucket> buckets;
+
+  /** The cluster's log, and its index as the import began. */
+  private final ExportFormat.Origin start;
+
+  /** The index of each bucket's latest delete. */
+  private final Map<String, Long> deletedBuckets = new HashMap<>();
 
   /** The index of each key's latest delete. */
   private final Map<Name, Long> deleted = new HashMap<>();
@@ -51,26 +55,61 @@ final class OwnExports {
   private long bytes;
 
   /**
-   * @param buckets all that the exports have rows in
-   * @param revive whether rows may take free keys, even if those were deleted
+   * @param revive whether rows may take free keys and make buckets, even if those were deleted
    */
-  OwnExports(
-      QuarryClient client, List<ExportFormat.Origin> exports, Set<String> buckets, boolean revive) {
+  OwnExports(QuarryClient client, Map<String, InputBucket> buckets, boolean revive) {
     this.client = client;
-    this.clusterId = client.clusterId();
-    this.startIndex = client.readIndex();
+    this.start =
+        new ExportFormat.Origin(client.clusterId(), client.historyId(), client.readIndex());
     this.buckets = buckets;
     OptionalLong first =
-        exports.stream().filter(this::isOwn).mapToLong(ExportFormat.Origin::index).min();
+        buckets.values().stream()
+            .flatMap(bucket -> bucket.exports.stream())
+            .filter(this::isOwn)
+            .mapToLong(ExportFormat.Origin::index)
+            .min();
     if (first.isPresent() && !revive) {
       changes =
-          client.changesAfter(new Cursor(clusterId, client.historyId(), first.getAsLong(), 0));
+          client.changesAfter(
+              new Cursor(start.clusterId(), start.historyId(), first.getAsLong(), 0));
     }
   }
 
-  /** An export from beyond the log is of another history, which is as good as another cluster. */
-  private boolean isOwn(ExportFormat.@Nullable Origin export) {
-    return export != null && export.clusterId().equals(clusterId) && export.index() <= startIndex;
+  /**
+   * Another history is as good as another cluster. An export that names none counts as of this one,
+   * unless it is from beyond the log.
+   */
+  private boolean isOwn(ExportFormat.Origin export) {
+    return export.mayShareLogWith(start) && export.index() <= start.index();
+  }
+
+  /** Whether nothing but the cluster's own exports names the bucket. */
+  boolean aloneName(InputBucket bucket) {
+    return !bucket.namedElsewhere && bucket.exports.stream().allMatch(this::isOwn);
+  }
+
+  /** Returns why a missing bucket that they {@link #aloneName} may not be made, or null. */
+  @Nullable String vetoOfBucket(String name, InputBucket bucket) {
+    ExportFormat.Origin last =
+        Collections.max(bucket.exports, Comparator.comparingLong(ExportFormat.Origin::index));
+    return ifDeleted("bucket", deletedBuckets.getOrDefault(name, 0L), last);
+  }
+
+  private @Nullable String ifDeleted(String what, long deletedAt, ExportFormat.Origin export) {
+    if (blindness != null) {
+      return "the %s may have been deleted since the export was made, and %s%s"
+          .formatted(what, blindness, REMEDY);
+    } else if (deletedAt > export.index()) {
+      return "the %s was deleted at index %s, after the export was made%s%s"
+          .formatted(what, deletedAt, doubt(export), REMEDY);
+    }
+    return null;
+  }
+
+  private String doubt(ExportFormat.Origin export) {
+    return export.sharesLogWith(start)
+        ? ""
+        : " (unless that was before a restore: it names no history)";
   }
 
   boolean followsDeletes() {
@@ -83,18 +122,14 @@ final class OwnExports {
     if (export == null || !isOwn(export)) {
       return null;
     } else if (keyIsStored) {
-      return "the key has been written since this cluster made the export";
-    } else if (blindness != null) {
-      return "the key may have been deleted since the export was made, and " + blindness + REMEDY;
+      return "the key has been written since this cluster made the export" + doubt(export);
     }
     Name name = new Name(bucket, row.state().record().getKey());
-    long deletedAt = deleted.getOrDefault(name, 0L);
-    if (deletedAt > export.index()) {
-      return "the key was deleted at index " + deletedAt + ", after the export was made" + REMEDY;
-    } else if (changes != null) {
+    String objection = ifDeleted("key", deleted.getOrDefault(name, 0L), export);
+    if (objection == null && changes != null) {
       admitted.put(name, row);
     }
-    return null;
+    return objection;
   }
 
   /**
@@ -124,7 +159,15 @@ final class OwnExports {
   }
 
   private void note(long index, Change change, ImportCounts raced) {
-    if (change.getKind() != Change.Kind.OBJECT || !buckets.contains(change.getBucket())) {
+    InputBucket bucket = buckets.get(change.getBucket());
+    if (bucket == null || bucket.exports.isEmpty()) {
+      return;
+    } else if (change.getKind() != Change.Kind.OBJECT) {
+      if (change.getKind() == Change.Kind.BUCKET_DELETED) {
+        deletedBuckets.put(change.getBucket(), index);
+      }
+      return;
+    } else if (!bucket.hasExportedObjects) {
       return;
     }
     Name name = new Name(change.getBucket(), change.getKey());

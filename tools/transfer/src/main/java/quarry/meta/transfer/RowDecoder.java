@@ -43,7 +43,7 @@ final class RowDecoder {
     if (row.exact(ImportColumn.CREATED_MS) != null && row.exact(ImportColumn.KEY) == null) {
       long createdMs = number(row, ImportColumn.CREATED_MS, "createdMs");
       check(Validation.check(newBucket(bucket, createdMs)));
-      return input -> input.createdMs.put(bucket, createdMs);
+      return input -> input.addBucket(bucket, createdMs, place, row.export);
     } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
       return SortedInput::countOldVersion;
     }

@@ -15,6 +15,9 @@ final class RowGroups {
   private static final int GROUP_CHARS = 1 << 20;
   private static final int GROUPS_IN_FLIGHT = 32;
 
+  /** Short entries of user metadata take about this many times their text once decoded. */
+  private static final int METADATA_GROWTH = 16;
+
   private record Placed(Place place, ImportRow row) {}
 
   private final RowDecoder decoder;
@@ -32,7 +35,7 @@ final class RowGroups {
   }
 
   void add(Place place, ImportRow row) {
-    chars += row.chars();
+    chars += row.chars() + METADATA_GROWTH * row.text(ImportColumn.USER_METADATA).length();
     group.add(new Placed(place, row));
     if (group.size() == GROUP_ROWS || chars >= GROUP_CHARS) {
       startGroup();

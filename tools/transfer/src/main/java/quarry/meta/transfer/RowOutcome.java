@@ -53,7 +53,7 @@ sealed interface RowOutcome {
     Age age = Age.of(row, present);
     if (row.deleted() && present.deleted()) {
       return age == Age.NEWER ? new Store(row) : new Unchanged();
-    } else if (!row.deleted() && !present.deleted() && mayBeSameObject(row, present, age)) {
+    } else if (isOfSameObject(row, present)) {
       return ofSameObject(row, present, age);
     }
     String difference =
@@ -68,9 +68,12 @@ sealed interface RowOutcome {
   }
 
   /** Without an etag, only the time can tell another object of the same size from this one. */
-  private static boolean mayBeSameObject(KeyState row, KeyState present, Age age) {
+  static boolean isOfSameObject(KeyState row, KeyState present) {
+    Age age = Age.of(row, present);
     ObjectRecord record = row.record();
-    return record.getSize() == present.record().getSize()
+    return !row.deleted()
+        && !present.deleted()
+        && record.getSize() == present.record().getSize()
         && (record.getEtag().isEmpty()
             ? age == Age.SAME || age == Age.UNKNOWN
             : record.getEtag().equals(present.record().getEtag()));

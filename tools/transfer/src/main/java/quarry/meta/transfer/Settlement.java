@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ final class Settlement {
   private final Veto veto;
   private @Nullable Winner winner;
 
+  /**
+   * The last row that gave the winner's location, or brought its object with none. Null while that
+   * object is the stored one, which no row moves.
+   */
+  private @Nullable KeyState placedBy;
+
   private Settlement(@Nullable KeyState stored, Veto veto) {
     this.stored = stored;
     this.veto = veto;
@@ -37,15 +44,16 @@ final class Settlement {
    */
   static Settlement over(@Nullable KeyState stored, KeyRows key, Veto veto) {
     Settlement settlement = new Settlement(stored, veto);
-    key.inOrderOfTime().forEach(settlement::take);
+    LaterExports.withoutOutdated(key, settlement.others).inOrderOfTime().forEach(settlement::take);
     return settlement;
   }
 
   /** Takes the newest row as it is, whatever is stored. */
   static Settlement overwriting(KeyRows key, Veto veto) {
     Settlement settlement = new Settlement(null, veto);
-    settlement.take(key.newest());
-    settlement.others.superseded(key.rows().size() - 1);
+    KeyRows current = LaterExports.withoutOutdated(key, settlement.others);
+    settlement.take(current.newest());
+    settlement.others.superseded(current.rows().size() - 1);
     return settlement;
   }
 
@@ -56,12 +64,35 @@ final class Settlement {
 
   private void take(Row row) {
     KeyState present = winner == null ? stored : winner.state;
-    switch (present == null ? new RowOutcome.Store(row.state()) : judge(row.state(), present)) {
+    switch (present == null ? new RowOutcome.Store(row.state()) : outcome(row.state(), present)) {
       case RowOutcome.Unchanged _ when winner == null -> others.unchanged();
       case RowOutcome.Unchanged _, RowOutcome.Superseded _ -> others.superseded(1);
       case RowOutcome.Unsettled(String reason) -> others.unsettled(row.place(), rival() + reason);
-      case RowOutcome.Store(KeyState state) -> store(row, state);
+      case RowOutcome.Store(KeyState state) -> store(row, state, present);
     }
+    ByteString location = row.state().record().getLocation();
+    if (placedBy != null
+        && winner != null
+        && !location.isEmpty()
+        && location.equals(winner.state.record().getLocation())) {
+      placedBy = row.state();
+    }
+  }
+
+  /** A location that only an older row gave is superseded like the rest of that row. */
+  private RowOutcome outcome(KeyState row, KeyState present) {
+    ByteString location = row.record().getLocation();
+    if (placedBy == null
+        || location.isEmpty()
+        || location.equals(present.record().getLocation())
+        || !RowOutcome.isOfSameObject(row, present)
+        || RowOutcome.Age.of(row, placedBy) != RowOutcome.Age.NEWER
+        || isInFuture(Instant.ofEpochMilli(row.record().getModifiedMs()))) {
+      return judge(row, present);
+    }
+    KeyState moved = present.at(location);
+    RowOutcome outcome = judge(row, moved);
+    return outcome instanceof RowOutcome.Unchanged ? new RowOutcome.Store(moved) : outcome;
   }
 
   private String rival() {
@@ -71,7 +102,7 @@ final class Settlement {
             .formatted(winner.row.place().file(), winner.row.place().line());
   }
 
-  private void store(Row row, KeyState state) {
+  private void store(Row row, KeyState state, @Nullable KeyState present) {
     String objection = veto.of(row, stored != null);
     if (objection != null) {
       others.unsettled(row.place(), objection);
@@ -79,6 +110,9 @@ final class Settlement {
     }
     others.superseded(winner == null ? 0 : 1);
     winner = new Winner(row, state);
+    if (present == null || !RowOutcome.isOfSameObject(row.state(), present)) {
+      placedBy = row.state();
+    }
   }
 
   private static RowOutcome judge(KeyState row, KeyState present) {
@@ -90,9 +124,13 @@ final class Settlement {
     boolean decidedByTime =
         (age == RowOutcome.Age.OLDER || age == RowOutcome.Age.NEWER)
             && !(outcome instanceof RowOutcome.Unchanged);
-    return decidedByTime && later.isAfter(Instant.now().plus(CLOCK_MARGIN))
+    return decidedByTime && isInFuture(later)
         ? new RowOutcome.Unsettled(
             "the time " + later + " is in the future, so it does not show which is newer")
         : outcome;
+  }
+
+  private static boolean isInFuture(Instant time) {
+    return time.isAfter(Instant.now().plus(CLOCK_MARGIN));
   }
 }

@@ -8,11 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.StableSort;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -32,14 +29,14 @@ final class SortedInput implements Closeable {
 
   private static final int ROW_OVERHEAD_BYTES = 200;
 
+  /** A decoded entry of user metadata is several objects, however short it is. */
+  private static final int ENTRY_OVERHEAD_BYTES = 150;
+
   /** What many rows have in common, and is kept in memory. */
   private record Source(Path file, ExportFormat.@Nullable Origin export) {}
 
-  /** The creation times of the buckets that have a row of their own. */
-  final Map<String, Long> createdMs = new HashMap<>();
-
-  /** The buckets in which exports have rows. */
-  final Set<String> exportedBuckets = new HashSet<>();
+  /** Every bucket that a good row names. */
+  final Map<String, InputBucket> buckets = new HashMap<>();
 
   private final StableSort sorter;
   private final List<Source> sources = new ArrayList<>();
@@ -57,14 +54,21 @@ final class SortedInput implements Closeable {
     if (sources.isEmpty() || !sources.getLast().equals(source)) {
       sources.add(source);
     }
-    if (row.export() != null) {
-      exportedBuckets.add(bucket);
-    }
+    InputBucket named = buckets.computeIfAbsent(bucket, _ -> new InputBucket());
+    named.nameIn(row.export());
+    named.hasExportedObjects |= row.export() != null;
     try {
       sorter.add(bucket, row.state().record().getKey(), encode(row));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  void addBucket(String name, long createdMs, Place place, ExportFormat.@Nullable Origin export) {
+    InputBucket bucket = buckets.computeIfAbsent(name, _ -> new InputBucket());
+    bucket.nameIn(export);
+    bucket.row = place;
+    bucket.createdMs = createdMs;
   }
 
   void countOldVersion() {
@@ -78,10 +82,6 @@ final class SortedInput implements Closeable {
   /** The rows that were left out as they were read. */
   ImportReport dropped() {
     return new ImportReport(0, 0, 0, oldVersions, 0, bad);
-  }
-
-  List<ExportFormat.Origin> exports() {
-    return sources.stream().map(Source::export).filter(Objects::nonNull).toList();
   }
 
   /** How many rows were added. */
@@ -116,7 +116,7 @@ final class SortedInput implements Closeable {
     return chunk;
   }
 
-  /** Returns the size of the key's rows. */
+  /** Returns about how much memory the key's rows take. */
   private long moveKey(StableSort.Value first, Chunk chunk) throws IOException {
     List<Row> rows = new ArrayList<>(1);
     long count = 0;
@@ -125,7 +125,9 @@ final class SortedInput implements Closeable {
       count++;
       bytes += ahead.bytes().length + ROW_OVERHEAD_BYTES;
       if (bytes <= MAX_KEY_BYTES) {
-        rows.add(decode(ahead.bytes()));
+        Row row = decode(ahead.bytes());
+        bytes += (long) row.state().record().getUserMetadataCount() * ENTRY_OVERHEAD_BYTES;
+        rows.add(row);
       }
     }
     if (count == rows.size()) {

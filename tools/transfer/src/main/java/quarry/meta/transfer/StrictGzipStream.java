@@ -1,41 +1,68 @@
 package quarry.meta.transfer;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
-import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.ObservableInputStream;
 
 /**
- * Unpacks gzip, and fails unless the last member ends the file. Its superclass takes a later member
- * whose header it cannot read for the end.
+ * Unpacks gzip, and fails if anything but zeros follows the last member. Its superclass takes a
+ * later member whose header it cannot read for the end.
  */
 final class StrictGzipStream extends GZIPInputStream {
   private static final int TRAILER_BYTES = 8;
 
-  private final BoundedInputStream file;
-  private final long fileBytes;
+  private final Progress file;
 
   /** Where in the file the bytes end that the inflater was last given. */
   private long filledTo;
 
-  StrictGzipStream(BoundedInputStream file, long fileBytes, int bufferBytes) throws IOException {
-    super(file, bufferBytes);
-    this.file = file;
-    this.fileBytes = fileBytes;
+  /** How far the file has been read. */
+  private static final class Progress extends ObservableInputStream.Observer {
+    long bytes;
+    long bytesBeforeZeros;
+
+    @Override
+    public void data(int value) {
+      bytes++;
+      bytesBeforeZeros = value == 0 ? bytesBeforeZeros : bytes;
+    }
+
+    @Override
+    public void data(byte[] buffer, int offset, int length) {
+      for (int i = 0; i < length; i++) {
+        data(buffer[offset + i]);
+      }
+    }
+  }
+
+  StrictGzipStream(InputStream file, int bufferBytes) throws IOException {
+    this(file, new Progress(), bufferBytes);
+  }
+
+  private StrictGzipStream(InputStream file, Progress progress, int bufferBytes)
+      throws IOException {
+    super(new ObservableInputStream(file, progress), bufferBytes);
+    this.file = progress;
   }
 
   @Override
   protected void fill() throws IOException {
     super.fill();
-    filledTo = file.getCount();
+    filledTo = file.bytes;
   }
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
     int count = super.read(buffer, offset, length);
-    long memberEnd = filledTo - inf.getRemaining() + TRAILER_BYTES;
-    if (count < 0 && memberEnd != fileBytes) {
-      throw new ZipException("the gzip file is damaged or cut short after byte " + memberEnd);
+    if (count < 0) {
+      in.transferTo(OutputStream.nullOutputStream());
+      long memberEnd = filledTo - inf.getRemaining() + TRAILER_BYTES;
+      if (file.bytesBeforeZeros > memberEnd) {
+        throw new ZipException("the gzip file is damaged or cut short after byte " + memberEnd);
+      }
     }
     return count;
   }

@@ -9,7 +9,6 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
@@ -38,8 +37,7 @@ final class TextFile extends FilterReader {
   static TextFile open(Path file, Charset usualEncoding) throws IOException {
     BoundedInputStream counted = BoundedInputStream.builder().setPath(file).get();
     try {
-      InputStream bytes =
-          isGzipped(file) ? new StrictGzipStream(counted, Files.size(file), BUFFER_BYTES) : counted;
+      InputStream bytes = isGzipped(file) ? new StrictGzipStream(counted, BUFFER_BYTES) : counted;
       BOMInputStream marked =
           BOMInputStream.builder()
               .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))

@@ -166,6 +166,19 @@ class ReadingTest {
         .hasMessageContainingAll("k.csv.gz", "damaged or cut short after byte " + first.length);
   }
 
+  @Test
+  void aGzipFileMayBePaddedWithZerosOnly() throws IOException {
+    byte[] whole = gzip(CSV);
+    for (int zeros : List.of(1, 512, 200_000)) {
+      byte[] padded = Arrays.copyOf(whole, whole.length + zeros);
+      assertThat(read("k.csv.gz", padded)).isEqualTo(ROWS);
+
+      padded[padded.length - 1] = 1;
+      assertThatThrownBy(() -> read("k.csv.gz", padded))
+          .hasMessageContaining("damaged or cut short after byte " + whole.length);
+    }
+  }
+
   /** Some member's trailer or header then lies across the end of the buffer at every offset. */
   @Test
   void wholeGzipMembersAreReadWhereverTheBufferEnds() throws IOException {
@@ -175,7 +188,7 @@ class ReadingTest {
     }
     for (int buffer = 1; buffer <= members.size(); buffer++) {
       var file = BoundedInputStream.builder().setByteArray(members.toByteArray()).get();
-      try (StrictGzipStream in = new StrictGzipStream(file, members.size(), buffer)) {
+      try (StrictGzipStream in = new StrictGzipStream(file, buffer)) {
         assertThat(in.readAllBytes()).asString(UTF_8).isEqualTo("one\ntwo\n");
       }
     }
