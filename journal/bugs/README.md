@@ -7,64 +7,74 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 
 | State | Bug |
 |---|---|
-| open | [A field is lost around the upgrade from 0.1.0](field-lost-around-upgrade.md) |
-| open | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
-| open | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
-| open | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
-| open | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
-| open | [Bills and archives get holes though a node has the entries](history-given-up-before-every-node-is-asked.md) |
-| open | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
-| open | [Versions repeat after a second restore of one backup](versions-repeat-after-second-restore.md) |
-| open | [`import` lets older data win](import-lets-older-data-win.md) |
+| narrowed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | narrowed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
 | narrowed | [An image of a sole voter served beside the cluster that grew from it](founders-image-serves-a-second-cluster.md) |
 | narrowed | [At format level 1, a removed voter and an emptied one served an old log](removed-voter-revives-old-log-at-level-1.md) |
 | narrowed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | narrowed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
-| narrowed | [SQLite's log was trusted after its sync had failed](sqlite-log-trusted-after-failed-sync.md) |
+| narrowed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
+| narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | narrowed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
+| narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
+| fixed | [A field is lost around the upgrade from 0.1.0](field-lost-around-upgrade.md) |
 | fixed | [A jump of all clocks deletes the archive's history](clock-jump-deletes-archived-history.md) |
+| fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
 | fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
 | fixed | [A write goes to another cluster or history than the one it was meant for](write-names-no-cluster.md) |
+| fixed | [A write session of one history was used in the next](session-used-in-another-history.md) |
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
+| fixed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
+| fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
+| fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
+| fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
+| fixed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
+| fixed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
 | fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
+| fixed | [Versions repeat after a second restore of one backup](versions-repeat-after-second-restore.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
-| open | [A listing of over 10,000 buckets mixes moments](listing-of-many-buckets-mixes-moments.md) |
-| open | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
-| open | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
-| open | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
-| open | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
-| open | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
-| open | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
+| open | [A frozen machine answers a bounded-stale read past its bound](frozen-machine-answers-past-its-bound.md) |
 | narrowed | [A node that was behind a rotation denied valid keys](node-behind-rotation-denies-keys.md) |
+| narrowed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
+| narrowed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
+| narrowed | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
 | fixed | [A leader answers an operator from what it knew before the request](admin-answer-from-old-knowledge.md) |
+| fixed | [A listing of over 10,000 buckets mixes moments](listing-of-many-buckets-mixes-moments.md) |
 | fixed | [A mirror wrote into a PostgreSQL database that was still being restored](mirror-wrote-into-a-restore.md) |
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
+| fixed | [A node of 0.1.0 gives the Java client stale scans and changes](old-node-gives-client-stale-reads.md) |
 | fixed | [A read was answered after its credential was revoked, or past the lag limit](read-judged-only-on-arrival.md) |
 | fixed | [A restored cluster's archive answers for any past time](restored-archive-answers-for-any-time.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
 | fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
+| fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
+| fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
+| fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
 | fixed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
+| fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
+| fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
 
 ## Security
 
 | State | Bug |
 |---|---|
+| open | [One credential with many connections takes the processor](processor-shared-by-connection.md) |
 | narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
+| narrowed | [At format level 1, another credential could take over a write session](session-taken-over-at-level-1.md) |
 | narrowed | [One credential took every connection, or every pin](one-credential-takes-every-place.md) |
 | fixed | [A restored cluster accepted the old cluster's adopted S3 keys](adopted-keys-of-another-cluster.md) |
 | fixed | [Certificates of a retired authority were still served](retired-authority-still-served.md) |
@@ -72,44 +82,68 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | fixed | [Old keys wrote after `rotate` had returned](change-judged-on-applied-settings.md) |
 | fixed | [One wrong clock stretched or ended a rotation's overlap](overlap-by-one-clock.md) |
 | fixed | [Revoked nodes and admins were obeyed after a crash of every voter](revocation-forgotten-after-crash.md) |
+| fixed | [The proxy let a key list what Quarry's policy hides from it](proxy-bypasses-quarrys-policies.md) |
 
 ## Crash or hang
 
 | State | Bug |
 |---|---|
-| open | [Disk that is kept for others stops a node, or new keys](disk-kept-for-others.md) |
-| open | [One unreadable sector keeps a node down](bad-sector-keeps-node-down.md) |
-| open | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
-| open | [The mirror or its backup waits for no need](mirror-waits-for-no-need.md) |
+| open | [A listener with data waits below empty ones](late-listener-waits-below-empty-ones.md) |
+| open | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
+| open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
+| open | [A voter's checkpoint crawls when its round trips are long](copy-crawls-behind-delays.md) |
+| open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
+| open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |
 | narrowed | [One lost disk of two during a change of voters stopped the cluster](lost-disk-during-a-change-stops-the-cluster.md) |
+| narrowed | [One unreadable sector keeps a node down](bad-sector-keeps-node-down.md) |
+| narrowed | [The meter stalled while an idle log's time was ahead of the clocks](idle-log-stalls-the-meter.md) |
+| narrowed | [The mirror or its backup waited for no need](mirror-waits-for-no-need.md) |
 | fixed | [A catch-up stays with a source that hangs, or fails at the same block](catch-up-stays-with-bad-source.md) |
 | fixed | [A client that was revoked while away waited for ever](revoked-client-waits-for-ever.md) |
 | fixed | [A hung leader hands over, again and again, to a voter that cannot take over](handover-to-voter-that-is-behind.md) |
 | fixed | [A leader that sends heartbeats and no entries keeps the lead](leader-sends-heartbeats-and-no-entries.md) |
 | fixed | [A listener never receives an entry that takes over 1.5 s to arrive](large-entry-on-slow-link.md) |
+| fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
+| fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
+| fixed | [Disk that was kept for others stopped a node, or new keys](disk-kept-for-others.md) |
 | fixed | [Lists whose callers had gone held up a voter's later lists](abandoned-lists.md) |
 | fixed | [Long folder names made the mirror run out of heap](long-prefixes-crash-the-mirror.md) |
 | fixed | [Many small rows exhausted a 64 MiB listener's heap](small-rows-exhaust-small-listener.md) |
 | fixed | [One hung read stops every large batch, and the leader stays](one-hung-read-stops-batches.md) |
+| fixed | [One read, or a run of overwrites, ended the smallest listeners](reply-built-before-it-is-weighed.md) |
 | fixed | [One request's `caller` made an entry that killed its readers](forged-caller.md) |
+| fixed | [One reused seed stops a mirror or archiver that starts](reused-seed-stops-mirror-and-archiver.md) |
+| fixed | [Only the leader's memory stopped new keys](voter-short-of-memory.md) |
 | fixed | [Pipelined renames exhausted the leader's heap](pipelined-renames-exhaust-heap.md) |
+| fixed | [PostgreSQL's `quote_all_identifiers` stopped the mirror](quoted-identifiers-stopped-the-mirror.md) |
 | fixed | [Replaying long keys exhausted the heap at every start](replay-exhausts-heap.md) |
+| fixed | [The Java client hangs up on a reply that is arriving](client-hangs-up-on-arriving-reply.md) |
+| fixed | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
+| fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
+| fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
 
 ## Other
 
 | State | Bug |
 |---|---|
 | open | [A cluster's first month cannot be proved](first-month-cannot-be-proved.md) |
-| open | [A restore cannot be run again](restore-cannot-be-run-again.md) |
-| open | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
+| open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
+| open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
+| narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
+| narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
 | fixed | [A leader hands over on a stale offer](leader-trusts-stale-offer.md) |
+| fixed | [A leader on lossy links was taken for deaf](leader-on-lossy-links-taken-for-deaf.md) |
+| fixed | [A restore cannot be run again](restore-cannot-be-run-again.md) |
+| fixed | [A retry was told that its previous record was gone, though the cold log had it](retry-ignores-cold-log.md) |
+| fixed | [A trained cache ran the old code of a patched library](trained-cache-runs-patched-library.md) |
+| fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |

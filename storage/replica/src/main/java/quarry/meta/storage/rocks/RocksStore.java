@@ -173,12 +173,8 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void flush() {
-    try (FlushOptions waiting = new FlushOptions()) {
-      WriteBehind.await(recent.sendAll());
-      db.flush(waiting);
-    } catch (RocksDBException e) {
-      throw failure("flush", e);
-    }
+    WriteBehind.await(recent.sendAll());
+    flushAndWait();
   }
 
   @Override
@@ -277,6 +273,18 @@ public final class RocksStore implements DiskStore {
   private void startFlush() {
     try {
       db.flush(inBackground);
+    } catch (RocksDBException e) {
+      if (!hasCode(e, Status.Code.TryAgain)) {
+        throw failure("flush", e);
+      }
+      // During a stall RocksDB takes only a flush that waits, as this thread's next write would.
+      flushAndWait();
+    }
+  }
+
+  private void flushAndWait() {
+    try (FlushOptions waiting = new FlushOptions()) {
+      db.flush(waiting);
     } catch (RocksDBException e) {
       throw failure("flush", e);
     }

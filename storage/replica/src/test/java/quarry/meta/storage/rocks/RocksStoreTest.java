@@ -56,6 +56,23 @@ class RocksStoreTest {
     }
   }
 
+  /** Flushes that are asked for faster than they end stop RocksDB's writes for a moment. */
+  @Test
+  void aFlushThatIsAskedForDuringAStallDoesNotFailTheStore() throws IOException {
+    byte[] key = Keys.numbered((byte) 1, 1);
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
+      for (int i = 0; i < 50; i++) {
+        store.write(List.of(new Row(key, Keys.numbered((byte) 2, i))));
+        store.requestFlush();
+        if (i % 5 == 4) {
+          store.requestFlush();
+          store.flush();
+          assertThat(store.getFlushed(key)).isEqualTo(Keys.numbered((byte) 2, i));
+        }
+      }
+    }
+  }
+
   @Test
   void aFlushMakesEveryEarlierWriteDurableBeforeItReturns() throws IOException {
     byte[] key = Keys.numbered((byte) 1, 1);
