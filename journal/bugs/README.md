@@ -1,12 +1,13 @@
 # Bugs
 
-One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. The cases are model-written; those that are still open
-are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and not tried.
+One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. The cases are model-written.
+[Leads](../leads.md) lists what was suspected and not tried.
 
 ## Lost data
 
 | State | Bug |
 |---|---|
+| open | [A returning node drops the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
 | narrowed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | narrowed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
@@ -21,6 +22,7 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
 | fixed | [A field is lost around the upgrade from 0.1.0](field-lost-around-upgrade.md) |
 | fixed | [A jump of all clocks deletes the archive's history](clock-jump-deletes-archived-history.md) |
+| fixed | [A paused listener costs the archive its first base](silent-node-costs-the-archives-first-base.md) |
 | fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
 | fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
@@ -29,9 +31,11 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
 | fixed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
 | fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
+| fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
+| fixed | [Of two rows of one object, `import` stores the older location](older-location-takes-free-key.md) |
 | fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
 | fixed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
@@ -102,11 +106,14 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | narrowed | [The mirror or its backup waited for no need](mirror-waits-for-no-need.md) |
 | fixed | [A catch-up stays with a source that hangs, or fails at the same block](catch-up-stays-with-bad-source.md) |
 | fixed | [A client that was revoked while away waited for ever](revoked-client-waits-for-ever.md) |
+| fixed | [A damaged file before a gap stops the archiver](damaged-file-before-gap-stops-archiver.md) |
+| fixed | [A flush during a stall failed the store](flush-during-stall-fails-store.md) |
 | fixed | [A hung leader hands over, again and again, to a voter that cannot take over](handover-to-voter-that-is-behind.md) |
 | fixed | [A leader that sends heartbeats and no entries keeps the lead](leader-sends-heartbeats-and-no-entries.md) |
 | fixed | [A listener never receives an entry that takes over 1.5 s to arrive](large-entry-on-slow-link.md) |
 | fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
 | fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
+| fixed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
@@ -127,6 +134,7 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
+| fixed | [`import` runs out of heap, and exits as if a key were missing](import-runs-out-of-heap.md) |
 
 ## Other
 
@@ -138,14 +146,18 @@ are listed in `testing/cases`. [Leads](../leads.md) lists what was suspected and
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
+| fixed | [A cluster's own export brings back a deleted bucket](own-export-revives-bucket.md) |
 | fixed | [A leader hands over on a stale offer](leader-trusts-stale-offer.md) |
 | fixed | [A leader on lossy links was taken for deaf](leader-on-lossy-links-taken-for-deaf.md) |
 | fixed | [A restore cannot be run again](restore-cannot-be-run-again.md) |
 | fixed | [A retry was told that its previous record was gone, though the cold log had it](retry-ignores-cold-log.md) |
 | fixed | [A trained cache ran the old code of a patched library](trained-cache-runs-patched-library.md) |
+| fixed | [History that 0.2.0 let expire is listed as a gap](expired-history-is-listed-as-a-gap.md) |
 | fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |
 | fixed | [`UpgradeRefusalTest` races its own deadline](upgrade-test-races-its-deadline.md) |
+| fixed | [`import` refuses a gzip file that is padded with zeros](padded-gzip-refused.md) |
 | fixed | [`import` stopped for good on a batch that was refused](import-aborts-on-refused-batch.md) |
+| fixed | [`import` takes an export of an earlier history for the cluster's own](export-of-earlier-history-taken-for-own.md) |
