@@ -18,6 +18,8 @@ Listeners judge by role and bucket. Nothing asked the operator whether that is a
 Each line given to `credentials adopt` ends with `whole` or `limited`. Nodes never get a limited key, and the proxy sends its requests to Quarry, by a list that `adopt` writes.
 So a proxy with an old list gives such a key 403, and hides nothing less.
 
+The first form also sent such a key's later pages to Quarry, with a listener's token, which independent model-run testing showed to skip keys. Those now stay with the listeners.
+
 Having the listener refuse and the proxy then try Quarry would need no list, but HAProxy retries only within one backend.
 
 ## Tests

@@ -22,7 +22,7 @@ Rotating by default was rejected: it locks every caller out, and replacing a vot
 
 The first fix checked that id only at a request's head. Independent model-run testing of it showed that a node that was behind still forwarded such keys' writes, that a put whose body came later was stored,
 and that nodes of 0.2.0 took no notice. Now the id is the grant's secret, and is judged wherever a root secret is. A forwarded write with a key id and no secret is of the first set, since 0.2.0 neither sends that id nor accepts it.
-`adopt` refuses a secret of the set that has just ended.
+`adopt` refuses a secret of any set that has ended. At first it knew only the last file, and a partial list in between made it forget.
 
 ## Tests
 

@@ -128,6 +128,8 @@ def routes(style):
     presigned("head_object", "HEAD", "limited key, presigned", limited)
     call("head_object", "hidden from that key", limited, Key="top")
     call("list_objects_v2", "hidden from that key", limited)
+    token = s3.list_objects_v2(Bucket=BUCKET, MaxKeys=1)["NextContinuationToken"]
+    call("list_objects_v2", "that key with a listener's token", limited, ContinuationToken=token)
     call("get_object", Key=key)
     call("get_object", "at the top", Key="top")
     presigned("get_object", "GET")

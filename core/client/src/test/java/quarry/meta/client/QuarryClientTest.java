@@ -62,6 +62,17 @@ class QuarryClientTest {
         .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
   }
 
+  @Test
+  void aForwardedWritesTimeRunsFromWhenItsAgeWasTaken() {
+    node.script = request -> Replies.unavailable("busy");
+    long beforeAPause = System.nanoTime() - Duration.ofMinutes(2).toNanos();
+    Request.Builder write = Request.newBuilder();
+    write.getWriteBuilder().getDeleteBuilder();
+    write.getDecideByBuilder().setClock(beforeAPause);
+
+    assertThat(client.async().send(write.build())).succeedsWithin(Duration.ofSeconds(30));
+  }
+
   /** With over 100,000 the node cannot give them in one page, nor can 0.2.0 with over 10,000. */
   @ParameterizedTest
   @CsvSource({"3, false", "40000, false", "100001, true"})

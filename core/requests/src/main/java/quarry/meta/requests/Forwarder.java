@@ -8,7 +8,6 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -68,7 +67,7 @@ public final class Forwarder implements RequestHandler {
           done);
     } else if (admit()) {
       send(
-          request.toBuilder().setDecideBy(LeaderTime.getDefaultInstance()).build(),
+          request.toBuilder().setDecideBy(request.getDecideBy().toBuilder().clearNanos()).build(),
           TIMEOUT.minusNanos(spentNanos(request)),
           reply -> {
             try {
@@ -127,7 +126,7 @@ public final class Forwarder implements RequestHandler {
         });
   }
 
-  /** A front end says how old the request is in a {@code decide_by} that names no clock. */
+  /** A front end says how old the request is in its {@code decide_by}. */
   private static long spentNanos(Request request) {
     return request.getDecideBy().getNanos();
   }

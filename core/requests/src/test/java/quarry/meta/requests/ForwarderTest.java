@@ -46,6 +46,16 @@ class ForwarderTest {
   }
 
   @Test
+  void theClientLearnsWhenTheAgeWasTaken() {
+    List<Request> sent = new ArrayList<>();
+    var age = LeaderTime.newBuilder().setClock(7).setNanos(1);
+    new Forwarder((_, _) -> {}, () -> 0, (request, _, _) -> sent.add(request))
+        .handle(WRITE.toBuilder().setDecideBy(age).build(), replies::add);
+
+    assertThat(sent).extracting(request -> request.getDecideBy().getClock()).containsExactly(7L);
+  }
+
+  @Test
   void aStopWaitsForForwardedWritesAndRefusesNewOnes() {
     forwarder.handle(WRITE, replies::add);
     var stopped = forwarder.stop();

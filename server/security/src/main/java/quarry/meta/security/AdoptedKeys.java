@@ -1,12 +1,17 @@
 package quarry.meta.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.protocol.Revocations;
@@ -92,9 +98,9 @@ public final class AdoptedKeys {
    * Reads an operator's lines of {@code NAME ACCESS_KEY SECRET POLICY}.
    *
    * @param holders the valid credentials
-   * @param leaked keys whose secrets must not come back
+   * @param leaked the {@link #secretHashes} of keys that must not come back
    */
-  static Listed parse(String id, String list, Map<String, Holder> holders, AdoptedKeys leaked) {
+  static Listed parse(String id, String list, Map<String, Holder> holders, Set<String> leaked) {
     Map<String, AccessKeys.Key> keys = new TreeMap<>();
     SortedSet<String> limited = new TreeSet<>();
     List<String> lines = list.replaceFirst("^\uFEFF", "").lines().map(AdoptedKeys::trim).toList();
@@ -108,9 +114,8 @@ public final class AdoptedKeys {
       try {
         String[] words = SEPARATOR.split(lines.get(i), -1);
         AccessKeys.Key key = parseLine(id, words, holders);
-        AccessKeys.Key earlier = leaked.find(key.accessKey());
         require(
-            earlier == null || !earlier.secret().equals(key.secret()),
+            !leaked.contains(hashOf(key)),
             "this secret was in a node's folder that may have leaked; change it in Quarry");
         if (isLimited(words)) {
           limited.add(key.accessKey());
@@ -240,6 +245,19 @@ public final class AdoptedKeys {
   /** What a revocation names to end all of these keys at once, as after a node's folder leaks. */
   public String id() {
     return id;
+  }
+
+  Set<String> secretHashes() {
+    return keys.values().stream().map(AdoptedKeys::hashOf).collect(Collectors.toSet());
+  }
+
+  private static String hashOf(AccessKeys.Key key) {
+    try {
+      byte[] secret = key.secret().getBytes(UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   public int count() {

@@ -39,6 +39,7 @@ public final class Authority {
   public static final String KEYS_FILE = "keys.env";
 
   private static final String FOLDER = "authority";
+  private static final String LEAKED_FILE = "leaked-secrets.sha256";
   private static final String CLUSTER_FILE = "cluster-id";
 
   /** Present once the cluster is known to be past format level 1, and so to take long keys. */
@@ -232,8 +233,7 @@ public final class Authority {
         .filter(credential -> !credential.revoked())
         .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
     Set<String> revoked = revocations().keyIds();
-    AdoptedKeys before = AdoptedKeys.read(own, clusterId);
-    AdoptedKeys leaked = revoked.contains(before.id()) ? before : AdoptedKeys.none();
+    Set<String> leaked = recordLeakedSecrets(revoked);
     AdoptedKeys.Listed keys =
         AdoptedKeys.parse(AdoptedKeys.idAfter(revoked), list, holders, leaked);
     PrivateFiles.write(
@@ -248,6 +248,18 @@ public final class Authority {
       }
     }
     return keys;
+  }
+
+  /** Keeps the hashes of every set that has ended, since the next file will not show them. */
+  private Set<String> recordLeakedSecrets(Set<String> revoked) throws IOException {
+    Path file = own.path().resolve(LEAKED_FILE);
+    Set<String> leaked =
+        new HashSet<>(Presence.exists(file) ? Files.readAllLines(file) : List.of());
+    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
+    if (revoked.contains(last.id()) && leaked.addAll(last.secretHashes())) {
+      PrivateFiles.write(own.path(), LEAKED_FILE, String.join("\n", leaked));
+    }
+    return leaked;
   }
 
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */

@@ -85,6 +85,8 @@ class AdoptedKeysTest {
     assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
     assertThat(authority.adopt("acme AKIA1 hush/hush+2 whole").adopted().count()).isOne();
+    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
+        .hasMessageContaining("may have leaked");
   }
 
   @Test

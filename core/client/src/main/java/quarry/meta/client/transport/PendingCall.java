@@ -17,6 +17,7 @@ public abstract class PendingCall<T> extends Call {
   final int weight;
   final long startNanos = System.nanoTime();
   final long deadlineNanos;
+  private final long countedFromNanos;
   @Nullable IoThread lane;
 
   // The neighbours among its lane's unfinished calls.
@@ -33,7 +34,10 @@ public abstract class PendingCall<T> extends Call {
     super(request, timeoutNanos, node, retry);
     this.bytes = request.getSerializedSize();
     this.weight = 1 + bytes / BYTES_PER_WEIGHT;
-    this.deadlineNanos = startNanos + timeoutNanos;
+    // A pause between a forwarding node's look at its clock and this call must count.
+    long measuredAt = request.getDecideBy().getClock();
+    this.deadlineNanos = (measuredAt != 0 ? measuredAt : startNanos) + timeoutNanos;
+    this.countedFromNanos = deadlineNanos - timeoutNanos;
   }
 
   /** Turns the final reply into the caller's result, or throws the caller's exception. */
@@ -41,7 +45,7 @@ public abstract class PendingCall<T> extends Call {
 
   @Override
   protected final long startedAt(long submittedAt) {
-    return startNanos;
+    return countedFromNanos;
   }
 
   @Override

@@ -194,8 +194,9 @@ public final class Exchange {
   }
 
   private Request withAge(Request change) {
-    long nanos = WriteAge.nanos(channel, head, readAtNanos);
-    return change.toBuilder().setDecideBy(LeaderTime.newBuilder().setNanos(nanos)).build();
+    LeaderTime.Builder age = LeaderTime.newBuilder().setClock(System.nanoTime());
+    age.setNanos(WriteAge.nanos(channel, head, readAtNanos));
+    return change.toBuilder().setDecideBy(age).build();
   }
 
   private Account account() {

@@ -27,7 +27,8 @@ public final class Sockets {
       LoggerFactory.getLogger(Sockets.class)
           .warn(
               "Netty's epoll is unavailable, so links may take two minutes to recover from a"
-                  + " partition: {}",
+                  + " partition, and after a pause this node may carry out abandoned HTTP writes:"
+                  + " {}",
               String.valueOf(Epoll.unavailabilityCause()));
     }
   }
