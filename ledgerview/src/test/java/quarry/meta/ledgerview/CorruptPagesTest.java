@@ -90,6 +90,44 @@ class CorruptPagesTest {
   }
 
   @Test
+  void noOtherMirrorBuildsUntilTheTableIsTruncated() throws Exception {
+    corruptOnPostgres(ROWS);
+    try (MirrorProcess other = start();
+        Connection reader = DriverManager.getConnection(url)) {
+      reader.setAutoCommit(false);
+      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      assertThat(query(reader, INDEX)).hasSize(1);
+      try (MirrorProcess finder = start()) {
+        run(finder, 100);
+      }
+      run(other, 100);
+      assertThat(other.builds).isZero();
+
+      reader.rollback();
+      run(other, 100);
+    }
+
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+  }
+
+  @Test
+  void aBuildFromReplicasThatLagDoesNotLowerTheIndex() throws Exception {
+    IntStream.range(0, 50).forEach(_ -> cluster.write());
+    corruptOnPostgres(ROWS);
+    cluster.maxLag = 50;
+    List<String> shown = new ArrayList<>();
+    try (MirrorProcess mirror = start()) {
+      for (int step = 0; step < 150; step++) {
+        run(mirror, 1);
+        shown.addAll(query(url, INDEX));
+      }
+    }
+
+    assertThat(shown).containsOnly("" + cluster.head());
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+  }
+
+  @Test
   void onPostgresTheMetersPagesCostOnlyTheOpenPeriod() throws Exception {
     corruptOnPostgres("ledgerview_meter_pages");
     for (int second : new int[] {1, 20}) {

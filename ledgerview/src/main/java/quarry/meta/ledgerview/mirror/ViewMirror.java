@@ -114,10 +114,9 @@ public final class ViewMirror {
     }
     storeClockOffsetMs = state.readAtMs() - wallClock.millis();
     events.loaded(state);
-    Generation shown = state.ifSound(state.published());
-    align(published, shown);
+    align(published, state.ifSound(state.published()));
     align(building, state.ifSound(state.building()));
-    publishedIndex = shown == null ? 0 : shown.index();
+    publishedIndex = state.floorIndex();
     nextDeleteMs = state.hasRetired() ? nowMs : Long.MAX_VALUE;
   }
 

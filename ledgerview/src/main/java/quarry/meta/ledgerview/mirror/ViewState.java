@@ -41,6 +41,19 @@ public record ViewState(
     return unsound ? null : generation;
   }
 
+  /**
+   * The lowest index at which a build may be published. The damage may be to the index itself, so
+   * it then counts only as far as the source was known to have got.
+   */
+  long floorIndex() {
+    if (published == null || (!damaged && ifSound(published) == null)) {
+      return 0;
+    }
+    return damaged
+        ? Math.min(published.index(), published.freshness().sourceIndex())
+        : published.index();
+  }
+
   /** Whether no mirror is at work on the view. */
   public boolean isIdle() {
     return Math.abs(readAtMs - committedAtMs()) > IDLE_AFTER_MS;

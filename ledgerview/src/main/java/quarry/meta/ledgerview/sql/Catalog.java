@@ -18,6 +18,9 @@ final class Catalog {
   private static final String VOUCHED_FOR =
       "checksum IS NOT NULL AND sealed_at_ms = committed_at_ms AND damaged = 0";
 
+  /** The value of {@code damaged} while the table has a corrupt page, and must be truncated. */
+  private static final int CORRUPT = 2;
+
   private final Sql sql;
   private final String view;
 
@@ -156,13 +159,17 @@ final class Catalog {
         change, Checksum.MODULUS, view, generation);
   }
 
-  /** Returns false if the published generation is past the index of its replacement, and sound. */
+  /** Returns false if the replacement is below the {@link ViewState#floorIndex}. */
   private boolean retirePublished(long newIndex) throws SQLException {
     return sql
         .query(
-            "UPDATE ledgerview_generations SET state = 'retired'"
-                + " WHERE view_name = ? AND state = 'published'"
-                + " RETURNING CASE WHEN %s THEN applied_index ELSE 0 END".formatted(VOUCHED_FOR),
+            """
+            UPDATE ledgerview_generations SET state = 'retired'
+            WHERE view_name = ? AND state = 'published'
+            RETURNING CASE WHEN %s THEN applied_index WHEN damaged = 0 THEN 0
+              WHEN source_index < applied_index THEN source_index ELSE applied_index END
+            """
+                .formatted(VOUCHED_FOR),
             row -> row.getLong(1),
             view)
         .stream()
@@ -188,21 +195,43 @@ final class Catalog {
 
   void markDamaged(long generation) throws SQLException {
     sql.update(
-        "UPDATE ledgerview_generations SET damaged = 1 WHERE view_name = ? AND generation = ?",
+        "UPDATE ledgerview_generations SET damaged = 1"
+            + " WHERE view_name = ? AND generation = ? AND damaged = 0",
         view,
         generation);
   }
 
+  /** Whether the table awaits its truncation. May lock the generations that say so. */
+  boolean isCorrupt(boolean lock) throws SQLException {
+    String query =
+        "SELECT 1 FROM ledgerview_generations WHERE view_name = ? AND damaged = "
+            + CORRUPT
+            + (lock ? " ORDER BY generation FOR UPDATE" : "");
+    return !sql.query(query, _ -> 1, view).isEmpty();
+  }
+
+  /** Starts a build in the emptied table. The withdrawn generation stays, for its index. */
+  void noteTruncated() throws SQLException {
+    sql.update("UPDATE ledgerview_generations SET damaged = 1 WHERE view_name = ?", view);
+    List<StoredGeneration> generations = generations(true);
+    if (!generations.isEmpty()) {
+      startBuild(generations.getLast().generation().definition());
+    }
+  }
+
   /**
-   * Withdraws the published rows, and locks every generation. Returns whether no snapshot can still
-   * show any as published, which takes a later transaction. Only for PostgreSQL.
+   * Withdraws and locks every generation, and marks the table as corrupt. Returns whether no
+   * snapshot can still show any as published, which takes a later transaction. Only for PostgreSQL.
    */
   boolean withdrawFromEverySnapshot() throws SQLException {
-    sql.query("SELECT 1 FROM ledgerview_generations WHERE view_name = ? FOR UPDATE", _ -> 1, view);
+    sql.query(
+        "SELECT 1 FROM ledgerview_generations WHERE view_name = ? ORDER BY generation FOR UPDATE",
+        _ -> 1,
+        view);
     int withdrawn =
         sql.update(
-            "UPDATE ledgerview_generations SET damaged = 1"
-                + " WHERE view_name = ? AND state = 'published' AND damaged = 0",
+            "UPDATE ledgerview_generations SET damaged = %d WHERE view_name = ? AND damaged <> %d"
+                .formatted(CORRUPT, CORRUPT),
             view);
     String older =
         """

@@ -17,7 +17,7 @@ import quarry.meta.ledgerview.view.Table;
 final class SqlViewStore implements ViewStore {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
 
-  private record Loaded(ViewState state, @Nullable String misfit) {}
+  private record Loaded(ViewState state, @Nullable String misfit, boolean isCorrupt) {}
 
   private final WriterConnection own;
   private final WriterConnection shared;
@@ -30,9 +30,6 @@ final class SqlViewStore implements ViewStore {
   private List<Object> deletedUpTo = List.of();
 
   private boolean mainClaimed;
-
-  /** Whether the table has a corrupt page, which would trouble every generation. */
-  private boolean mustTruncate;
 
   /**
    * Views load through {@code shared}, so that they do not race to create the catalog. Readers
@@ -54,10 +51,20 @@ final class SqlViewStore implements ViewStore {
       main.update(sql -> main.claim(sql, clusterId));
       mainClaimed = true;
     }
-    if (mustTruncate) {
-      truncate(clusterId);
-    }
     Loaded loaded = inTurn(shared, sql -> load(sql, clusterId));
+    if (loaded.isCorrupt) {
+      own.update(
+          sql -> {
+            if (new Catalog(sql, view).isCorrupt(true)) {
+              tryToTruncate(sql);
+            }
+          });
+      loaded = inTurn(shared, sql -> load(sql, clusterId));
+    }
+    if (loaded.isCorrupt) {
+      throw new IllegalStateException(
+          view + " has a corrupt page, and is rebuilt once older transactions have ended");
+    }
     if (loaded.misfit != null) {
       throw new IllegalStateException(loaded.misfit);
     }
@@ -77,31 +84,23 @@ final class SqlViewStore implements ViewStore {
     if (misfit != null && newest != null && state.isIdle() && !misfit.equals(state.problem())) {
       catalog.setProblem(newest.number(), misfit);
     }
-    return new Loaded(state, misfit);
+    return new Loaded(state, misfit, own.dialect().canTruncate() && catalog.isCorrupt(false));
   }
 
   /** An older snapshot would find the table empty, at the index of the rows that it had. */
-  private void truncate(String clusterId) {
-    mustTruncate =
-        !own.transact(
-            sql -> {
-              new Schema(sql).checkCluster(clusterId);
-              Catalog catalog = new Catalog(sql, view);
-              if (!catalog.withdrawFromEverySnapshot()) {
-                return false;
-              }
-              sql.update("TRUNCATE " + RowTable.nameFor(view));
-              catalog.startOver();
-              return true;
-            });
-    if (mustTruncate) {
-      throw new IllegalStateException(
-          view + " has a corrupt page, and is rebuilt once older transactions have ended");
+  private void tryToTruncate(Sql sql) throws SQLException {
+    Catalog catalog = new Catalog(sql, view);
+    if (catalog.withdrawFromEverySnapshot()) {
+      sql.update("TRUNCATE " + RowTable.nameFor(view));
+      catalog.noteTruncated();
     }
   }
 
+  /** A corrupt page would trouble every generation, so it stops each mirror until it is gone. */
   private DatabaseException noted(DatabaseException failure) {
-    mustTruncate |= failure.isCorruption() && own.dialect().canTruncate();
+    if (failure.isCorruption() && own.dialect().canTruncate()) {
+      own.update(this::tryToTruncate);
+    }
     return failure;
   }
 
