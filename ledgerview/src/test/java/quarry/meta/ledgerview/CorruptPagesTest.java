@@ -114,10 +114,10 @@ class CorruptPagesTest {
   void aBuildFromReplicasThatLagDoesNotLowerTheIndex() throws Exception {
     IntStream.range(0, 50).forEach(_ -> cluster.write());
     corruptOnPostgres(ROWS);
-    cluster.maxLag = 50;
     List<String> shown = new ArrayList<>();
     try (MirrorProcess mirror = start()) {
-      for (int step = 0; step < 150; step++) {
+      for (int step = 0; step < 190; step++) {
+        cluster.maxLag = step < 150 ? 50 : 0;
         run(mirror, 1);
         shown.addAll(query(url, INDEX));
       }

@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.mirror.Source;
 import quarry.meta.protocol.Replies;
@@ -90,8 +92,11 @@ final class FakeCluster implements Source {
   /** The share of reads that fail. */
   double failures;
 
-  /** The share of reads for which every replica that answers has just installed a snapshot. */
+  /** The share of reads that reach a replica that has just installed a snapshot. */
   double freshInstalls;
+
+  /** Without it, one replica's answer to a read of changes stands for that of all. */
+  @Nullable RoutedReads client;
 
   /** Whether replies wait for {@link #deliver}. */
   boolean delayed;
@@ -157,6 +162,13 @@ final class FakeCluster implements Source {
     hashes.add(31 * hashes.getLast() + entry.build().hashCode());
     log.add(entry.setHash(hashes.getLast()).build());
     states.add(objects);
+  }
+
+  /** Appends an entry with no time, as a new leader does. Readers see only its index. */
+  void elect() {
+    hashes.add(31 * hashes.getLast() + 1);
+    log.add(ChangeEntry.getDefaultInstance());
+    states.add(objectsAt(head()));
   }
 
   /** Appends entries of up to four awkward keys. Some entries change nothing. */
@@ -238,7 +250,8 @@ final class FakeCluster implements Source {
       scannedRanges.add(request.getScan());
       return Replies.ok(applied, page(applied, request.getScan()));
     }
-    return changes(applied, request.getReadChanges());
+    Supplier<Reply> replica = () -> changes(applied, request.getReadChanges());
+    return client == null ? replica.get() : client.read(request, replica);
   }
 
   private LogCursor cursor(long index) {
@@ -262,7 +275,7 @@ final class FakeCluster implements Source {
     for (ChangeEntry entry : log.subList((int) after + 1, (int) last + 1)) {
       if (entry.getChangesCount() > 0) {
         page.addEntries(entry);
-      } else {
+      } else if (entry.getIndex() > 0) {
         page.addTimeEntries(entry);
       }
     }

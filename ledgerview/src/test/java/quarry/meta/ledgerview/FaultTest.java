@@ -75,11 +75,13 @@ class FaultTest extends OnEachEngine {
   }
 
   @Test
-  void buildsAndFollowsWhileListenersDieAndLag() throws Exception {
+  void buildsAndFollowsWhileListenersDieLagAndInstallSnapshots() throws Exception {
     cluster.writeRandom(40);
     cluster.delayed = true;
     cluster.maxLag = 10;
-    cluster.failures = 0.25;
+    cluster.failures = 0.15;
+    cluster.freshInstalls = 0.1;
+    cluster.client = new RoutedReads();
     MirrorProcess mirror = rig.start();
     rig.traffic(100, mirror);
     rig.settle(mirror);

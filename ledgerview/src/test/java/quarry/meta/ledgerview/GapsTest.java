@@ -113,6 +113,58 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
+  void anElectionRightAfterAGapDoesNotEndItsFilling() throws Exception {
+    fallBehind();
+    MirrorProcess mirror = start(null);
+    rig.pollUnchecked(300, mirror);
+    cluster.elect();
+    at(55);
+    at(60);
+    rig.settlePeriods(mirror);
+    cluster.regain(0);
+    run(mirror);
+
+    assertExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void norDoesAChangeOfThePeriodsLength(int seconds) throws Exception {
+    rig.stopCheckingPeriods();
+    skipEntries(null).close();
+    MirrorProcess mirror =
+        rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(seconds * 1000L), null);
+    at(60);
+    rig.settlePeriods(mirror);
+    cluster.regain(0);
+    run(mirror);
+
+    assertThat(incomplete()).isEmpty();
+    assertThat(rig.query("SELECT period, byte_ms FROM usage_periods WHERE period <= 5"))
+        .containsExactly(
+            "1|10000", "2|16000", "3|5010000", "4|2024000", seconds == 2 ? "5|18000" : "5|60000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredClusterIsBilledFromWhereItsLogBegins(boolean hasLaterBase) throws Exception {
+    at(0, Op.put("a", 1));
+    at(12);
+    FakeCluster restored = new FakeCluster("cluster-b", rig.random);
+    IntStream.range(0, 1000).forEach(_ -> at(restored, 5, Op.put("a", 5)));
+    restored.compact();
+    at(restored, 26);
+    at(restored, 35, Op.put("a", 7));
+    FakeArchive archive = new FakeArchive(restored);
+    archive.gapTo = restored.head();
+    at(restored, 50);
+    adopt(restored, hasLaterBase ? archive : null);
+
+    assertThat(rig.query("SELECT period, byte_ms, complete FROM usage_periods"))
+        .containsExactly("1|10000|1", "2|2000|0", "3|20000|0", "4|60000|1", "5|70000|1");
+  }
+
+  @Test
   void aGapWhoseRecordIsDamagedIsNotFilled() throws Exception {
     skipEntries(null).close();
     Engine.execute(rig.url, "UPDATE ledgerview_gaps SET checksum = checksum + 1");

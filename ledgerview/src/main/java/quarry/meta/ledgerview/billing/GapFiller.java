@@ -103,6 +103,9 @@ final class GapFiller {
 
     private long appliedIndex;
 
+    /** The period of the first timed entry after the gap is the last that the gap touched. */
+    private boolean isPastGap;
+
     Replay(Gap gap) {
       this.gap = gap;
       this.meter = new Meter(gap.meter(), gap.meter().state().length());
@@ -111,17 +114,23 @@ final class GapFiller {
     }
 
     long advance(long nowMs, long meterIndex) {
+      // The stored periods say where each ends, since their length may have been changed.
+      long endMs = peek() == null ? Long.MAX_VALUE : store.endMs(meter.openNumber());
       for (ChangeEntry entry; (entry = peek()) != null && entry.getIndex() <= meterIndex; ) {
         if (entry.getTimeMs() < meter.lastEntryMs()) {
           store.distrust(gap, meter.openNumber());
           return end();
         }
-        PeriodUsage usage = meter.closeBefore(entry, feed.history().id());
+        PeriodUsage usage = meter.closeBefore(entry, feed.history().id(), endMs);
         if (usage != null) {
-          return store.fill(gap, usage) ? nowMs : finish(usage.period().endMs());
+          if (!store.fill(gap, usage, isPastGap)) {
+            return end();
+          }
+          return isPastGap ? finish(usage.period().endMs()) : nowMs;
         }
         meter.apply(entry);
         appliedIndex = entry.getIndex();
+        isPastGap = appliedIndex > gap.lastIndex();
         held = null;
       }
       if (appliedIndex > meterIndex) {

@@ -18,11 +18,14 @@ public interface GapStore {
 
   @Nullable Gap load(long lastIndex);
 
+  /** The end of the period that was closed under this number, or else {@link Long#MAX_VALUE}. */
+  long endMs(long number);
+
   /**
    * Puts a complete period in the place of the incomplete one with its number and span. Returns
-   * whether the next period needs the same. If not, the gap is forgotten.
+   * whether the gap and such a period were there. If not, or if it is the last, forgets the gap.
    */
-  boolean fill(Gap gap, PeriodUsage usage);
+  boolean fill(Gap gap, PeriodUsage usage, boolean isLast);
 
   /**
    * Puts a meter that missed nothing in the place of the stored one, and forgets the gap. Returns

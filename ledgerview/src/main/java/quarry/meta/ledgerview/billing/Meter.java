@@ -64,10 +64,15 @@ final class Meter {
 
   /** Closes the open period if the entry is past its end. Call it until it returns null. */
   @Nullable PeriodUsage closeBefore(ChangeEntry entry, long historyId) {
-    if (open == null || entry.getTimeMs() < length.endOf(open.timeMs())) {
+    return open == null ? null : closeBefore(entry, historyId, length.endOf(open.timeMs()));
+  }
+
+  /** The same for a period whose end is given. One that the meter has passed closes nothing. */
+  @Nullable PeriodUsage closeBefore(ChangeEntry entry, long historyId, long endMs) {
+    if (open == null || entry.getTimeMs() < endMs || endMs <= open.timeMs()) {
       return null;
     }
-    OpenPeriod ended = advanced(open, length.endOf(open.timeMs()));
+    OpenPeriod ended = advanced(open, endMs);
     ClosedPeriod period =
         new ClosedPeriod(
             nextNumber++,

@@ -33,6 +33,10 @@ final class Rewind {
   private long index;
   private History history;
 
+  /** While it looks for where the log begins, as a restored one does after its backup's index. */
+  private @Nullable LogStart start;
+
+  private boolean hasSearched;
   private boolean hasUndone;
   private @Nullable UsageAtIndex result;
 
@@ -63,6 +67,13 @@ final class Rewind {
    * @throws QuarryException if a read failed; it may be called again
    */
   long advance(long nowMs) {
+    if (start != null) {
+      if (!start.search()) {
+        return Long.MAX_VALUE;
+      }
+      startAfter(start.index());
+      start = null;
+    }
     for (ChangeEntry entry; (entry = feed.next()) != null && entry.getIndex() <= known.index(); ) {
       hasUndone |= entry.getTimeMs() >= measuredUntilMs;
       if (hasUndone) {
@@ -93,14 +104,18 @@ final class Rewind {
       return;
     }
     UsageAtIndex base = archive == null ? null : archive.usageAfterGap(feed.index());
-    if (base == null || base.index() >= known.index()) {
-      result = known;
-      return;
-    }
+    long limit = base == null ? known.index() : Math.min(base.index(), known.index());
+    // A log that was trimmed since the search would be trimmed again during another.
+    long refused = hasSearched ? feed.index() + (limit - feed.index()) / 2 : feed.index();
+    hasSearched = true;
+    start = new LogStart(source.in(history), refused, limit);
+  }
+
+  private void startAfter(long later) {
     undoing.drain();
     hasUndone = false;
-    index = base.index();
-    history = base.history();
+    index = later;
+    history = new History(history.id(), 0);
     feed = new MeterFeed(source, options.pacing(), index, history);
   }
 

@@ -28,8 +28,8 @@ public interface ViewStore {
    * publishes it, the generation that was published is retired.
    *
    * @return false, with nothing changed, if the generation does not {@linkplain
-   *     Generation#standsWith stand with} {@code expected}, or would replace one at a
-   *     higher index. Also false if its rows turn out to be damaged, as the next load tells
+   *     Generation#standsWith stand with} {@code expected}, or would replace one at a higher index.
+   *     Also false if its rows turn out to be damaged, as the next load tells
    */
   boolean commit(Generation expected, Generation next, List<ViewRow> changes);
 

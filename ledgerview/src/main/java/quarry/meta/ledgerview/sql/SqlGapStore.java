@@ -77,7 +77,16 @@ final class SqlGapStore implements GapStore {
   }
 
   @Override
-  public boolean fill(Gap gap, PeriodUsage usage) {
+  public long endMs(long number) {
+    return connection.transact(
+        sql -> {
+          StoredPeriod stored = new PeriodTables(sql).closed(number);
+          return stored == null ? Long.MAX_VALUE : stored.period().endMs();
+        });
+  }
+
+  @Override
+  public boolean fill(Gap gap, PeriodUsage usage, boolean isLast) {
     ClosedPeriod period = usage.period();
     long checksum = StoredPeriod.checksumOf(usage);
     return connection.transact(
@@ -87,7 +96,6 @@ final class SqlGapStore implements GapStore {
           }
           PeriodTables periods = new PeriodTables(sql);
           StoredPeriod stored = periods.closed(period.number());
-          // After a change of length, the periods from there on are not this meter's.
           boolean fits =
               stored != null
                   && stored.period().startMs() == period.startMs()
@@ -95,11 +103,10 @@ final class SqlGapStore implements GapStore {
           if (fits && period.complete()) {
             periods.complete(usage, checksum);
           }
-          boolean goesOn = fits && period.lastIndex() <= gap.lastIndex();
-          if (!goesOn) {
+          if (isLast || !fits) {
             forget(sql, gap.lastIndex());
           }
-          return goesOn;
+          return fits;
         });
   }
 

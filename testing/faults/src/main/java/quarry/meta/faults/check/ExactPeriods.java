@@ -70,10 +70,21 @@ final class ExactPeriods extends Checker {
   }
 
   /** Where the filling of a gap has stopped, the skipped entries belong to no period. */
-  private static boolean follows(Period period, Period before) {
+  private boolean follows(Period period, Period before) {
     long skipped = period.firstIndex() - before.lastIndex() - 1;
     return period.startMs() == before.endMs()
-        && (skipped == 0 || (skipped > 0 && before.complete() && !period.complete()));
+        && (skipped == 0 || (skipped > 0 && !period.complete() && mayBeFilled(before, period)));
+  }
+
+  /**
+   * A period that was closed in a gap first shows with the entry after the gap, which the next one
+   * names as its first. So a read from before that entry must not have found it complete.
+   */
+  private boolean mayBeFilled(Period period, Period next) {
+    return period.complete()
+        && reads.stream()
+            .noneMatch(
+                read -> read.call().index() < next.firstIndex() && read.periods().contains(period));
   }
 
   private void checkTimes() {

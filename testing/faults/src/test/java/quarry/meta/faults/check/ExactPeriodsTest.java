@@ -72,6 +72,15 @@ class ExactPeriodsTest {
     assertThat(story.broken()).hasSize(broken);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void indexesMayBeSkippedOnlyAfterAPeriodThatWasFilled(boolean closedComplete, int broken)
+      throws IOException {
+    read(10, period(0, 1, 9, closedComplete, 8000));
+    read(20, FIRST, period(1000, 15, 19, false, 0));
+    assertThat(story.broken()).hasSize(broken);
+  }
+
   @Test
   void aPeriodMayNotShowBeforeTheEntryThatClosesIt() throws IOException {
     read(9, FIRST);

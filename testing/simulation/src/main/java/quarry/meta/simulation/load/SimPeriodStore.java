@@ -38,7 +38,7 @@ final class SimPeriodStore implements PeriodStore {
   private Version version = new Version(0, 0);
   private History history = History.UNKNOWN;
   private MeterState state = new MeterState(LENGTH, MeterState.Phase.MEASURING, null);
-  private long closedPeriods;
+  private final List<Long> closedEndsMs = new ArrayList<>();
   private long lastEntryMs;
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
   private final Set<Long> resetTimes = new HashSet<>();
@@ -62,7 +62,7 @@ final class SimPeriodStore implements PeriodStore {
       version = new Version(version.writes() + 1, version.index());
     }
     return new Stored(
-        version, history, state, lastEntryMs, Map.copyOf(pages), closedPeriods, false);
+        version, history, state, lastEntryMs, Map.copyOf(pages), closedEndsMs.size(), false);
   }
 
   @Override
@@ -102,7 +102,7 @@ final class SimPeriodStore implements PeriodStore {
             boolean complete = usage.period().complete();
             world.hit(complete ? Probe.PERIOD_CLOSED : Probe.PERIOD_INCOMPLETE, "mirror");
           }
-          closedPeriods += staged.size();
+          staged.forEach(usage -> closedEndsMs.add(usage.period().endMs()));
           staged.clear();
         });
   }
@@ -150,13 +150,15 @@ final class SimPeriodStore implements PeriodStore {
     }
 
     @Override
-    public boolean fill(Gap gap, PeriodUsage usage) {
+    public long endMs(long number) {
+      return number <= closedEndsMs.size() ? closedEndsMs.get((int) number - 1) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean fill(Gap gap, PeriodUsage usage, boolean isLast) {
       bucketUsage.perhapsFail();
       checker.onFilled(version.index(), usage);
-      if (usage.period().lastIndex() > gap.lastIndex()) {
-        gaps.remove(gap.lastIndex());
-      }
-      return gaps.containsKey(gap.lastIndex());
+      return (isLast ? gaps.remove(gap.lastIndex()) : gaps.get(gap.lastIndex())) != null;
     }
 
     @Override
