@@ -21,8 +21,11 @@ Retries queued behind new writes, which waited for room in the write session, wh
 It also keeps calls while their connection is full, so a call that ends there is never encoded. A connection holds about 1 MiB and one request beyond the socket's buffer.
 A full connection is pinged even when it owes no reply. Otherwise one that was cut would stay full and open for good.
 
+Independent model-run testing of this showed that writes then took all the room of a connection that reads shared. They now take turns.
+
 ## Tests
 
+`WriteRoutingTest.readsAndWritesTakeTurnsOnAFullConnection`.
 `FullLinkTest`, and in `WriteRoutingTest`: `retriesPassTheWritesThatWaitForRoomInTheSession`, `aWriteThatEndsWhileItsConnectionIsFullIsNeverSent` and `aFullConnectionThatStaysSilentIsClosedThoughItOwesNothing`.
 
 ## Cost

@@ -217,10 +217,15 @@ class QuarryClientTest {
     assertThat(session.index()).isEqualTo(30);
   }
 
-  @Test
-  void changesFromBehindTheSessionMeanAnotherHistoryEvenAtAnOldNode() {
-    node.newestLevel = 0;
-    ChangePage page = ChangePage.newBuilder().setLastIndex(20).build();
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void changesFromBehindTheSessionMeanAnotherHistoryEvenAtAnOldNode(int newestLevel) {
+    node.newestLevel = newestLevel;
+    ChangePage.Builder changes = ChangePage.newBuilder().setLastIndex(20);
+    if (newestLevel > 0) {
+      changes.getCursorBuilder().setIndex(20);
+    }
+    ChangePage page = changes.build();
     Iterator<Reply> replies = List.of(Replies.ok(30, page), Replies.ok(25, page)).iterator();
     node.script = request -> replies.next();
     ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));

@@ -31,6 +31,10 @@ final class Router {
 
   private final ArrayDeque<Call> others = new ArrayDeque<>();
   private final ArrayDeque<Call> held = new ArrayDeque<>();
+
+  /** Reads and writes may share a connection, and take turns at its room. */
+  private boolean readsGoFirst;
+
   private final List<ArrayDeque<Call>> queues = List.of(others, retries, writes, reads, held);
 
   /** The time of the input being handled. */
@@ -85,12 +89,24 @@ final class Router {
     for (int left = others.size(); left > 0; left--) {
       route(others.removeFirst());
     }
+    if (readsGoFirst && drainReads()) {
+      readsGoFirst = false;
+    }
+    int waitingWrites = retries.size() + writes.size();
     drainInOrder(retries);
     if (retries.isEmpty()) {
       drainInOrder(writes);
     }
+    readsGoFirst |= retries.size() + writes.size() < waitingWrites;
+    drainReads();
+  }
+
+  /** Returns whether any left. */
+  private boolean drainReads() {
+    int waiting = reads.size();
     drainNewestWhileOverloaded();
     drainInOrder(reads);
+    return reads.size() < waiting;
   }
 
   /**

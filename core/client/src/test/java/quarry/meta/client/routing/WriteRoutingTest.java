@@ -25,6 +25,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -74,6 +75,32 @@ class WriteRoutingTest {
 
     assertThat(writes.stream().map(Result::code).distinct()).containsExactly(OK);
     assertThat(second.writes.size()).isEqualTo(writes.size());
+  }
+
+  @Test
+  void readsAndWritesTakeTurnsOnAFullConnection() {
+    Request read = Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+    List.of("v2", "v3", "l1").forEach(name -> cluster.node(name).kill());
+    assertThat(cluster.call(read).from).isEqualTo("v1");
+    first.reads.clear();
+    first.full = true;
+    first.script =
+        request -> {
+          first.full = true;
+          return Replies.ok(1);
+        };
+    for (int i = 0; i < 100; i++) {
+      cluster.start(WRITE);
+      cluster.start(read);
+    }
+
+    for (int i = 0; i < 40; i++) {
+      first.full = i % 2 == 0;
+      cluster.run(1);
+    }
+
+    assertThat(first.reads).hasSize(10);
+    assertThat(first.writes).hasSize(10);
   }
 
   @Test
