@@ -21,10 +21,12 @@ if its log no longer reaches back and the membership has changed. The caller is 
 Storage classes, `reset-time`, rotations and the JSON port never repeat a request that may have happened. `upgrade` and revocations do, and cannot be undone.
 
 The first form looked only at memberships after the index. Independent model-run testing of it ran `voter add` again while the voter was joining, so that one entry removed it. The membership at the index now counts too,
-and a leader whose log no longer shows that one refuses the repeat.
+and a leader whose log no longer shows that one refuses to repeat an addition. Refusing removals too was a mistake: the next testing found that every `voter remove` that needs an announcement
+failed once the log had been trimmed.
 
 ## Tests
 
+`OperatorsRequestsTest.aRemovalIsRepeatedAfterItsAnnouncementThoughTheLogHasBeenTrimmed`.
 `OperatorsRequestsTest.aRepeatThatBeganWhileTheVoterWasJoiningDoesNotUndoItsRemoval`.
 `VoterChangesTest.anAdditionThatIsStillWaitingDoesNotUndoARemoval`, which needs no cut link, and `OperatorsRequestsTest.aLeaderTellsAChangeThatWasUndoneFromOneThatWasNeverMade`.
 

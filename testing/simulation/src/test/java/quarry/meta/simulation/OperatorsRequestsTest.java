@@ -103,6 +103,22 @@ class OperatorsRequestsTest {
     assertThat(node(story.leader()).voter().mayBeUndone(node.id(), true, since)).isTrue();
   }
 
+  @Test
+  void aRemovalIsRepeatedAfterItsAnnouncementThoughTheLogHasBeenTrimmed() {
+    Story story = new Story(1, Setup.plain(4, 0).withCatchUp(200, 4_000, 1_000_000));
+    Machine node = story.followers().getFirst();
+    story.await(
+        () -> story.write() >= 0 && node(story.leader()).log().membershipEntries().isEmpty());
+    long since = story.committed();
+
+    story.askUntil(
+        voter -> {
+          assertThat(voter.mayBeUndone(node.id(), false, since)).isFalse();
+          return voter.removeVoter(node.id());
+        },
+        () -> !story.cluster.isMember(node));
+  }
+
   private static void change(Story story, Machine machine, boolean adding) {
     if (adding) {
       story.addVoter(machine);

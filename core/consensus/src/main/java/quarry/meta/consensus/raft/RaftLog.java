@@ -115,8 +115,9 @@ final class RaftLog {
     log.membershipEntries()
         .forEach(entry -> known.put(entry.getIndex(), HashChain.membershipOf(entry)));
     Long inForce = known.floorKey(index);
-    return inForce != null
-        && known.tailMap(inForce, true).values().stream()
+    // A removal that was undone shows in a later membership. An undone addition may show in none.
+    return (inForce != null || member)
+        && known.tailMap(inForce == null ? index : inForce, true).values().stream()
             .allMatch(each -> (Memberships.find(each, id) != null) == member);
   }
 
