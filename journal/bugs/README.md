@@ -8,9 +8,11 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | State | Bug |
 |---|---|
 | open | [A returning node drops the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
+| open | [Copies from the first moments of a restore lose every later write](early-images-of-a-restore.md) |
 | narrowed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | narrowed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
+| narrowed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
 | narrowed | [An image of a sole voter served beside the cluster that grew from it](founders-image-serves-a-second-cluster.md) |
 | narrowed | [At format level 1, a removed voter and an emptied one served an old log](removed-voter-revives-old-log-at-level-1.md) |
 | narrowed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
@@ -28,8 +30,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
 | fixed | [A write goes to another cluster or history than the one it was meant for](write-names-no-cluster.md) |
 | fixed | [A write session of one history was used in the next](session-used-in-another-history.md) |
+| fixed | [After `adopt`, a restored log is not billed from its start](restored-log-is-not-billed-from-its-start.md) |
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
-| fixed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
 | fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
 | fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
@@ -40,6 +42,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
 | fixed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
+| fixed | [The filling of a billing gap stops early](filling-a-gap-stops-early.md) |
 | fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
 | fixed | [Versions repeat after a second restore of one backup](versions-repeat-after-second-restore.md) |
 
@@ -68,6 +71,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
 | fixed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
+| fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
 | fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
@@ -92,11 +96,16 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A client's large batch never crosses a slow link](large-batch-never-crosses-slow-link.md) |
 | open | [A listener with data waits below empty ones](late-listener-waits-below-empty-ones.md) |
 | open | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [A voter's checkpoint crawls when its round trips are long](copy-crawls-behind-delays.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
+| open | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
+| open | [Near its disk reserve, a node ends pins and copies that keep little](room-is-taken-back-too-eagerly.md) |
+| open | [Pinned scans can exhaust a 64 MiB listener](pinned-scans-end-smallest-listener.md) |
+| open | [SQLite's log grows, or is rewritten in turns, beside long readers](sqlite-log-repair-gets-in-the-way.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |

@@ -22,7 +22,7 @@ The first fix asked only when the voter's own `node.json` showed a majority at n
 
 A `move` command that retires the old folder was not built. It cannot serve a disk taken from a dead machine, so the flag is needed anyway.
 
-Independent model-run testing of that found a voter that had moved, and then lost its log, refused for the address in its store. A disk that has lost data is now let in, as an empty one is.
+Independent model-run testing of that found a voter that had moved, and then lost its log, refused for the address in its store. A disk that has lost data is now let in, as an empty one is, also at its later starts, which the first try forgot.
 
 ## Tests
 

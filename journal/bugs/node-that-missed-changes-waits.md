@@ -9,6 +9,9 @@
 
 A listener was down or cut off while every voter that it knew was replaced and stopped. It never became ready. At format level 1, a voter that had missed two removals kept the others waiting after a power cut.
 
+Independent model-run testing traced seed 2174, and found that no node need miss anything: two removals at level 1 and a power cut do it wherever `node.json` is read-only, as with 0.2.0.
+All the excused seeds have such files (`testing/cases/found/quorum/read-only-configurations-stop-level-1`).
+
 ## Cause
 
 The listener has no address at which a member answers, and nodes do not call listeners. The voter's `voters` names a node that the log does not, which at level 1 is also how an old log looks.

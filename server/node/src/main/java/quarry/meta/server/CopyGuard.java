@@ -11,6 +11,7 @@ import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.net.OwnAddressProbe;
@@ -56,9 +57,10 @@ final class CopyGuard {
    * with no move. A disk that has lost data may have lost the move, and counts no more than an
    * empty one.
    */
-  void refuseMove(VoterStore.Disk disk) throws UnusableFolderException {
+  void refuseMove(VoterStore.Disk disk, VoterState saved) throws UnusableFolderException {
     Member logged = Memberships.find(newest, config.id());
     if (disk != VoterStore.Disk.LOST
+        && !saved.getLost()
         && logged != null
         && !logged.getAddress().equals(config.advertise())
         && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {

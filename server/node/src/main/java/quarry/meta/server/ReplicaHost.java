@@ -87,7 +87,7 @@ final class ReplicaHost {
               config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
       guard.refuseSecondProcess(access, bulkLoop);
       if (!vouching.moved()) {
-        guard.refuseMove(storage.voterStore().disk());
+        guard.refuseMove(storage.voterStore().disk(), storage.voterStore().initial());
       }
     }
     WriteThreads writeThreads =

@@ -10,6 +10,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.VoterState;
 
 class CopyGuardTest {
   /** One letter for each voter, this one first: M is configured at a new address. */
@@ -52,8 +53,12 @@ class CopyGuardTest {
             NodeConfig.Tuning.DEFAULTS);
 
     CopyGuard guard = new CopyGuard(config, logged.build(), List.of());
-    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.LOST)).doesNotThrowAnyException();
-    var outcome = assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN));
+    VoterState sound = VoterState.getDefaultInstance();
+    VoterState lostEarlier = VoterState.newBuilder().setLost(true).build();
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.LOST, sound)).doesNotThrowAnyException();
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, lostEarlier))
+        .doesNotThrowAnyException();
+    var outcome = assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, sound));
 
     if (refused) {
       outcome.hasMessageContainingAll("v0 last ran at old-0:7100", "--moved");
