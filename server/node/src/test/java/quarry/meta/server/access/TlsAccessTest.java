@@ -334,7 +334,7 @@ class TlsAccessTest {
     access.offerRevocations(authority.revokeAdoptedKeys().text());
     assertThat(access.httpCredentials().s3Key("AKIA1")).isNull();
 
-    authority.adopt("writer AKIA2 hush-hush whole");
+    authority.adopt("writer AKIA2 hush-again whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA2") != null);
   }
 
