@@ -44,6 +44,8 @@ public final class SimLog implements Log {
     this.last = log.positionAt(log.lastIndex());
     this.writer = drive.queue(1);
     this.reader = drive.queue(0.5);
+    // A disk that was swapped holds entries that this machine never wrote.
+    log.entries().forEach(onDurable);
   }
 
   /** The process has died, and some of its unsynced changes happen to have reached the disk. */
