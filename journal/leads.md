@@ -55,4 +55,4 @@ What independent model-run testing suspected from the code and did not show. The
 
 - `TlsAccessTest.revoke` repeats an unconfirmed revocation, so a first attempt that never confirms would pass.
 - `SlowReadTest.aSlowDeletionOfABucketHoldsUpThatBucketAlone` may no longer set up its race, since the search now reads one key first.
-- The cases in `testing/cases/adapted` for a founder's image and for `--trust-disk` are weaker than their originals.
+- The cases in `testing/cases/adapted.patch` for a founder's image and for `--trust-disk` are weaker than their originals.

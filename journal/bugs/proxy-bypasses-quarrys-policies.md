@@ -28,4 +28,4 @@ Having the listener refuse and the proxy then try Quarry would need no list, but
 
 ## Cost
 
-Scripts that adopt keys need a fourth word, and the proxy one more file. Four cases that adopt a key have copies with that word in `testing/cases/adapted`. Keys that were adopted earlier count as `whole` until the operator adopts them again.
+Scripts that adopt keys need a fourth word, and the proxy one more file. Four cases that adopt a key have copies with that word in `testing/cases/adapted.patch`. Keys that were adopted earlier count as `whole` until the operator adopts them again.
