@@ -32,8 +32,12 @@ record Cli(@Nullable Path clusterDir) {
   }
 
   Run run(Object... args) {
+    return runWithErr(new StringWriter(), args);
+  }
+
+  /** For a test that acts on what the command says while it runs. */
+  Run runWithErr(StringWriter err, Object... args) {
     StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
     String[] all =
         Stream.concat(
                 Stream.of(args), clusterDir == null ? Stream.of() : Stream.of("--dir", clusterDir))

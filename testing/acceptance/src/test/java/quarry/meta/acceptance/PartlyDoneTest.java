@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +116,45 @@ class PartlyDoneTest {
 
       assertThat(run.code()).as(run.out()).isEqualTo(2);
       assertThat(run.err()).contains("already votes", "voter remove voter-3");
+    } finally {
+      own.discard();
+    }
+  }
+
+  @Test
+  void aReplacementThatAddedAndCouldNotRemoveSaysHowToFinish() throws Exception {
+    LocalCluster own =
+        LocalCluster.start(new ClusterSpec(dir).voters(3).listeners(0).withoutLedgerview().small());
+    try {
+      Cli ownCli = new Cli(dir);
+      ownCli.ok("voter", "remove", "voter-3");
+      String address = own.describe().node("voter-3").address();
+      StringWriter killingErr =
+          new StringWriter() {
+            @Override
+            public void write(String text, int from, int length) {
+              super.write(text, from, length);
+              if (text.contains("now removing")) {
+                own.process("voter-1").kill();
+                own.process("voter-3").kill();
+              }
+            }
+          };
+
+      Cli.Run run =
+          ownCli.runWithErr(
+              killingErr,
+              "voter",
+              "replace",
+              "voter-2",
+              "voter-3",
+              address,
+              "--timeout=20",
+              "--json");
+
+      assertThat(run.code()).as(run.err()).isEqualTo(PARTLY_DONE);
+      assertThat(run.json().path("added").asText()).isEqualTo("voter-3");
+      assertThat(run.err()).contains("To finish, run 'quarry-meta voter remove voter-2'");
     } finally {
       own.discard();
     }

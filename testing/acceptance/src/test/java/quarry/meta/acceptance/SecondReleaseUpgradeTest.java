@@ -7,7 +7,6 @@ import static quarry.meta.acceptance.MixedCluster.Build.SECOND;
 import static quarry.meta.acceptance.MixedCluster.PATIENCE;
 import static quarry.meta.launcher.LocalCluster.LEDGERVIEW;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
@@ -15,22 +14,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.ListQuery;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.storage.Disk;
 
 /** An upgrade node by node, under load, from a real build of release 0.2.0. */
 @Tag("slow")
 class SecondReleaseUpgradeTest {
   private MixedCluster cluster;
   private Traffic traffic;
+  private Restarts restart;
 
   @BeforeEach
   void start(@TempDir Path dir) throws Exception {
     cluster = new MixedCluster(dir, SECOND, 3, 2);
     traffic = new Traffic(cluster.client, "traffic");
+    restart = new Restarts(cluster, traffic);
   }
 
   @AfterEach
@@ -41,16 +40,16 @@ class SecondReleaseUpgradeTest {
   @Test
   void theReleasesFeedAndFillOneAnotherAndNoFolderIsSetAside() throws Exception {
     traffic.awaitMore(2000);
-    restart("listener-1", NEW);
-    restart("voter-1", NEW);
+    restart.asItIs("listener-1", NEW);
+    restart.asItIs("voter-1", NEW);
     cluster.client.admin().transferLeader("voter-1");
-    restartEmpty("listener-2", SECOND);
-    restartEmpty("voter-2", SECOND);
+    restart.emptied("listener-2", SECOND);
+    restart.emptied("voter-2", SECOND);
     cluster.client.admin().transferLeader("voter-3");
-    restartEmpty("voter-1", NEW);
-    restart("voter-2", NEW);
-    restart("voter-3", NEW);
-    restart("listener-2", NEW);
+    restart.emptied("voter-1", NEW);
+    restart.asItIs("voter-2", NEW);
+    restart.asItIs("voter-3", NEW);
+    restart.asItIs("listener-2", NEW);
     cluster.stop(LEDGERVIEW);
     cluster.start(LEDGERVIEW, NEW);
     await()
@@ -72,22 +71,5 @@ class SecondReleaseUpgradeTest {
             () ->
                 Cli.PLAIN.ok(
                     "ledgerview", "verify", "--seeds", cluster.seeds(), "--database", database));
-  }
-
-  private void restart(String id, Build build) throws IOException {
-    cluster.stop(id);
-    startAndServe(id, build);
-  }
-
-  private void restartEmpty(String id, Build build) throws IOException {
-    cluster.stop(id);
-    Disk.deleteTree(Path.of(cluster.file.node(id).dataDir()));
-    startAndServe(id, build);
-  }
-
-  private void startAndServe(String id, Build build) throws IOException {
-    cluster.start(id, build);
-    cluster.awaitReady(id);
-    traffic.awaitMore(200);
   }
 }

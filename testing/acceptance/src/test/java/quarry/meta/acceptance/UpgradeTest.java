@@ -26,18 +26,19 @@ import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.storage.Disk;
 
 /** The upgrade in CHANGELOG.md, under load, against a real build of release 0.1.0. */
 @Tag("slow")
 class UpgradeTest {
   private MixedCluster cluster;
   private Traffic traffic;
+  private Restarts restart;
 
   @BeforeEach
   void start(@TempDir Path dir) throws Exception {
     cluster = new MixedCluster(dir, 3, 3);
     traffic = new Traffic(cluster.client, "traffic");
+    restart = new Restarts(cluster, traffic);
   }
 
   @AfterEach
@@ -52,24 +53,24 @@ class UpgradeTest {
     traffic.awaitMore(2000);
     assertConditionIsRefused();
 
-    restart("listener-1", NEW);
-    restart("voter-1", NEW);
+    restart.asItIs("listener-1", NEW);
+    restart.asItIs("voter-1", NEW);
     cluster.client.admin().transferLeader("voter-1");
     assertConditionIsRefused();
     assertThat(upgrade().err()).contains("listener-2, listener-3, voter-2, voter-3");
 
     // The releases feed and fill one another.
-    restartEmpty("voter-2", NEW);
-    restartEmpty("listener-1", NEW);
-    restart("voter-3", NEW);
-    restartEmpty("listener-2", OLD);
-    restartEmpty("voter-2", OLD);
-    restart("voter-1", OLD);
+    restart.emptied("voter-2", NEW);
+    restart.emptied("listener-1", NEW);
+    restart.asItIs("voter-3", NEW);
+    restart.emptied("listener-2", OLD);
+    restart.emptied("voter-2", OLD);
+    restart.asItIs("voter-1", OLD);
     assertTheOldReleaseLeavesTheFolderAlone("listener-1");
-    restartEmpty("listener-1", OLD);
+    restart.emptied("listener-1", OLD);
 
     for (String id : List.of("voter-1", "voter-2", "listener-1", "listener-2")) {
-      restart(id, NEW);
+      restart.asItIs(id, NEW);
     }
     assertThat(upgrade().err()).contains("listener-3");
     assertThat(Cli.PLAIN.ok("status", "--seeds", cluster.seeds()).out())
@@ -109,7 +110,7 @@ class UpgradeTest {
     await().atMost(PATIENCE).until(() -> cluster.log(id).contains("upgrade this node"));
     Session old = at(id).withTimeout(Duration.ofSeconds(1)).withMaxStaleness(Duration.ofDays(1));
     assertThatThrownBy(() -> old.stat("traffic", "a/0")).isInstanceOf(UnavailableException.class);
-    restart(id, NEW);
+    restart.asItIs(id, NEW);
   }
 
   private void assertTheOldReleaseLeavesTheFolderAlone(String id) throws Exception {
@@ -119,23 +120,6 @@ class UpgradeTest {
     assertThat(Path.of(cluster.file.node(id).dataDir(), "damaged")).doesNotExist();
     cluster.start(id, NEW);
     cluster.awaitReady(id);
-  }
-
-  private void restart(String id, Build build) throws IOException {
-    cluster.stop(id);
-    startAndServe(id, build);
-  }
-
-  private void restartEmpty(String id, Build build) throws IOException {
-    cluster.stop(id);
-    Disk.deleteTree(Path.of(cluster.file.node(id).dataDir()));
-    startAndServe(id, build);
-  }
-
-  private void startAndServe(String id, Build build) throws IOException {
-    cluster.start(id, build);
-    cluster.awaitReady(id);
-    traffic.awaitMore(200);
   }
 
   private Cli.Run upgrade() {
