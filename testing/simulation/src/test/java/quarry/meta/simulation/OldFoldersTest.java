@@ -110,6 +110,36 @@ class OldFoldersTest {
     assertRefused(story);
   }
 
+  /** Only the first voter had started. The others' images pass for folders just restored. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "5, 2"})
+  void oneEarlyImageThatIsNoticedStopsThoseThatAreNot(int size, int level) {
+    Story story = new Story(new Cluster(new World(1, null), Setup.plain(size, 0), level));
+    List<Machine> voters = story.cluster.voters();
+    story.world.runFor(20 * MILLIS);
+    DiskImage started = voters.getFirst().disk().copy();
+    assertThat(voters).allMatch(voter -> voter.disk().lastIndex() == 0);
+    story.write();
+    story.world.runFor(6 * SECONDS);
+    List<DiskImage> inUse = copies(voters);
+    long term = story.term();
+
+    voters.forEach(Machine::cutPower);
+    voters.forEach(voter -> voter.disk().restore(new Disk(story.world, voter.id()).copy()));
+    voters.getFirst().disk().restore(started);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      voters.forEach(Machine::start);
+      story.world.runFor(3 * SECONDS);
+
+      assertThat(voters).allMatch(voter -> voter.disk().lastIndex() == 0);
+      assertThat(story.term()).isEqualTo(term);
+      assertThat(voters).allMatch(voter -> status(voter).obstacle().contains("that v1 had"));
+      voters.forEach(Machine::cutPower);
+    }
+    restart(voters, Machine::cutPower, inUse);
+    story.write();
+  }
+
   @Test
   void votersThatWereCreatedAgainMayRebootBeforeTheirFirstElection() {
     Cluster cluster = new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST);
@@ -123,6 +153,17 @@ class OldFoldersTest {
       voter.cutPower();
     }
     voters.forEach(Machine::start);
+
+    new Story(cluster).write();
+  }
+
+  @Test
+  void newVotersElectALeaderThoughOneHasLostItsDisk() {
+    Cluster cluster = new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST);
+    Machine emptied = cluster.voters().getFirst();
+    emptied.cutPower();
+    emptied.disk().wipe();
+    emptied.start();
 
     new Story(cluster).write();
   }

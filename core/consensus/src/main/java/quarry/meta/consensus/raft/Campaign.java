@@ -154,8 +154,7 @@ final class Campaign {
         .filter(
             id -> {
               Incarnation incarnation = answering(id);
-              return incarnation != null
-                  && WatermarkKeeper.lacksLostEntry(voter.log(), incarnation);
+              return incarnation != null && voter.record().lacksLostEntry(incarnation);
             })
         .toList();
   }

@@ -145,6 +145,12 @@ final class VoterRecord {
         && other.getLoggedHistory() != state.getHistory().getId();
   }
 
+  /** Whether this log lacks a committed entry that a voter has had and lost. */
+  boolean lacksLostEntry(Incarnation other) {
+    boolean unjoined = WatermarkKeeper.isUnjoined(log.membership(), log.isBlank(), state);
+    return WatermarkKeeper.lacksLostEntry(log, unjoined, other);
+  }
+
   /**
    * For a leader under an announcement. Nothing waits for the save: without it, less is allowed.
    */

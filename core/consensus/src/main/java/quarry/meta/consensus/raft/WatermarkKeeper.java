@@ -60,12 +60,24 @@ final class WatermarkKeeper {
    */
   static boolean speaksOf(Watermark watermark, Membership newest, boolean blank, VoterState state) {
     boolean hasRun = !state.getStartId().isEmpty();
-    boolean unjoined =
-        !state.hasHistory() && (blank || (newest.hasHistory() && state.hasFirstStart()));
     return watermark.speaksOf(newest)
         || (hasRun
-            && unjoined
+            && isUnjoined(newest, blank, state)
             && !state.getFirstStart().getWatermarksList().contains(asLostEntry(watermark)));
+  }
+
+  /** Whether a folder has yet to see the first entry of a history committed. */
+  static boolean isUnjoined(Membership newest, boolean blank, VoterState state) {
+    return !state.hasHistory() && (blank || (newest.hasHistory() && state.hasFirstStart()));
+  }
+
+  /**
+   * Whether a candidate must have what another voter's watermark names. A candidate that has yet to
+   * join a history may be new, or a copy from before its first start. It passes for new only if the
+   * other was created again too, and so has lost nothing.
+   */
+  static boolean binds(Watermark watermark, boolean lost, Membership newest, boolean unjoined) {
+    return watermark.speaksOf(newest) || (lost && unjoined);
   }
 
   /** The watermarks found at start. */
@@ -82,10 +94,11 @@ final class WatermarkKeeper {
   }
 
   /** Whether a log lacks a committed entry that another voter has had and lost. */
-  static boolean lacksLostEntry(RaftLog log, Incarnation other) {
+  static boolean lacksLostEntry(RaftLog log, boolean unjoined, Incarnation other) {
     return other.getLostEntriesList().stream()
         .map(lost -> new Watermark(lost.getHistory(), lost.getIndex(), lost.getHash()))
-        .anyMatch(lost -> lost.speaksOf(log.membership()) && lost.isMissingFrom(log.entries()));
+        .filter(lost -> binds(lost, other.getLost(), log.membership(), unjoined))
+        .anyMatch(lost -> lost.isMissingFrom(log.entries()));
   }
 
   boolean foundBehind() {

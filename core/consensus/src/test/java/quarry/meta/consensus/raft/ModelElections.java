@@ -97,7 +97,12 @@ record ModelElections(
     Membership judged =
         RollCall.withoutOwnAnnouncement(
             node.log.membership, rules.ledLastTerm(node.log, c, node.start), votes);
-    if (!rules.elects(judged, votes) || (isOpen && rules.failsBefore(change, votes))) {
+    // Other searches do without this rule, since a watermark may be lost too.
+    boolean barred =
+        bounds.has(Event.FIRST_IMAGES)
+            && node.log.length == 0
+            && rules.barsBlankLog(node.log, votes);
+    if (barred || !rules.elects(judged, votes) || (isOpen && rules.failsBefore(change, votes))) {
       if (!rules.isMajority(node.log.membership, votes)) {
         return false;
       }

@@ -27,6 +27,21 @@ final class ModelFaults {
     }
   }
 
+  /** If none had started, nothing tells the images from a new cluster. */
+  void putBackFirstImages(ModelState state) {
+    int all = (1 << state.nodes.length) - 1;
+    for (int started = 1; started <= all && state.may(Event.FIRST_IMAGES); started++) {
+      ModelState after =
+          state.then("all restart on early images, of which set %d had run", started);
+      after.spend(Event.FIRST_IMAGES);
+      for (int n = 0; n < state.nodes.length; n++) {
+        ModelLog blank = state.nodes[n].log.upTo(0);
+        rollBack(after, n, 0, ModelState.has(started, n) && rules.noticesEarlyImage(blank));
+      }
+      next.accept(after);
+    }
+  }
+
   void explore(ModelState state, int n) {
     ModelNode node = state.nodes[n];
     if (state.may(Event.REBOOT)) {

@@ -126,6 +126,12 @@ enum ModelRules {
       return false;
     }
   },
+  ELECTS_A_BLANK_LOG_BESIDE_A_LOST_ONE {
+    @Override
+    boolean barsBlankLog(ModelLog blank, Answers votes) {
+      return false;
+    }
+  },
   IGNORES_DROPPED_VOTERS {
     @Override
     Answers heard(Answers answers) {
@@ -303,13 +309,27 @@ enum ModelRules {
 
   /** For a founder's disk that had only started. Every founder has since kept a watermark. */
   boolean noticesEarlyImage(ModelLog blank) {
-    long history = Memberships.isAtFirstLevel(blank.membership) ? 0 : 1;
     VoterState started =
         VoterState.newBuilder()
             .setStartId(ModelNode.startId(1))
             .setFirstStart(FirstStart.getDefaultInstance())
             .build();
-    return WatermarkKeeper.speaksOf(new Watermark(history, 1, 1), blank.membership, true, started);
+    return WatermarkKeeper.speaksOf(foundersWatermark(blank), blank.membership, true, started);
+  }
+
+  /** Whether some founder's watermark keeps a roll call from electing an empty log. */
+  boolean barsBlankLog(ModelLog blank, Answers votes) {
+    return blank.membership.getMembersList().stream()
+        .map(founder -> heard(votes).apply(founder.getId()))
+        .anyMatch(
+            vote ->
+                vote != null
+                    && WatermarkKeeper.binds(
+                        foundersWatermark(blank), vote.getLost(), blank.membership, true));
+  }
+
+  private static Watermark foundersWatermark(ModelLog blank) {
+    return new Watermark(Memberships.isAtFirstLevel(blank.membership) ? 0 : 1, 1, 1);
   }
 
   /** As {@link VoterRecord#ledLastTerm}. */

@@ -59,6 +59,7 @@ final class ModelSearch {
       boolean calm = bounds.isCalm(state);
       if (!calm) {
         faults.cutPower(state);
+        faults.putBackFirstImages(state);
       }
       for (int n = 0; n < state.nodes.length; n++) {
         if (!calm) {

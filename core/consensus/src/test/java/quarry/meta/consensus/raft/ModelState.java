@@ -29,6 +29,8 @@ final class ModelState {
     OLD_BRANCH,
     /** An empty disk, however many others are harmed. */
     WIPE,
+    /** Every node goes back to an image from before the first election. Only some had started. */
+    FIRST_IMAGES,
     /** Back to the folder that the node had before a {@link #WIPE}, however many others are. */
     RETURN,
     /** A change between a moved folder and the one left behind, each with its mark. */
@@ -46,7 +48,7 @@ final class ModelState {
     /** Where its budget is kept. Nothing stores it, so the order of events is free. */
     @SuppressWarnings("EnumOrdinal")
     private int shift() {
-      return 4 * ordinal();
+      return 3 * ordinal();
     }
   }
 
@@ -86,7 +88,7 @@ final class ModelState {
   /** The promise that the last step broke, if any. */
   @Nullable String broken;
 
-  /** How many times each event may still happen, with four bits for each. */
+  /** How many times each event may still happen, with three bits for each. */
   private long budgets;
 
   private @Nullable Step step;
@@ -119,7 +121,7 @@ final class ModelState {
   }
 
   boolean may(Event event) {
-    return ((budgets >> event.shift()) & 15) > 0;
+    return ((budgets >> event.shift()) & 7) > 0;
   }
 
   ModelState spend(Event event) {

@@ -19,6 +19,8 @@ class QuorumModelTest {
   private static final String MOVE = "voters=3 swap=2 terms=2 log=5 partial";
   private static final String READ = "voters=3 harm=2 read=1 terms=2 log=5";
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
+  private static final String FIRST_IMAGES =
+      "voters=3 first_images=1 reboot=1 terms=3 log=5 visible";
   private static final String WRONG_FOLDERS =
       "voters=3 wipe=2 return=2 write=1 terms=2 log=6 visible";
   private static final String TWO_TO_THREE = "voters=2 spares=1 add=1 harm=1 terms=2 log=8";
@@ -47,6 +49,8 @@ class QuorumModelTest {
         WIPES,
         WIPES + " early",
         WIPES + " early level1",
+        FIRST_IMAGES,
+        FIRST_IMAGES + " level1",
         WRONG_FOLDERS,
         TWO_TO_THREE,
         TWO_TO_THREE + " unname=1",
@@ -78,6 +82,8 @@ class QuorumModelTest {
     "IGNORES_LOST_DISKS, " + WIPES + ", " + FORK,
     "EXCUSES_EVERY_BLANK_LOG, " + WIPES + " early, " + FORK,
     "EXCUSES_EVERY_BLANK_LOG, " + WIPES + " early level1, " + FORK,
+    "ELECTS_A_BLANK_LOG_BESIDE_A_LOST_ONE, " + FIRST_IMAGES + ", " + FORK,
+    "ELECTS_A_BLANK_LOG_BESIDE_A_LOST_ONE, " + FIRST_IMAGES + " level1, " + FORK,
     "KEEPS_NO_WATERMARK, " + WRONG_FOLDERS + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,
