@@ -113,12 +113,12 @@ final class Applier {
 
   /**
    * The state holds only committed entries, so a log that ends before it, or disagrees with it, has
-   * nothing worth keeping. A log that agrees keeps its suffix.
+   * nothing left to apply. A log that agrees keeps its suffix.
    */
   private void joinLogToState() {
     Position state = held().getPosition();
     if (state.getIndex() >= log.base().getIndex() && !HashChain.holds(log, state)) {
-      log.reset(state);
+      log.resetKeeping(state, HashChain.committedBefore(log.last(), state, log.base().getIndex()));
     }
   }
 

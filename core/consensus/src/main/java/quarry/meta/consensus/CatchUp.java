@@ -68,7 +68,7 @@ final class CatchUp {
   }
 
   /**
-   * Drops the log, to spool what follows a committed entry. Nothing is lost: a log that lacks the
+   * Drops the log, to spool what follows a committed entry. No write is lost: a log that lacks the
    * entry either ends before it, or continues on a branch that can never commit.
    */
   void restartLogAt(Position committed) {
@@ -86,7 +86,8 @@ final class CatchUp {
           settings.self().id(),
           log.last().getIndex(),
           committed.getIndex());
-      log.reset(committed);
+      log.resetKeeping(
+          committed, HashChain.committedBefore(log.last(), committed, progress.commitIndex()));
       tree.onLogRestarted();
     }
   }

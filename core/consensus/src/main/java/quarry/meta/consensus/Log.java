@@ -38,6 +38,14 @@ public interface Log {
   /** Drops every entry, and continues after the given position. */
   void reset(Position base);
 
+  /**
+   * Like {@link #reset}, but the entries up to an index are committed, and may be the last copy of
+   * their changes. The cold log may keep them, detached from what follows.
+   */
+  default void resetKeeping(Position base, long committedIndex) {
+    reset(base);
+  }
+
   /** Allows entries up to an index to be dropped, while keeping at least the newest given bytes. */
   void compact(long upToIndex, long keepBytes);
 
@@ -62,6 +70,11 @@ public interface Log {
    */
   default long coldBaseIndex() {
     return base().getIndex();
+  }
+
+  /** Whether {@link #fetchCold} can give an entry although later ones are missing. */
+  default boolean holdsDetached(long index) {
+    return false;
   }
 
   /** Like {@link #fetch}, for entries up to the base. */

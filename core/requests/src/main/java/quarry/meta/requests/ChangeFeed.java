@@ -176,7 +176,7 @@ public final class ChangeFeed {
     long from = poll.request().getAfterIndex() + 1;
     // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
     long to = Math.min(applied, log.last().getIndex());
-    if (from <= log.coldBaseIndex() || from > to) {
+    if ((from <= log.coldBaseIndex() && !isInDetached(poll)) || from > to) {
       poll.done().accept(compacted());
       return true;
     }
@@ -196,6 +196,15 @@ public final class ChangeFeed {
       return false;
     }
     return true;
+  }
+
+  /**
+   * No chain of hashes leads from detached entries to this node's state. So they go only to a
+   * reader whose cursor has a hash, which must be the one that they follow.
+   */
+  private boolean isInDetached(Poll poll) {
+    ReadChanges request = poll.request();
+    return request.getAfterHash() != 0 && log.holdsDetached(request.getAfterIndex() + 1);
   }
 
   /** Counts a poll until its loop has run the task that delivers the reply. */
@@ -230,7 +239,9 @@ public final class ChangeFeed {
     if (cursor.getHash() != 0
         && !entries.isEmpty()
         && !HashChain.follows(cursor, entries.getFirst())) {
-      poll.done().accept(HistoryGuard.OTHER);
+      // Of a cursor and a detached entry, either may be the one of another log.
+      boolean isJoined = cursor.getIndex() >= log.coldBaseIndex();
+      poll.done().accept(isJoined ? HistoryGuard.OTHER : compacted());
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.
       send(poll, entries.stream().filter(entry -> entry.getIndex() <= applied).toList(), applied);

@@ -127,6 +127,22 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void detachedEntriesGoOnlyToACursorWithTheHashThatTheyFollow()
+      throws InvalidProtocolBufferException {
+    log.compact(4, 0);
+    log.detachedThrough = 3;
+    poll(after(1).setAfterHash(log.positionAt(1).getHash()));
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(3);
+
+    poll(after(3).setAfterHash(log.positionAt(3).getHash()));
+    take(CURSOR_COMPACTED);
+    poll(after(1).setAfterHash(log.positionAt(2).getHash()));
+    take(CURSOR_COMPACTED);
+    poll(after(1));
+    take(CURSOR_COMPACTED);
+  }
+
+  @Test
   void aPollWaitsForNewsButForASecondAtMost() {
     poll(after(5).setWaitMs(-1));
     assertThat(replies).isEmpty();

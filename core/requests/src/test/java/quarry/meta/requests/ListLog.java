@@ -18,6 +18,9 @@ final class ListLog implements Log {
   /** Dropped entries after this are still in the cold log. */
   long coldAfter = Long.MAX_VALUE;
 
+  /** Dropped entries up to this are in a detached stretch of it. */
+  long detachedThrough;
+
   private final List<Entry> entries = new ArrayList<>();
   private long baseIndex;
 
@@ -69,7 +72,12 @@ final class ListLog implements Log {
 
   @Override
   public void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
-    done.accept(range(from, baseIndex));
+    done.accept(range(from, holdsDetached(from) ? detachedThrough : baseIndex));
+  }
+
+  @Override
+  public boolean holdsDetached(long index) {
+    return index <= detachedThrough;
   }
 
   @Override

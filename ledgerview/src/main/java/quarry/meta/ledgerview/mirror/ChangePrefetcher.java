@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 public final class ChangePrefetcher {
   private static final int MAX_IN_FLIGHT = 8;
 
-  private record Fetch(long afterIndex, SourceReader.Call<ChangePage> call) {}
+  private record Fetch(long afterIndex, boolean isGuess, SourceReader.Call<ChangePage> call) {}
 
   private final SourceReader source;
   private final Queue<ChangeEntry> entries = new ArrayDeque<>();
@@ -58,11 +58,11 @@ public final class ChangePrefetcher {
           resumed
               ? source.changes(fetchedIndex, fetchedHash)
               : source.resume(fetchedIndex, fetchedHash);
-      inFlight.addFirst(new Fetch(fetchedIndex, call));
+      inFlight.addFirst(new Fetch(fetchedIndex, false, call));
     }
     long guess = Math.max(fetchedIndex, inFlight.getLast().afterIndex) + stride;
     for (; stride > 0 && guess < sourceIndex && inFlight.size() < MAX_IN_FLIGHT; guess += stride) {
-      inFlight.addLast(new Fetch(guess, source.changes(guess, 0)));
+      inFlight.addLast(new Fetch(guess, true, source.changes(guess, 0)));
     }
   }
 
@@ -85,8 +85,8 @@ public final class ChangePrefetcher {
     try {
       answer = done.call.get();
     } catch (QuarryException e) {
-      // A guess that fell short may be outside the log, though the next entry is not.
-      if (done.afterIndex < fetchedIndex && e.code() == ErrorCode.CURSOR_COMPACTED) {
+      // A guess may fall short of the log, and has no hash, which a detached stretch asks for.
+      if (done.isGuess && e.code() == ErrorCode.CURSOR_COMPACTED) {
         return false;
       }
       throw e;

@@ -61,13 +61,22 @@ public final class SharedChanges implements Source {
           nearest.getValue().reply.toBuilder().setIndex(sourceIndex).build());
     }
     CompletableFuture<Reply> reply = inFlight.get(after);
-    if (reply == null) {
-      reply = source.send(request).whenComplete((answer, _) -> onReply(after, answer));
-      if (!reply.isDone()) {
-        inFlight.put(after, reply);
-      }
+    if (reply != null) {
+      return reply.thenCompose(shared -> ownIfRefused(request, shared));
+    }
+    reply = source.send(request).whenComplete((answer, _) -> onReply(after, answer));
+    if (!reply.isDone()) {
+      inFlight.put(after, reply);
     }
     return reply;
+  }
+
+  /** The shared request may have had no hash, and a detached stretch of a log asks for one. */
+  private CompletableFuture<Reply> ownIfRefused(Request request, Reply shared) {
+    return shared.getError() == ErrorCode.CURSOR_COMPACTED
+            && request.getReadChanges().getAfterHash() != 0
+        ? source.send(request)
+        : CompletableFuture.completedFuture(shared);
   }
 
   private synchronized void onReply(long after, Reply reply) {

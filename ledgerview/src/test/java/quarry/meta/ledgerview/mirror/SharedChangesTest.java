@@ -9,10 +9,13 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 class SharedChangesTest {
+  private static final Reply COMPACTED = Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
+
   private final List<CompletableFuture<Reply>> sent = new ArrayList<>();
   private final SourceReader views =
       new SourceReader(
@@ -62,6 +65,36 @@ class SharedChangesTest {
 
     assertThat(views.resume(7, 123).isDone()).isFalse();
     assertThat(sent).hasSize(2);
+  }
+
+  @Test
+  void aViewWithAHashDoesNotShareTheRefusalOfAGuess() {
+    views.changes(5, 0);
+    SourceReader.Call<ChangePage> exact = views.changes(5, 123);
+    sent.getFirst().complete(COMPACTED);
+    sent.getLast().complete(page(9));
+
+    assertThat(exact.get().body().getLastIndex()).isEqualTo(9);
+  }
+
+  @Test
+  void aGuessThatWasRightAndIsRefusedIsAskedForAgainWithItsHash() {
+    ChangePrefetcher log = new ChangePrefetcher(views, 1, new History(0, 123));
+    log.fetch();
+    sent.getFirst().complete(page(2).toBuilder().setIndex(4).build());
+    log.receive();
+    log.next(Long.MAX_VALUE);
+    log.fetch();
+    sent.get(1).complete(page(3).toBuilder().setIndex(4).build());
+    sent.get(2).complete(COMPACTED);
+    log.receive();
+    log.next(Long.MAX_VALUE);
+
+    assertThat(log.receive()).isFalse();
+    log.fetch();
+    sent.get(3).complete(page(4));
+    assertThat(log.receive()).isTrue();
+    assertThat(log.fetchedIndex()).isEqualTo(4);
   }
 
   private static Reply page(long lastIndex) {

@@ -35,13 +35,23 @@ public record LogRetention(long askedBytes) {
 
   /** For a cold log that holds so much now. It is gone before the log proper has to give way. */
   public long coldBytes(DiskReserve.Reading disk, long heldBytes, long replayableBytes) {
-    long room = heldBytes + disk.freeBytes() - disk.reserveBytes() - 2 * disk.floorBytes();
+    long room = roomBytes(disk, heldBytes);
     return Math.max(
         0, askedBytes == 0 ? room / DEFAULT_SHARE : Math.min(room, askedBytes - replayableBytes));
   }
 
-  /** The cold log keeps nothing that was written before this. */
+  /** For both parts together, which hold so much now. */
+  public long wholeBytes(DiskReserve.Reading disk, long heldBytes, long replayableBytes) {
+    return Math.min(
+        roomBytes(disk, heldBytes), replayableBytes + coldBytes(disk, heldBytes, replayableBytes));
+  }
+
+  /** What was written before this is too old for the cold log. */
   public Instant coldSince(Instant now) {
     return askedBytes == 0 ? now.minus(DEFAULT_AGE) : Instant.MIN;
+  }
+
+  private static long roomBytes(DiskReserve.Reading disk, long heldBytes) {
+    return heldBytes + disk.freeBytes() - disk.reserveBytes() - 2 * disk.floorBytes();
   }
 }

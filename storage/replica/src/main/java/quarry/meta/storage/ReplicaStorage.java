@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Position;
@@ -29,6 +31,8 @@ import quarry.meta.storage.state.WatermarkFile;
  * consensus fetches the rest from peers. After a failure, close this and open it again.
  */
 public final class ReplicaStorage implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+
   /**
    * What storage needs from the node.
    *
@@ -100,6 +104,7 @@ public final class ReplicaStorage implements AutoCloseable {
                   host.core(),
                   host.onFailure()));
       this.log = openLog(disk, options, host);
+      tellLogOfCommitNote(options);
     } catch (IOException | RuntimeException e) {
       try {
         close();
@@ -225,6 +230,16 @@ public final class ReplicaStorage implements AutoCloseable {
           }
           FileLog.create(disk, path);
         });
+  }
+
+  /** The note only adds to what the cold log may keep, so the node starts without it. */
+  private void tellLogOfCommitNote(StorageOptions options) {
+    try {
+      CommitNote.read(options.folder())
+          .ifPresent(note -> log.noteCommitted(note.getIndex(), note.getHash()));
+    } catch (IOException e) {
+      LOG.warn("Cannot read how far the log was committed: {}", e.toString());
+    }
   }
 
   private <T extends AutoCloseable> T openPart(

@@ -53,6 +53,16 @@ class LogRetentionTest {
   }
 
   @Test
+  void bothPartsTogetherStayWithinTheSettingAndOutOfTheReserve() {
+    LogRetention small = new LogRetention(SEGMENT);
+    DiskReserve.Reading roomy = new DiskReserve().judge(500 * GIB, 103 * GIB, 0, () -> 0);
+    assertThat(small.wholeBytes(roomy, 0, SEGMENT)).isEqualTo(SEGMENT);
+    assertThat(DEFAULT.wholeBytes(roomy, 0, GIB / 2)).isEqualTo(10 * GIB + GIB / 2);
+    DiskReserve.Reading tight = new DiskReserve().judge(500 * GIB, 3 * GIB - SEGMENT, 0, () -> 0);
+    assertThat(DEFAULT.wholeBytes(tight, SEGMENT, GIB / 2)).isZero();
+  }
+
+  @Test
   void aSmallSettingLeavesNoColdLogAndOnlyTheDefaultEndsAfterADay() {
     LogRetention small = new LogRetention(64 << 10);
     DiskReserve.Reading roomy = new DiskReserve().judge(500 * GIB, 400 * GIB, 0, () -> 0);

@@ -301,6 +301,20 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void aVoterThatWasOutrunKeepsWhatItHadNotedAsCommitted() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.requireLevel(FormatLevel.SECOND);
+      storage.noteCommitted(storage.log().positionAt(50));
+    }
+    try (ReplicaStorage storage = open()) {
+      storage.log().resetKeeping(Position.newBuilder().setIndex(1_000).build(), 0);
+      Calls.finish(storage.log()::sync);
+      assertThat(storage.log().holdsDetached(50)).isTrue();
+      assertThat(storage.log().holdsDetached(51)).isFalse();
+    }
+  }
+
+  @Test
   void aSpoolThatWasTrimmedAheadOfTheStoreIsKept() throws IOException {
     try (ReplicaStorage storage = open()) {
       storage.log().reset(Position.newBuilder().setIndex(1_000).build());

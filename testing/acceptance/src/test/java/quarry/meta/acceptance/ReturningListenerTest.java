@@ -8,7 +8,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
@@ -29,9 +28,6 @@ class ReturningListenerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/returning-listener-drops-the-last-copy.md",
-      withExceptions = AssertionError.class)
   void itServesThemThoughItHasToCopyACheckpoint() throws Exception {
     assertServedAfterOutage(true);
   }

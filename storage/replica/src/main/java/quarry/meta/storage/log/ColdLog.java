@@ -6,13 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +24,11 @@ import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
 
 /**
- * The segments that the log has dropped, kept for readers of the change stream. They always lead up
- * to the log's base without a gap. Replicas never read them, a start does not check them, and the
- * heap holds nothing for their entries. Nothing depends on them either: after any fault they are
- * dropped, and the node goes on. Thread-safe, and no lock is held while waiting for the disk.
+ * The segments that the log has dropped, kept for readers of the change stream. The newest lead up
+ * to the log's base without a gap. Older ones may be <em>detached</em>: the log started afresh
+ * after them, or a segment in between was lost. Replicas never read them, a start does not check
+ * them, and the heap holds nothing for their entries. Nothing depends on them either: a faulty one
+ * is dropped, and the node goes on. Thread-safe, and no lock is held while waiting for the disk.
  */
 public final class ColdLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ColdLog.class);
@@ -36,6 +37,7 @@ public final class ColdLog implements AutoCloseable {
   private final Path logFolder;
   private final Path folder;
   private final IntSupplier formatLevel;
+  private final LongSupplier logBytes;
 
   /** Not the log's own reader, so that a long backlog here does not hold up a replica. */
   private final DiskWorker reader;
@@ -45,27 +47,45 @@ public final class ColdLog implements AutoCloseable {
   private long bytes;
   private boolean hasRoom;
 
-  /** Keeps the segments that lead up to the log's base, and deletes any others. */
-  ColdLog(Path logFolder, Position logBase, FileLog.Host host) throws IOException {
+  /** The segments that end at this index or before it are detached. */
+  private long detachedThrough;
+
+  /** When the node last came back: it started, or found that it was behind every other log. */
+  private Instant returnedAt = Instant.now();
+
+  /**
+   * Keeps the segments from before the log's base, unless they prove to be of another log.
+   *
+   * @param logBytes the size of the log proper; asked only by {@link #trim}
+   */
+  ColdLog(Path logFolder, Position logBase, LongSupplier logBytes, FileLog.Host host)
+      throws IOException {
+    this.logBytes = logBytes;
     this.disk = host.disk();
     this.logFolder = logFolder;
     this.folder = folderOf(logFolder);
     this.formatLevel = host.formatLevel();
     this.reader = new DiskWorker("log-cold", host.disk(), host.onFailure());
     List<Path> files = Presence.isDirectory(folder) ? Disk.list(folder) : List.of();
+    long next = logBase.getIndex();
     for (Path file : files.reversed()) {
       ColdSegment segment = ColdSegment.named(file);
-      if (segment != null && joins(segment, logBase)) {
-        hold(segment);
-      } else if (segment != null) {
-        Files.delete(file);
+      if (segment == null) {
+        continue;
       }
+      if (segment.lastIndex() == logBase.getIndex() && segment.lastHash() != logBase.getHash()) {
+        next = 0;
+      }
+      if (segment.lastIndex() > next) {
+        Files.delete(file);
+        continue;
+      }
+      if (segment.lastIndex() < next) {
+        detachThrough(segment.lastIndex());
+      }
+      hold(segment);
+      next = segment.baseIndex();
     }
-  }
-
-  private synchronized boolean joins(ColdSegment segment, Position logBase) {
-    return segment.lastIndex() == baseIndex(logBase.getIndex())
-        && (!byLastIndex.isEmpty() || segment.lastHash() == logBase.getHash());
   }
 
   /** Beside the log's folder, so that it is not set aside with a damaged log. */
@@ -77,9 +97,15 @@ public final class ColdLog implements AutoCloseable {
     return bytes;
   }
 
-  /** The index just before its first entry, or else the log's own. */
+  /** The index just before its first entry that leads up to the log, or else the log's own. */
   synchronized long baseIndex(long logBaseIndex) {
-    return byLastIndex.isEmpty() ? logBaseIndex : byLastIndex.firstEntry().getValue().baseIndex();
+    ColdSegment first = holding(detachedThrough + 1);
+    return first == null ? logBaseIndex : first.baseIndex();
+  }
+
+  synchronized boolean holdsDetached(long index) {
+    ColdSegment segment = holding(index);
+    return segment != null && segment.baseIndex() < index && isDetached(segment);
   }
 
   /**
@@ -88,35 +114,71 @@ public final class ColdLog implements AutoCloseable {
    * @return must run before their files leave the log's folder
    */
   synchronized DiskWorker.Job take(List<Segment> dropped) {
-    if (byLastIndex.isEmpty() && (!hasRoom || formatLevel.getAsInt() < FormatLevel.SECOND)) {
+    if (holding(detachedThrough + 1) == null
+        && (!hasRoom || formatLevel.getAsInt() < FormatLevel.SECOND)) {
       return () -> {};
     }
     List<ColdSegment> taken =
-        dropped.stream().filter(segment -> segment.count() > 0).map(ColdSegment::of).toList();
+        dropped.stream()
+            .filter(segment -> segment.count() > 0)
+            .map(segment -> ColdSegment.of(segment, segment.last()))
+            .toList();
     taken.forEach(this::hold);
     return () -> link(taken);
   }
 
-  /** Forgets everything, since the log starts afresh. The result deletes the files. */
-  DiskWorker.Job clear() {
-    List<ColdSegment> all = forgetThrough(Long.MAX_VALUE);
+  /**
+   * Takes what is committed of a log that starts afresh after an index.
+   *
+   * @return must run once the entries are in their files, and before those leave the log's folder.
+   *     They can be read from then on
+   */
+  synchronized Runnable detach(List<ColdSegment> committed, long newBaseIndex) {
+    detachThrough(newBaseIndex);
+    returnedAt = Instant.now();
+    return committed.isEmpty() ? () -> {} : () -> linkDetached(committed);
+  }
+
+  /** Forgets everything. The result deletes the files. */
+  synchronized DiskWorker.Job clear() {
+    List<ColdSegment> all = List.copyOf(byLastIndex.values());
+    all.forEach(this::forget);
+    detachedThrough = 0;
     return () -> delete(all);
   }
 
   /**
-   * Deletes the oldest segments until the rest fit, and none was last written before a time. Waits
-   * for the disk. Until the first call, an empty cold log takes nothing.
+   * Deletes the oldest segments until the rest fit, and none was last written before a time. A node
+   * that has come back since that time deletes none for its age: they may be the last copy, and
+   * nobody could ask for them while it was away. Waits for the disk. Until the first call, a cold
+   * log that does not lead up to the log takes nothing from {@link #take}.
+   *
+   * @param maxWithLogBytes for this and the log proper together. Detached segments may also use the
+   *     room that the log has not filled again
    */
-  public void trim(long maxBytes, Instant writtenSince) throws IOException {
+  public void trim(long maxBytes, long maxWithLogBytes, Instant writtenSince) throws IOException {
     synchronized (this) {
       hasRoom = maxBytes > 0;
     }
     for (ColdSegment oldest; (oldest = holding(0)) != null; ) {
-      if (bytes() <= maxBytes && !isOlder(oldest, writtenSince)) {
+      long held = bytes();
+      boolean fits =
+          held <= maxBytes
+              || (isDetached(oldest) && held + logBytes.getAsLong() <= maxWithLogBytes);
+      if (fits && (returnedSince(writtenSince) || !isOlder(oldest, writtenSince))) {
         return;
       }
-      delete(forgetThrough(oldest.lastIndex()));
+      forget(oldest);
+      delete(List.of(oldest));
     }
+  }
+
+  public void trim(long maxBytes, Instant writtenSince) throws IOException {
+    trim(maxBytes, 0, writtenSince);
+  }
+
+  private synchronized boolean returnedSince(Instant time) {
+    return !returnedAt.isBefore(time);
   }
 
   private boolean isOlder(ColdSegment segment, Instant time) throws IOException {
@@ -172,12 +234,31 @@ public final class ColdLog implements AutoCloseable {
     }
   }
 
-  /** Earlier segments would end at a gap. */
+  /** The syncs come last, since the log's writer waits for each, and one may fail. */
+  private void linkDetached(List<ColdSegment> committed) {
+    try {
+      disk.requireInPlace();
+      Files.createDirectories(folder);
+      for (ColdSegment segment : committed) {
+        Files.createLink(segment.in(folder), inLog(segment));
+        hold(segment);
+      }
+      disk.syncFolder(folder);
+      disk.syncFolder(folder.resolveSibling("."));
+    } catch (IOException e) {
+      LOG.warn("Cannot keep all of the dropped log for the change stream: {}", e.toString());
+    }
+  }
+
+  /** Earlier segments now end at a gap. */
   private void giveUp(ColdSegment segment, IOException cause) throws IOException {
-    List<ColdSegment> lost = forgetThrough(segment.lastIndex());
-    if (!lost.isEmpty()) {
-      LOG.warn("Dropping the cold log up to index {}: {}", segment.lastIndex(), cause.toString());
-      delete(lost);
+    if (forget(segment)) {
+      LOG.warn(
+          "Dropping entries {} to {} of the cold log: {}",
+          segment.baseIndex() + 1,
+          segment.lastIndex(),
+          cause.toString());
+      delete(List.of(segment));
     }
   }
 
@@ -196,12 +277,22 @@ public final class ColdLog implements AutoCloseable {
     bytes += segment.bytes();
   }
 
-  private synchronized List<ColdSegment> forgetThrough(long index) {
-    Map<Long, ColdSegment> older = byLastIndex.headMap(index, true);
-    List<ColdSegment> forgotten = new ArrayList<>(older.values());
-    older.clear();
-    bytes -= forgotten.stream().mapToLong(ColdSegment::bytes).sum();
-    return forgotten;
+  private synchronized boolean isDetached(ColdSegment segment) {
+    return segment.lastIndex() <= detachedThrough;
+  }
+
+  private synchronized void detachThrough(long index) {
+    detachedThrough = Math.max(detachedThrough, index);
+  }
+
+  /** Returns whether it was held. */
+  private synchronized boolean forget(ColdSegment segment) {
+    if (!byLastIndex.remove(segment.lastIndex(), segment)) {
+      return false;
+    }
+    bytes -= segment.bytes();
+    detachThrough(segment.lastIndex());
+    return true;
   }
 
   /**

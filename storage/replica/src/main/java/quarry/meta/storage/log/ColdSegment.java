@@ -12,11 +12,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
 
 /**
  * A segment of the {@link ColdLog}. Its file's name says all of this, so a start opens no file.
  *
- * @param lastIndex the file may go on with entries that were voided
+ * @param lastIndex the file may go on with entries that were voided, or not known to be committed
  * @param bytes where its records end
  */
 record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence, int bytes) {
@@ -25,11 +26,11 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
 
   private static final int BUFFER_BYTES = 64 << 10;
 
-  static ColdSegment of(Segment dropped) {
+  static ColdSegment of(Segment dropped, Position last) {
     return new ColdSegment(
         dropped.base().getIndex(),
-        dropped.last().getIndex(),
-        dropped.last().getHash(),
+        last.getIndex(),
+        last.getHash(),
         dropped.sequence(),
         dropped.end());
   }

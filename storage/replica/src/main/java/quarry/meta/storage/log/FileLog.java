@@ -37,6 +37,7 @@ public final class FileLog implements Log, AutoCloseable {
   private final LogIndex index;
   private final LogTail tail;
   private long rewrites;
+  private long notedIndex;
 
   /** Follows how far the log's files have got. */
   public interface Counters {
@@ -94,7 +95,7 @@ public final class FileLog implements Log, AutoCloseable {
     this.index = recovery.index();
     Segment newest = index.newest();
     host.counters().recovered(recovery.found());
-    this.cold = new ColdLog(folder, index.base(), host);
+    this.cold = new ColdLog(folder, index.base(), () -> bytesUpTo(Long.MAX_VALUE), host);
     this.supply =
         new SegmentSupply(host.disk(), folder, options, newest.sequence() + 1, host.onFailure());
     SegmentStart start = begin(index, index.last(), false);
@@ -114,9 +115,21 @@ public final class FileLog implements Log, AutoCloseable {
     return cold;
   }
 
+  /** Takes word from before this start that an entry is committed, which its store may lack. */
+  public synchronized void noteCommitted(long entryIndex, long hash) {
+    if (index.holds(entryIndex) && index.positionAt(entryIndex).getHash() == hash) {
+      notedIndex = entryIndex;
+    }
+  }
+
   @Override
   public synchronized long coldBaseIndex() {
     return cold.baseIndex(index.base().getIndex());
+  }
+
+  @Override
+  public boolean holdsDetached(long entryIndex) {
+    return cold.holdsDetached(entryIndex);
   }
 
   @Override
@@ -181,10 +194,20 @@ public final class FileLog implements Log, AutoCloseable {
 
   @Override
   public synchronized void reset(Position base) {
-    writer.begin(begin(index, base, true));
-    deleteDroppedSegments(cold.clear());
-    tail.clear();
-    rewrites++;
+    startAfresh(base, cold.clear());
+  }
+
+  @Override
+  public synchronized void resetKeeping(Position base, long committedIndex) {
+    long keptIndex = Math.max(index.base().getIndex(), Math.max(committedIndex, notedIndex));
+    // A log that is committed as far as the new base, and lacks it, is another log.
+    if (keptIndex >= base.getIndex() || host.formatLevel().getAsInt() < FormatLevel.SECOND) {
+      reset(base);
+      return;
+    }
+    // The links come first, since a start deletes the segments before a reset.
+    writer.afterWrite(cold.detach(index.coldThrough(keptIndex), base.getIndex()));
+    startAfresh(base, () -> {});
   }
 
   @Override
@@ -213,6 +236,13 @@ public final class FileLog implements Log, AutoCloseable {
         to,
         maxBytes,
         entries -> core.execute(() -> done.accept(unlessRewritten(asked, entries))));
+  }
+
+  private void startAfresh(Position base, DiskWorker.Job beforeDeleting) {
+    writer.begin(begin(index, base, true));
+    deleteDroppedSegments(beforeDeleting);
+    tail.clear();
+    rewrites++;
   }
 
   private void deleteDroppedSegments(DiskWorker.Job first) {

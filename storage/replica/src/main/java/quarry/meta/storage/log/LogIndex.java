@@ -42,6 +42,16 @@ final class LogIndex {
     return List.copyOf(membershipEntries);
   }
 
+  /** Describes the segments for the cold log, as far as their entries go up to an index. */
+  List<ColdSegment> coldThrough(long index) {
+    return segments.stream()
+        .filter(segment -> segment.count() > 0 && segment.base().getIndex() < index)
+        .map(
+            segment ->
+                ColdSegment.of(segment, positionAt(Math.min(index, segment.last().getIndex()))))
+        .toList();
+  }
+
   /** Whether the entry at an index is held. */
   boolean holds(long index) {
     return index > base().getIndex() && index <= last().getIndex();

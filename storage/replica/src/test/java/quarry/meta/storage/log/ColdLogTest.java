@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.consensus.wire.Entry;
@@ -18,6 +20,7 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
+import quarry.meta.storage.FailingDisk;
 
 class ColdLogTest {
   @TempDir Path temp;
@@ -46,14 +49,15 @@ class ColdLogTest {
   void theOldestSegmentsGoWhenThereAreTooManyOrTheyAreTooOld() throws IOException {
     List<Path> files = fill();
     try (FileLog log = open(FormatLevel.NEWEST)) {
-      log.cold().trim(log.cold().bytes() - 1, Instant.MIN);
+      log.cold().trim(log.cold().bytes() - 1, 0, Instant.MIN);
       assertThat(coldFiles()).isEqualTo(files.subList(1, files.size()));
-      Files.setLastModifiedTime(files.get(1), FileTime.fromMillis(1000));
-      log.cold().trim(Long.MAX_VALUE, Instant.ofEpochMilli(2000));
+      Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+      Files.setLastModifiedTime(files.get(2), FileTime.from(tomorrow.plusSeconds(1)));
+      log.cold().trim(Long.MAX_VALUE, 0, tomorrow);
       assertThat(coldFiles()).isEqualTo(files.subList(2, files.size()));
       assertHoldsAfter(log, baseOf(files.get(2)));
 
-      log.cold().trim(0, Instant.MIN);
+      log.cold().trim(0, 0, Instant.MIN);
       Logs.fill(log, 100);
       log.compact(Long.MAX_VALUE, 0);
       assertThat(log.coldBaseIndex()).isEqualTo(log.base().getIndex());
@@ -62,7 +66,7 @@ class ColdLogTest {
   }
 
   @Test
-  void damageCostsTheOlderEntriesAndDoesNotStopTheNode() throws IOException {
+  void damageCostsOneSegmentAndDoesNotStopTheNode() throws IOException {
     List<Path> files = fill();
     byte[] bytes = Files.readAllBytes(files.get(2));
     bytes[200] ^= 1;
@@ -71,11 +75,12 @@ class ColdLogTest {
       assertThat(log.coldBaseIndex()).as("a start reads none of it").isZero();
       assertThat(read(log, baseOf(files.get(2)) + 1, 4000)).isEmpty();
       assertHoldsAfter(log, baseOf(files.get(3)));
+      assertDetached(log, baseOf(files.get(2)));
     }
   }
 
   @Test
-  void aStartKeepsOnlyWhatLeadsUpToTheLog() throws IOException {
+  void aStartFindsWhatLeadsUpToTheLog() throws IOException {
     List<Path> files = fill();
     // One crash came before a segment left the log, and another lost the link to an old one.
     ColdSegment newest = Objects.requireNonNull(ColdSegment.named(files.getLast()));
@@ -83,6 +88,7 @@ class ColdLogTest {
     Files.delete(files.get(1));
     try (FileLog log = open(FormatLevel.NEWEST)) {
       assertThat(log.base().getIndex()).isEqualTo(newest.baseIndex());
+      assertDetached(log, baseOf(files.get(1)));
       assertHoldsAfter(log, baseOf(files.get(2)));
       log.compact(Long.MAX_VALUE, 0);
       assertHoldsAfter(log, baseOf(files.get(2)));
@@ -110,13 +116,124 @@ class ColdLogTest {
   }
 
   @Test
+  void aNodeThatWasAwayForLongKeepsItsOldSegmentsForAsLongAgain() throws IOException {
+    List<Path> files = fill();
+    for (Path file : files) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    }
+    try (FileLog log = open(FormatLevel.NEWEST)) {
+      log.cold().trim(Long.MAX_VALUE, 0, Instant.now().minus(Duration.ofDays(1)));
+      assertHoldsAfter(log, 0);
+    }
+  }
+
+  @Test
+  void aLogThatStartsAfreshKeepsItsCommittedEntriesApartFromTheNewOnes() throws IOException {
+    try (FileLog log = create(FormatLevel.NEWEST)) {
+      entries.addAll(Logs.fill(log, 200));
+      log.compact(100, 0);
+      outrun(log, 190);
+      assertThat(log.coldBaseIndex()).isEqualTo(1000);
+      assertDetached(log, 190);
+      Logs.fill(log, 100);
+      log.compact(1100, 0);
+    }
+    try (FileLog log = open(FormatLevel.NEWEST)) {
+      assertThat(log.coldBaseIndex()).isEqualTo(1000);
+      assertThat(log.holdsDetached(1001)).isFalse();
+      assertThat(read(log, 1001, 1)).extracting(Entry::getIndex).containsExactly(1001L);
+      assertDetached(log, 190);
+    }
+  }
+
+  @Test
+  void aStopAtAnyStepOfThatLeavesEachEntryInTheLogOrDetached() throws IOException {
+    for (int syncs = 0; ; syncs++) {
+      Path folder = temp.resolve("log" + syncs);
+      FileLog.create(CrashDisk.withoutSyncs(), folder);
+      FailingDisk disk = new FailingDisk(Integer.MAX_VALUE).only("log-writer");
+      try (FileLog log = Logs.open(folder, Logs.TINY, disk, _ -> {})) {
+        Logs.fill(log, 100);
+        disk.failAfter(syncs);
+        log.resetKeeping(Segment.position(1000, 99, 7), 100);
+      }
+      try (FileLog log = Logs.open(folder)) {
+        assertThat(LongStream.rangeClosed(1, 100))
+            .as("stopped at sync %d", syncs)
+            .allMatch(index -> index > log.base().getIndex() || log.holdsDetached(index));
+      }
+      if (!disk.hasFailed()) {
+        assertThat(syncs).isGreaterThan(2);
+        return;
+      }
+    }
+  }
+
+  @Test
+  void aNoteOfACommitCountsOnlyIfTheLogHoldsThatVeryEntry() throws IOException {
+    try (FileLog log = create(FormatLevel.NEWEST)) {
+      entries.addAll(Logs.fill(log, 100));
+      log.noteCommitted(70, entries.get(69).getHash());
+      log.noteCommitted(90, entries.get(89).getHash() + 1);
+      outrun(log, 10);
+      assertDetached(log, 70);
+    }
+  }
+
+  @Test
+  void detachedSegmentsUseTheRoomOfTheLogUntilThatNeedsIt() throws IOException {
+    try (FileLog log = create(FormatLevel.NEWEST)) {
+      log.cold().trim(0, 0, Instant.MIN);
+      entries.addAll(Logs.fill(log, 100));
+      outrun(log, 100);
+      long whole = log.cold().bytes();
+      log.cold().trim(0, whole, Instant.MIN);
+      assertDetached(log, 100);
+
+      Logs.fill(log, 10);
+      log.cold().trim(0, whole, Instant.MIN);
+      assertThat(log.holdsDetached(1)).isFalse();
+      assertThat(log.holdsDetached(100)).isTrue();
+      log.cold().trim(0, 0, Instant.MIN);
+      assertThat(coldFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLogThatIsCommittedBeyondItsNewBaseKeepsNothing() throws IOException {
+    fill();
+    try (FileLog log = open(FormatLevel.NEWEST)) {
+      log.resetKeeping(Segment.position(199, 1, 7), 200);
+      Calls.finish(log::sync);
+      assertThat(log.cold().bytes()).isZero();
+    }
+  }
+
+  @Test
   void nothingIsKeptAtTheFirstFormatLevel() throws IOException {
     try (FileLog log = create(FormatLevel.SECOND - 1)) {
       Logs.fill(log, 100);
       log.compact(100, 0);
       assertThat(log.coldBaseIndex()).isPositive();
+      outrun(log, 100);
     }
     assertThat(ColdLog.folderOf(folder())).doesNotExist();
+  }
+
+  private static void outrun(FileLog log, long committedIndex) {
+    log.resetKeeping(Segment.position(1000, 99, 7), committedIndex);
+    Calls.finish(log::sync);
+  }
+
+  /** The entries from the first up to this one are held, and the next is not. */
+  private void assertDetached(FileLog log, long last) {
+    for (int index = 1; index <= last; index++) {
+      assertThat(log.holdsDetached(index)).as("entry %d is held", index).isTrue();
+      assertThat(read(log, index, 1)).containsExactly(entries.get(index - 1));
+    }
+    assertThat(read(log, last, 4000)).hasSize(1);
+    assertThat(log.holdsDetached(last + 1)).isFalse();
+    assertThat(failures).isEmpty();
   }
 
   private List<Path> fill() throws IOException {
@@ -168,7 +285,7 @@ class ColdLogTest {
             failures::add,
             () -> level);
     FileLog log = new FileLog(folder(), Long.MAX_VALUE, Logs.TINY, host);
-    log.cold().trim(Long.MAX_VALUE, Instant.MIN);
+    log.cold().trim(Long.MAX_VALUE, 0, Instant.MIN);
     return log;
   }
 }
