@@ -31,8 +31,8 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
-  public void takeBackCheckpoints(Set<String> storeFiles, long leastBytes) {
-    parts().catchUp().source().takeBack(storeFiles, leastBytes);
+  public void takeBackCheckpoints(Set<String> storeFiles, long leastBytes, DiskNeed need) {
+    parts().catchUp().source().takeBack(storeFiles, leastBytes, need);
   }
 
   @Override

@@ -36,9 +36,9 @@ public interface Replica {
 
   /**
    * Drops the checkpoints that keep so many bytes in files that the store no longer has, unless a
-   * receiver is getting on with its copy.
+   * receiver's copy is worth more than the room.
    */
-  void takeBackCheckpoints(Set<String> storeFiles, long leastBytes);
+  void takeBackCheckpoints(Set<String> storeFiles, long leastBytes, DiskNeed need);
 
   /** Has the directory stop offering this node, which goes on answering until it is stopped. */
   void leave();

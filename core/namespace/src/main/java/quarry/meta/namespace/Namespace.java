@@ -77,7 +77,7 @@ public final class Namespace implements AutoCloseable {
       List<Map.Entry<Long, Payload>> step = decodeStep(rest);
       long index = rest.hasNext() ? step.getLast().getKey() : lastIndex;
       state.apply(step, index, stateMetadataAt.apply(index));
-      step.forEach(applied -> pins.onApplied(applied.getValue().effects()));
+      step.forEach(applied -> pins.onApplied(applied.getKey(), applied.getValue().effects()));
     } while (rest.hasNext());
   }
 

@@ -166,19 +166,54 @@ class PinAndScanTest {
     long idle = pin(0).getPinId();
     long backup = pin(0).getPinId();
     node.write(put("new", "e"));
-    assertThat(node.namespace.takeBackPins(1000, 4000, true)).isZero();
+    assertThat(node.namespace.takeBackPins(10, 4000, true)).isZero();
     node.write(Requests.delete("b"));
     long fresh = pin(0).getPinId();
     node.nanos += Pins.DEFAULT_LEASE.toNanos() / 2;
     use(backup);
 
-    node.namespace.takeBackPins(1000, 4000, false);
+    node.namespace.takeBackPins(10, 4000, false);
     assertThat(use(idle)).isEqualTo(ErrorCode.PIN_LOST);
     assertThat(use(backup)).isEqualTo(ErrorCode.OK);
 
-    node.namespace.takeBackPins(1000, 4000, true);
+    node.namespace.takeBackPins(10, 4000, true);
     assertThat(use(backup)).isEqualTo(ErrorCode.PIN_LOST);
     assertThat(use(fresh)).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aPinIsNotChargedForRowsThatWereWrittenAfterIt() {
+    long id = pin(0).getPinId();
+    for (int i = 0; i < 100; i++) {
+      node.write(put("a", "e" + i));
+      node.write(put("new", "e" + i));
+    }
+
+    assertThat(node.namespace.takeBackPins(500, 400, true)).isZero();
+    assertThat(use(id)).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aTinyRowIsNotPricedAsTheMeanOfLargeOnes() {
+    pin(0);
+    node.write(Requests.delete("b"));
+
+    assertThat(node.namespace.takeBackPins(500, 1 << 20, true)).isZero();
+  }
+
+  @Test
+  void eachPinIsChargedForTheRowsThatItSees() {
+    long oldest = pin(0).getPinId();
+    node.write(put("new", "e"));
+    long middle = pin(0).getPinId();
+    node.write(put("newer", "e"));
+    long newest = pin(0).getPinId();
+
+    node.write(Requests.delete("new"));
+    node.namespace.takeBackPins(10, 4000, true);
+
+    assertThat(List.of(use(oldest), use(middle), use(newest)))
+        .containsExactly(ErrorCode.OK, ErrorCode.PIN_LOST, ErrorCode.PIN_LOST);
   }
 
   private static Row row(String key, byte @Nullable [] value) {

@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import quarry.meta.consensus.DiskNeed;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -22,11 +23,11 @@ public final class DiskReserve {
   /** What a node takes back as it nears its reserve. Each step includes those before it. */
   public enum TakeBack {
     NOTHING,
-    /** Checkpoints whose receivers have stopped, or are listeners and take long. */
+    /** Checkpoints whose receivers have stopped. */
     CHECKPOINTS,
     /** Tenants' pins, and those that nobody is reading. */
     SOME_PINS,
-    /** A backup's too. */
+    /** A backup's too, and checkpoints that listeners are slow to copy. */
     ALL_PINS
   }
 
@@ -53,6 +54,13 @@ public final class DiskReserve {
         return TakeBack.SOME_PINS;
       }
       return spareBytes < floorBytes() / 2 ? TakeBack.CHECKPOINTS : TakeBack.NOTHING;
+    }
+
+    public DiskNeed need() {
+      if (freeBytes < floorBytes() / 2) {
+        return DiskNeed.FILLING;
+      }
+      return takeBack() == TakeBack.ALL_PINS ? DiskNeed.AT_RESERVE : DiskNeed.NEAR_RESERVE;
     }
 
     /**

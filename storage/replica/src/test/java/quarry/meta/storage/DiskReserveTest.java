@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import quarry.meta.consensus.DiskNeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -43,6 +44,14 @@ class DiskReserveTest {
         .noneMatch(DiskReserve.Reading::isShort)
         .extracting(DiskReserve.Reading::takeBack)
         .containsExactly(DiskReserve.TakeBack.values());
+  }
+
+  @Test
+  void aCopyThatMovesIsLeftAloneUntilTheLastStep() {
+    assertThat(
+            IntStream.of(14, 13, 11, 6, 4)
+                .mapToObj(free -> new DiskReserve().judge(80 << 20, (long) free << 20, 0, () -> 0).need()))
+        .containsExactly(DiskNeed.NEAR_RESERVE, DiskNeed.NEAR_RESERVE, DiskNeed.AT_RESERVE, DiskNeed.AT_RESERVE, DiskNeed.FILLING);
   }
 
   @Test

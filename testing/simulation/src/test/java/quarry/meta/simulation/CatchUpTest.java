@@ -1,5 +1,6 @@
 package quarry.meta.simulation;
 
+import quarry.meta.consensus.DiskNeed;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
@@ -168,9 +169,9 @@ class CatchUpTest {
     node(listener).checkpoints().stallReceiver(30 * SECONDS);
     story.world.runFor(10 * SECONDS);
 
-    source.replica().takeBackCheckpoints(Set.of(), 1 << 30);
+    source.replica().takeBackCheckpoints(Set.of(), 1 << 30, DiskNeed.NEAR_RESERVE);
     assertThat(source.checkpoints().kept()).as("it keeps too little to matter").isOne();
-    source.replica().takeBackCheckpoints(Set.of(), 1);
+    source.replica().takeBackCheckpoints(Set.of(), 1, DiskNeed.NEAR_RESERVE);
     story.world.runFor(10 * SECONDS);
 
     assertThat(source.checkpoints().kept()).isZero();
@@ -182,15 +183,28 @@ class CatchUpTest {
   void aSourceThatNeedsRoomLetsACopyEndThatIsGettingOn(long seed) {
     Story story = story(seed, 1);
     Machine listener = story.cluster.machine("l1");
-    story.every(
-        100 * MILLIS,
-        () ->
-            story
-                .cluster
-                .voters()
-                .forEach(voter -> node(voter).replica().takeBackCheckpoints(Set.of(), 1)));
+    needRoom(story, DiskNeed.FILLING);
 
     assertOneCheckpointIsEnough(story, listener);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NEAR_RESERVE, true", "AT_RESERVE, true", "FILLING, false"})
+  void aCopyOfMinutesEndsUnlessItsSourcesDiskIsFilling(DiskNeed need, boolean ends) {
+    Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, 4, 4));
+    keepWriting(story, 500 * MILLIS);
+    Machine listener = story.cluster.machine("l1");
+    needRoom(story, need);
+    comeBackEmpty(story, List.of(listener), 60 * SECONDS);
+    story.await(() -> Tree.statusOf(listener).transfer() != null);
+    long bytes = Objects.requireNonNull(Tree.statusOf(listener).transfer()).totalBytes();
+    assertThat(bytes / 4).as("seconds for one copy").isGreaterThan(70);
+
+    for (int i = 0; i < 900 && Tree.statusOf(listener).counters().checkpointsInstalled() == 0; i++) {
+      story.world.runFor(SECONDS);
+    }
+
+    assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isEqualTo(ends ? 1 : 0);
   }
 
   @OnManySeeds
@@ -323,6 +337,12 @@ class CatchUpTest {
     assertThat(story.world.now() - start)
         .as("the rate limit")
         .isGreaterThan((transfer.totalBytes() - CHUNK_BYTES) * SECONDS / BYTES_PER_SECOND * 9 / 10);
+  }
+
+  private static void needRoom(Story story, DiskNeed need) {
+    story.every(
+        100 * MILLIS,
+        () -> story.cluster.voters().forEach(voter -> node(voter).replica().takeBackCheckpoints(Set.of(), 1, need)));
   }
 
   private static void restartAtLastChunk(Machine source) {

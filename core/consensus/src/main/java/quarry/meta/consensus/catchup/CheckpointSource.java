@@ -1,5 +1,8 @@
 package quarry.meta.consensus.catchup;
 
+import quarry.meta.consensus.DiskNeed;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static quarry.meta.consensus.catchup.CatchUpLimits.LISTENER_PLACES;
@@ -82,6 +85,9 @@ public final class CheckpointSource {
   /** The one served longest ago comes first. */
   private final LinkedHashMap<String, Place> places = new LinkedHashMap<>();
 
+  /** For listeners that ran out of time. Each stops growing once a copy fits in it. */
+  private final Map<String, Long> longerCopyNanos = new HashMap<>();
+
   private long nextChunkNanos;
   private long bytesSent;
 
@@ -124,25 +130,39 @@ public final class CheckpointSource {
   }
 
   /** See {@link quarry.meta.consensus.Replica#takeBackCheckpoints}. */
-  public void takeBack(Set<String> storeFiles, long leastBytes) {
+  public void takeBack(Set<String> storeFiles, long leastBytes, DiskNeed need) {
     long now = host.clock().nanos();
     checkpoints.dropIdle(now);
-    for (String id : checkpoints.dropCostly(storeFiles, leastBytes, this::isCopying)) {
+    OfferedCheckpoints.Excuse isCopying =
+        (id, offeredNanos, usedNanos) -> {
+          Place place = places.get(id);
+          // A place lapses sooner than a copy stalls, and its receiver may be about to ask again.
+          return place == null
+              ? now - usedNanos <= STALL_NANOS
+              : !place.isStalled(now) && now - offeredNanos < copyNanos(place, need);
+        };
+    for (String id : checkpoints.dropCostly(storeFiles, leastBytes, isCopying)) {
       LOG.warn("Took back the checkpoint that {} was copying, for want of disk space", id);
       Place place = places.get(id);
       if (place != null) {
         place.isParked = place.isStalled(now);
+        if (!place.isParked && need == DiskNeed.AT_RESERVE) {
+          longerCopyNanos.put(id, 2 * copyNanos(place, need));
+        }
       }
     }
   }
 
-  private boolean isCopying(String receiverId, long offeredNanos, long usedNanos) {
-    long now = host.clock().nanos();
-    Place place = places.get(receiverId);
-    // A place lapses sooner than a copy stalls, and its receiver may be about to ask again.
-    return place == null
-        ? now - usedNanos <= STALL_NANOS
-        : !place.isStalled(now) && (place.voter || now - offeredNanos < TIGHT_COPY_NANOS);
+  /** How long a receiver that is getting on may keep one checkpoint. */
+  private long copyNanos(Place place, DiskNeed need) {
+    if (place.voter) {
+      return Long.MAX_VALUE;
+    }
+    return switch (need) {
+      case NEAR_RESERVE -> Long.MAX_VALUE;
+      case AT_RESERVE -> longerCopyNanos.getOrDefault(place.receiver.id(), TIGHT_COPY_NANOS);
+      case FILLING -> TIGHT_COPY_NANOS;
+    };
   }
 
   public long bytesSent() {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Payload(
     Totals totals, List<Effect> effects, List<SessionEvent> events, PayloadExtension extension) {
+  /** Holds all of most records. */
+  public static final int OLD_HEAD_BYTES = 128;
+
   private static final int FORMAT = 1;
 
   /** Ends with an {@link PayloadExtension}. The number between belongs to {@link Compression}. */
@@ -55,15 +58,15 @@ public record Payload(
   }
 
   public static Payload decode(ByteString encoded, Wanted wanted) {
-    return Compression.unpack(encoded, plain -> read(plain, wanted));
+    return Compression.unpack(encoded, plain -> read(plain, wanted, 0));
   }
 
-  /** To apply an effect it is enough to know that there was an old value. */
+  /** Cuts old values to {@link #OLD_HEAD_BYTES}. Applying needs only their versions and sizes. */
   public static Payload decodeToApply(ByteString encoded) {
-    return decode(encoded, (_, isOldValue, _) -> !isOldValue);
+    return Compression.unpack(encoded, plain -> read(plain, (_, isOldValue, _) -> !isOldValue, OLD_HEAD_BYTES));
   }
 
-  private static Payload read(PlainBytes plain, Wanted wanted) {
+  private static Payload read(PlainBytes plain, Wanted wanted, int headBytes) {
     int format = plain.reader().expectFormat("a log entry", FORMAT, SECOND_LEVEL_FORMAT);
     Totals totals = Totals.read(plain.reader());
     int count = plain.count();
@@ -81,7 +84,7 @@ public record Payload(
       RowKey row = new RowKey(key);
       effects.add(
           new Effect(
-              row, readValue(plain, row, true, wanted), readValue(plain, row, false, wanted)));
+              row, readValue(plain, row, true, wanted, headBytes), readValue(plain, row, false, wanted, headBytes)));
       previous = key;
     }
     ByteReader in = plain.reader(Integer.MAX_VALUE);
@@ -140,14 +143,16 @@ public record Payload(
   }
 
   private static byte @Nullable [] readValue(
-      PlainBytes plain, RowKey key, boolean isOldValue, Wanted wanted) {
+      PlainBytes plain, RowKey key, boolean isOldValue, Wanted wanted, int headBytes) {
     int length = plain.count();
     if (length == 0) {
       return null;
     } else if (wanted.includes(key, isOldValue, length)) {
       return plain.reader(length).raw(length);
     }
-    plain.reader(length).skip(length);
-    return UNREAD;
+    ByteReader in = plain.reader(length);
+    byte[] head = headBytes == 0 ? UNREAD : in.raw(Math.min(length, headBytes));
+    in.skip(length - head.length);
+    return head;
   }
 }

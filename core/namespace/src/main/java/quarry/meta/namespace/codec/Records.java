@@ -1,5 +1,6 @@
 package quarry.meta.namespace.codec;
 
+import quarry.meta.protocol.Limits;
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt64SizeNoTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -177,6 +178,16 @@ public final class Records {
     ByteReader in = new ByteReader(stored);
     in.u8();
     return in.varint();
+  }
+
+  /** Returns how long an inline body this object can have had, in a record that has lost it. */
+  public static int mostBodyBytes(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    in.u8();
+    in.varint();
+    in.varint();
+    long size = in.varint();
+    return Long.compareUnsigned(size, Limits.INLINE_BODY_BYTES) <= 0 ? (int) size : 0;
   }
 
   /** Returns a copy of an object's record with another version and time. */

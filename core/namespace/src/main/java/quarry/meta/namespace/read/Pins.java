@@ -1,5 +1,9 @@
 package quarry.meta.namespace.read;
 
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.Keys;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -33,16 +37,13 @@ public final class Pins {
   /** A backup or an export reads far more often than this. */
   private static final Duration IDLE = Duration.ofSeconds(10);
 
-  /** Counts the rows that have been deleted or overwritten, and the bytes that took their place. */
-  private record Replaced(long rows, long bytes) {}
-
   private static final class Held {
     final NamespaceView view;
     final String owner;
     final boolean ofTenant;
     final long leaseNanos;
     final long openedNanos;
-    final Replaced before;
+    final KeptRows kept = new KeptRows();
     long usedNanos;
 
     Held(
@@ -50,15 +51,17 @@ public final class Pins {
         String owner,
         boolean ofTenant,
         long leaseNanos,
-        long nowNanos,
-        Replaced before) {
-      this.before = before;
+        long nowNanos) {
       this.view = view;
       this.owner = owner;
       this.ofTenant = ofTenant;
       this.leaseNanos = leaseNanos;
       this.openedNanos = nowNanos;
       this.usedNanos = nowNanos;
+    }
+
+    long serial() {
+      return view.position().totals().serial();
     }
 
     boolean isExpired(long nowNanos) {
@@ -71,7 +74,7 @@ public final class Pins {
   private final Map<Long, Held> pins = new HashMap<>();
   private final LongSupplier nanoClock;
   private final LongSupplier random;
-  private volatile Replaced replaced = new Replaced(0, 0);
+  private long replacedRows;
   private boolean closed;
 
   public Pins(LongSupplier nanoClock, LongSupplier random) {
@@ -123,8 +126,7 @@ public final class Pins {
             owner,
             ofTenant,
             TimeUnit.MILLISECONDS.toNanos(grantedMs),
-            nanoClock.getAsLong(),
-            replaced));
+            nanoClock.getAsLong()));
     return id;
   }
 
@@ -153,41 +155,71 @@ public final class Pins {
     }
   }
 
-  /** Notes the rows that these replace, which pins go on keeping. On the apply thread. */
-  public void onApplied(List<Effect> effects) {
-    long rows = replaced.rows;
-    long bytes = replaced.bytes;
+  /**
+   * Notes the rows that the entry at this index replaced. A pin keeps those that it can see, and
+   * none that was written after it.
+   */
+  public void onApplied(long index, List<Effect> effects) {
+    NavigableMap<Long, KeptRows> bySerial = serialsBefore(index);
+    int replaced = 0;
     for (Effect effect : effects) {
-      if (effect.before() != null) {
-        rows++;
-        byte[] after = effect.after();
-        bytes += after == null ? 0 : after.length;
+      byte[] before = effect.before();
+      if (before != null) {
+        replaced++;
+        if (!bySerial.isEmpty() && effect.key().bytes()[0] == Keys.OBJECT) {
+          Map.Entry<Long, KeptRows> oldestToSee = bySerial.ceilingEntry(Records.version(before));
+          if (oldestToSee != null) {
+            oldestToSee.getValue().add(effect, before);
+          }
+        }
       }
     }
-    replaced = new Replaced(rows, bytes);
+    if (replaced > 0) {
+      charge(index, bySerial, replaced);
+    }
   }
 
-  public long replacedRows() {
-    return replaced.rows;
+  /** The newest version that each pin from before this index can see. */
+  private synchronized NavigableMap<Long, KeptRows> serialsBefore(long index) {
+    NavigableMap<Long, KeptRows> bySerial = new TreeMap<>();
+    for (Held held : pins.values()) {
+      if (held.view.index() < index) {
+        bySerial.put(held.serial(), new KeptRows());
+      }
+    }
+    return bySerial;
+  }
+
+  private synchronized void charge(long index, NavigableMap<Long, KeptRows> bySerial, int replaced) {
+    replacedRows += replaced;
+    KeptRows ofOlder = new KeptRows();
+    for (KeptRows rows : bySerial.values()) {
+      rows.add(ofOlder);
+      ofOlder = rows;
+    }
+    for (Held held : pins.values()) {
+      KeptRows rows = bySerial.get(held.serial());
+      if (rows != null && held.view.index() < index) {
+        held.kept.add(rows);
+      }
+    }
+  }
+
+  public synchronized long replacedRows() {
+    return replacedRows;
   }
 
   /**
-   * Loses the pins that may keep so much of the disk, and returns how many. The log lacks an old
-   * row's size, so it is taken for the mean, or for its successor's where those are larger.
+   * Loses the pins that may keep so much of the disk, and returns how many.
    *
    * @param all false to spare those that are being read, unless by a tenant
    */
   public synchronized int takeBack(long leastBytes, long meanRowBytes, boolean all) {
     long now = nanoClock.getAsLong();
-    Replaced total = replaced;
     int lost = 0;
     for (long id : List.copyOf(pins.keySet())) {
       Held held = requireNonNull(pins.get(id));
-      double kept =
-          Math.max(
-              (double) (total.rows - held.before.rows) * meanRowBytes,
-              (double) (total.bytes - held.before.bytes));
-      if (kept >= (double) leastBytes
+      if (held.kept.bytes(meanRowBytes) >= leastBytes
           && (all || held.ofTenant || now - held.usedNanos > IDLE.toNanos())) {
         release(id);
         lost++;

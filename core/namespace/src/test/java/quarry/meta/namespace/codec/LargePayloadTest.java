@@ -29,7 +29,7 @@ class LargePayloadTest {
   }
 
   @Test
-  void toApplyItGivesTheSameRowsAndKeepsNoOldValues() {
+  void toApplyItGivesTheSameRowsAndKeepsOnlyTheHeadsOfOldValues() {
     Payload payload = payload(true);
 
     Payload applied = Payload.decodeToApply(payload.encode());
@@ -40,7 +40,7 @@ class LargePayloadTest {
           .usingRecursiveComparison()
           .isEqualTo(payload.effects().get(i).toRow());
     }
-    assertThat(applied.effects()).allMatch(effect -> Effect.length(effect.before()) == 0);
+    assertThat(applied.effects()).allMatch(effect -> Effect.length(effect.before()) <= Payload.OLD_HEAD_BYTES);
     assertThat(applied.events()).isEqualTo(payload.events());
   }
 

@@ -127,7 +127,7 @@ public final class SpaceWatch implements AutoCloseable {
     TakeBack step = disk.takeBack();
     if (step != TakeBack.NOTHING) {
       Set<String> files = storage.storeFiles();
-      core.execute(() -> replica.takeBackCheckpoints(files, disk.worthTakingBytes()));
+      core.execute(() -> replica.takeBackCheckpoints(files, disk.worthTakingBytes(), disk.need()));
     }
     Namespace rows = namespace.get();
     int lostPins =

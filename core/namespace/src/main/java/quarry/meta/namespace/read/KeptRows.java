@@ -1,0 +1,36 @@
+package quarry.meta.namespace.read;
+
+import quarry.meta.protocol.Limits;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Records;
+
+/** Deleted and overwritten objects that a pin keeps on disk. Not thread-safe. */
+final class KeptRows {
+  private long rows;
+  private long mostBytes;
+  private long successorBytes;
+
+  void add(Effect effect, byte[] before) {
+    byte[] after = effect.after();
+    rows++;
+    boolean mayBeCut = before.length == Payload.OLD_HEAD_BYTES;
+    int head = mayBeCut ? Limits.FULL_RECORD_BYTES : before.length;
+    mostBytes += effect.key().bytes().length + head + Records.mostBodyBytes(before);
+    successorBytes += after == null ? 0 : after.length;
+  }
+
+  void add(KeptRows more) {
+    rows += more.rows;
+    mostBytes += more.mostBytes;
+    successorBytes += more.successorBytes;
+  }
+
+  /**
+   * The log does not say whether an old row had a body. So it is taken to be as large as the mean
+   * row, or as its successor, if it can have been.
+   */
+  long bytes(long meanRowBytes) {
+    return (long) Math.min((double) mostBytes, Math.max((double) rows * meanRowBytes, (double) successorBytes));
+  }
+}
