@@ -11,8 +11,7 @@ import quarry.meta.protocol.Limits;
  * @param nanoClock monotonic; times the leases of pins
  * @param random names pins and places the versions after a restore, so it must differ between nodes
  *     and between restarts
- * @param maxReplyBytes past which a read is refused, or a scan's page ends. Building a reply takes
- *     twice its size
+ * @param maxReplyBytes past which a read is refused. Building a reply takes twice its size
  */
 public record NamespaceOptions(
     String clusterId,

@@ -118,7 +118,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     assertThat(replies).containsExactly(node.read(stats.getFirst()), Replies.tooLarge());
     assertThat(stats.stream().map(reads::read)).containsExactlyElementsOf(replies);
     assertThat(reads.read(buckets)).isEqualTo(Replies.tooLarge());
-    assertThat(reads.read(scan).getBody().size()).isBetween(2000, 2200);
+    assertThat(reads.read(scan).getBody().size()).isBetween(250, 450);
     assertThat(failures).isEmpty();
     node.namespace.close();
   }

@@ -1,5 +1,7 @@
 package quarry.meta.namespace;
 
+import quarry.meta.namespace.store.MemoryStore;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.body;
 import static quarry.meta.namespace.Requests.listOf;
@@ -214,6 +216,29 @@ class PinAndScanTest {
 
     assertThat(List.of(use(oldest), use(middle), use(newest)))
         .containsExactly(ErrorCode.OK, ErrorCode.PIN_LOST, ErrorCode.PIN_LOST);
+  }
+
+  @Test
+  void theSmallestHeapsScanPagesEndEarlyAndLoseNothing() throws IOException {
+    ObjectRecord.Builder large = ObjectRecord.newBuilder().setSize(4096).setBody(ByteString.copyFrom(new byte[4096]));
+    byte[] stored = Records.encode(large.setEtag("e").build(), 1, 1);
+    MemoryStore store = new MemoryStore();
+    store.write(IntStream.range(1000, 2000).mapToObj(i -> row("k" + i, stored)).toList());
+    NamespaceOptions options = new NamespaceOptions("c", 0, () -> 0, () -> 1, 4 << 20);
+    int objects = 0;
+    try (Namespace small = new Namespace(store, options)) {
+      Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();
+      long pin = Pin.parseFrom(small.read(open).getBody()).getPinId();
+      Scan.Builder scan = Scan.newBuilder().setPinId(pin).setFullRecords(true).setMaxBytes(4 << 20);
+      do {
+        ByteString body = small.read(Request.newBuilder().setScan(scan).build()).getBody();
+        assertThat(body.size()).isLessThan(600 << 10);
+        ScanPage page = ScanPage.parseFrom(body);
+        objects += page.getBuckets(0).getObjectsCount();
+        scan.setFrom(page.getNext());
+      } while (!scan.getFrom().isEmpty());
+    }
+    assertThat(objects).isEqualTo(1000);
   }
 
   private static Row row(String key, byte @Nullable [] value) {
