@@ -23,4 +23,4 @@ holds writes back once they exceed the room that was last measured.
 
 ## Tests
 
-`SmallDiskTest.atFullSpeedTwoFifthsOfTheDiskAreFilled` is the strict form. It is reported as skipped when it fails.
+`SmallDiskTest.atFullSpeedTwoFifthsOfTheDiskAreFilled` is the strict form. It is reported as skipped if keys were refused early, which it checks last, or if a node logged a full disk. Anything else fails it.

@@ -1,5 +1,8 @@
 package quarry.meta.acceptance;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.opentest4j.TestAbortedException;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
@@ -41,6 +43,8 @@ class SmallDiskTest {
   private static final long SMALL_BYTES = 96 << 20;
   private static final int BATCH_KEYS = 50;
   private static final int BODY_BYTES = 4000;
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final String FULL_SPEED_BUG = "journal/bugs/small-disk-at-full-speed.md";
 
   private final Random random = new Random(1);
   @TempDir Path temp;
@@ -48,44 +52,73 @@ class SmallDiskTest {
   @ParameterizedTest
   @ValueSource(strings = {"voter", ""})
   void aClusterThatRunsShortRefusesNewKeysUntilSomeAreDeleted(String small) throws Exception {
-    // A disk this small has a reserve of only a second or two at full speed.
-    fillAndFree(small, Duration.ofMillis(50), SMALL_BYTES / 3);
-  }
-
-  /** Expected to fail. It does so in about half of its runs, so a pass cannot be an error. */
-  @Test
-  void atFullSpeedTwoFifthsOfTheDiskAreFilled() throws Exception {
-    try {
-      fillAndFree("voter", Duration.ZERO, SMALL_BYTES * 2 / 5);
-    } catch (AssertionError | QuarryException | ConditionTimeoutException known) {
-      throw new TestAbortedException("journal/bugs/small-disk-at-full-speed.md", known);
-    }
-  }
-
-  private void fillAndFree(String small, Duration pause, long leastBytes) throws Exception {
     try (SecureCluster cluster = start(small);
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
-      int batches = fill(client, pause);
+      // A disk this small has a reserve of only a second or two at full speed.
+      int batches = fill(client, 0, PAUSE);
 
-      assertThat((long) batches * BATCH_KEYS * BODY_BYTES)
-          .as("the log gave way")
-          .isGreaterThan(leastBytes);
-      assertThat(client.at(cluster.listener()).stat("data", "0/0").exists()).isTrue();
+      assertThat(bytesOf(batches)).as("the log gave way").isGreaterThan(SMALL_BYTES / 3);
       assertThat(cluster.as("admin", "status").out()).contains("New keys are refused");
-      // Its disk is new, so it must copy and convert a store of voters that may be short.
-      cluster.kill("listener");
-      cluster.start("listener", Build.NEW);
-      cluster.awaitReady("listener");
-      client.put("data", PutOp.of("0/0", 7, "overwritten"));
-      client.rename("data", "0/1", "renamed");
-      for (int batch = 0; batch < batches / 2; batch++) {
-        client.batch("data", keys(batch).map(DeleteOp::of).toList());
-      }
-
-      awaitNewKey(client);
+      free(cluster, client, batches);
       assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
     }
+  }
+
+  /**
+   * Whether keys are refused early, or a disk fills, depends on timing. So those two are reported
+   * as a skip, and a pass is no error. Anything else fails.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"voter", ""})
+  void atFullSpeedTwoFifthsOfTheDiskAreFilled(String small) throws Exception {
+    try (SecureCluster cluster = start(small);
+        QuarryClient client = cluster.client("admin")) {
+      client.createBucket("data");
+      int atFirstRefusal;
+      try {
+        atFirstRefusal = fill(client, 0, Duration.ZERO);
+        AtomicInteger batches = new AtomicInteger(atFirstRefusal);
+        // An early refusal ends once the log is trimmed.
+        await()
+            .atMost(MixedCluster.PATIENCE)
+            .until(
+                () -> {
+                  batches.set(fill(client, batches.get(), PAUSE));
+                  return cluster.as("admin", "status").out().contains("New keys are refused");
+                });
+        free(cluster, client, batches.get());
+      } catch (QuarryException | ConditionTimeoutException e) {
+        skipIfADiskFilled(cluster);
+        throw e;
+      }
+
+      skipIfADiskFilled(cluster);
+      assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
+      assumeThat(bytesOf(atFirstRefusal)).as(FULL_SPEED_BUG).isGreaterThan(SMALL_BYTES * 2 / 5);
+    }
+  }
+
+  private static void skipIfADiskFilled(SecureCluster cluster) throws IOException {
+    assumeFalse(cluster.logs().contains("No space left on device"), FULL_SPEED_BUG + ": a disk filled");
+  }
+
+  private static long bytesOf(int batches) {
+    return (long) batches * BATCH_KEYS * BODY_BYTES;
+  }
+
+  private static void free(SecureCluster cluster, QuarryClient client, int batches) throws Exception {
+    assertThat(client.at(cluster.listener()).stat("data", "0/0").exists()).isTrue();
+    // Its disk is new, so it must copy and convert a store of voters that may be short.
+    cluster.kill("listener");
+    cluster.start("listener", Build.NEW);
+    cluster.awaitReady("listener");
+    client.put("data", PutOp.of("0/0", 7, "overwritten"));
+    client.rename("data", "0/1", "renamed");
+    for (int batch = 0; batch < batches / 2; batch++) {
+      client.batch("data", keys(batch).map(DeleteOp::of).toList());
+    }
+    awaitNewKey(client);
   }
 
   @Test
@@ -213,12 +246,14 @@ class SmallDiskTest {
   }
 
   /** Returns how many batches were taken before the refusal. */
-  private int fill(QuarryClient client, Duration pause) {
-    for (int batch = 0; ; batch++) {
+  private int fill(QuarryClient client, int from, Duration pause) {
+    for (int batch = from; ; batch++) {
       try {
         client.batch("data", puts(batch));
       } catch (UnavailableException e) {
-        assertThat(e).hasMessageContaining("short of disk space");
+        if (!String.valueOf(e.getMessage()).contains("short of disk space")) {
+          throw e;
+        }
         return batch;
       }
       LockSupport.parkNanos(pause.toNanos());
