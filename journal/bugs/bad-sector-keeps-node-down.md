@@ -20,7 +20,7 @@ synced and read back from the device. Its part is then set aside, as for wrong b
 
 ## Tests
 
-`BadSectorsTest`. The two cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.
+`BadSectorsTest`, in which `aLogWithBadSectorsInFourOfItsFilesIsSetAside` is expected to fail. The two cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.
 
 ## Cost
 

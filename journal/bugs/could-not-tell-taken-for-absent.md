@@ -26,7 +26,7 @@ which may be the last copy. Putting the folder's inode into the start mark was r
 
 ## Tests
 
-`DataFolderTest`, `PresenceTest`, `WholeFileTest`, `ArchitectureTest`.
+`DataFolderTest`, `PresenceTest`, `WholeFileTest`, `ArchitectureTest`. `DataFolderTest.aFlushWritesNothingIntoAFolderThatHasJustBeenMounted` is expected to fail.
 
 ## Cost
 

@@ -35,6 +35,7 @@ names, which take twenty times their size when parsed. A node called a reply tha
 `SmallestListenerTest`, `WriteWeightTest`, `LargePayloadTest`, `ReadRoutingTest.aReplyThatIsTooLargeForEveryListenerComesFromAVoterAndOtherReadsStay`,
 `HeavyInputTest`, `HttpBudgetTest.anEntryWithAMillionMetadataNamesIsTranslatedAChangeAtATime`,
 `ChangeFeedTest.anEntryThatIsTooLargeForThisNodeEndsThePageBeforeItAndIsLeftToAnother`, `ClientConnectionTest.aReplyThatCouldNeverFitIsNotCalledAnOverload`.
+`ChangeFeedTest.aReaderThatKnowsNoOtherNodeGetsSuchAnEntryAllTheSame` is expected to fail.
 
 ## Cost
 

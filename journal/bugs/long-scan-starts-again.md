@@ -19,4 +19,4 @@ None has been tried. Scan without a pin and apply the changes, as Ledgerview doe
 
 ## Tests
 
-None yet.
+`BackupWriterTest.aBackupEndsThoughNoPinLastsForAllOfIt` is expected to fail.

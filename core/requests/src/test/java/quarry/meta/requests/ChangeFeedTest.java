@@ -1,5 +1,6 @@
 package quarry.meta.requests;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.CURSOR_AHEAD;
 import static quarry.meta.protocol.wire.ErrorCode.CURSOR_COMPACTED;
@@ -208,6 +209,16 @@ class ChangeFeedTest extends ReadFixture {
     assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(6);
     poll(after(6));
     assertThat(take(UNAVAILABLE)).isEqualTo(Replies.tooLarge());
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/heavy-entry-stops-readers.md", withExceptions = AssertionError.class)
+  void aReaderThatKnowsNoOtherNodeGetsSuchAnEntryAllTheSame() {
+    addEntry(300, 4096, "");
+
+    poll(after(5));
+
+    var _ = take(OK);
   }
 
   @Test

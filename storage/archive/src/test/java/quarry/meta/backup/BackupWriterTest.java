@@ -1,5 +1,8 @@
 package quarry.meta.backup;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +85,27 @@ class BackupWriterTest {
 
     assertThat(scanned).hasSize(RANGES);
     assertWhole();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/long-scan-starts-again.md", withExceptions = AssertionError.class)
+  void aBackupEndsThoughNoPinLastsForAllOfIt() throws IOException {
+    for (int pin = 0; pin < 10 && Files.notExists(file()); pin++) {
+      AtomicInteger rangesLeft = new AtomicInteger(RANGES / 2);
+      try {
+        backUp(
+            "pin " + pin,
+            _ -> {
+              if (rangesLeft.decrementAndGet() < 0) {
+                throw new IllegalStateException("the pin is lost");
+              }
+            });
+      } catch (IllegalStateException lost) {
+        assumeThat(lost).hasMessage("the pin is lost");
+      }
+    }
+
+    assertThat(file()).exists();
   }
 
   @Test

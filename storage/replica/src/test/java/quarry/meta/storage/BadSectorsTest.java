@@ -1,5 +1,7 @@
 package quarry.meta.storage;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -75,6 +77,16 @@ class BadSectorsTest {
     search(new Spoiled(file -> file.toString().endsWith(".log")));
 
     assertThat(damaged()).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/bad-sector-keeps-node-down.md", withExceptions = AssertionError.class)
+  void aLogWithBadSectorsInFourOfItsFilesIsSetAside() throws IOException {
+    assumeThat(options.folder().resolve("log/0000000006.log")).exists();
+
+    search(new Spoiled(file -> file.toString().matches(".*/000000000[2-5]\\.log")));
+
+    assertThat(damaged().resolve("log")).exists();
   }
 
   private static boolean isSecondSegment(Path file) {

@@ -1,5 +1,7 @@
 package quarry.meta.storage;
 
+import quarry.meta.namespace.store.StoreException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +82,28 @@ class DataFolderTest {
     assertThatThrownBy(() -> new TestReplica(data, true))
         .isInstanceOf(UnusableFolderException.class)
         .hasMessageContaining("late mount");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/could-not-tell-taken-for-absent.md", withExceptions = AssertionError.class)
+  void aFlushWritesNothingIntoAFolderThatHasJustBeenMounted() throws IOException {
+    Path volume = temp.resolve("volume");
+    TestReplica.create(volume, 200).close();
+    Map<Path, Integer> before = checksums(volume);
+    try (TestReplica voter = new TestReplica(data, true)) {
+      voter.storage.store().write(List.of(new Row(new byte[] {'b'}, new byte[] {1})));
+      Path mountPoint = Files.move(data, temp.resolve("mount-point"));
+      Files.move(volume, data);
+      try {
+        voter.storage.store().flush();
+      } catch (StoreException refused) {
+        // Either outcome will do.
+      }
+      Files.move(data, volume);
+      Files.move(mountPoint, data);
+    }
+
+    assertThat(checksums(volume)).isEqualTo(before);
   }
 
   @Test
