@@ -81,6 +81,36 @@ class LimitedReadsTest {
     assertThat(takeAll(open, "backup")).isEqualTo(16);
   }
 
+  @Test
+  void aBackupAndATenantGetAPinThoughOthersHaveTakenAllThatTheyMay() {
+    Request.Builder open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance());
+    Request.Builder limited = open.clone().addCallerBuckets("abc");
+    for (int i = 0; i < 8; i++) {
+      takeAll(limited, "tenant " + i);
+    }
+    for (int i = 0; i < 8; i++) {
+      takeAll(open, "reader " + i);
+    }
+
+    assertThat(takeAll(open, "backup")).isOne();
+    assertThat(takeAll(limited, "another tenant")).isOne();
+  }
+
+  @Test
+  void aBackupDisplacesATenantsOnlyPinButNobodyDisplacesABackups() {
+    Request.Builder open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance());
+    Request tenant = open.clone().addCallerBuckets("abc").setCallerKeyId("tenant").build();
+    assertThat(node.read(tenant).getError()).isEqualTo(ErrorCode.OK);
+
+    for (int i = 0; i < Pins.MAX_PINS; i++) {
+      Reply reply = node.read(open.setCallerKeyId("backup " + i).build());
+      assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+    }
+
+    assertThat(node.read(tenant).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(takeAll(open, "one too many")).isZero();
+  }
+
   private long takeAll(Request.Builder open, String keyId) {
     Request request = open.setCallerKeyId(keyId).build();
     return Stream.generate(() -> node.read(request).getError())

@@ -1,13 +1,12 @@
 package quarry.meta.namespace;
 
-import quarry.meta.namespace.store.MemoryStore;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.body;
 import static quarry.meta.namespace.Requests.listOf;
 import static quarry.meta.namespace.Requests.put;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.StorageClasses;
@@ -220,7 +220,8 @@ class PinAndScanTest {
 
   @Test
   void theSmallestHeapsScanPagesEndEarlyAndLoseNothing() throws IOException {
-    ObjectRecord.Builder large = ObjectRecord.newBuilder().setSize(4096).setBody(ByteString.copyFrom(new byte[4096]));
+    ObjectRecord.Builder large =
+        ObjectRecord.newBuilder().setSize(4096).setBody(ByteString.copyFrom(new byte[4096]));
     byte[] stored = Records.encode(large.setEtag("e").build(), 1, 1);
     MemoryStore store = new MemoryStore();
     store.write(IntStream.range(1000, 2000).mapToObj(i -> row("k" + i, stored)).toList());

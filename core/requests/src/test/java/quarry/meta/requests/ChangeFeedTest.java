@@ -1,6 +1,5 @@
 package quarry.meta.requests;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.CURSOR_AHEAD;
 import static quarry.meta.protocol.wire.ErrorCode.CURSOR_COMPACTED;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -212,7 +212,9 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/heavy-entry-stops-readers.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/heavy-entry-stops-readers.md",
+      withExceptions = AssertionError.class)
   void aReaderThatKnowsNoOtherNodeGetsSuchAnEntryAllTheSame() {
     addEntry(300, 4096, "");
 

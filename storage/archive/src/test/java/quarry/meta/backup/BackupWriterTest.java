@@ -1,10 +1,8 @@
 package quarry.meta.backup;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -23,12 +21,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -88,7 +88,9 @@ class BackupWriterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/long-scan-starts-again.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/long-scan-starts-again.md",
+      withExceptions = AssertionError.class)
   void aBackupEndsThoughNoPinLastsForAllOfIt() throws IOException {
     for (int pin = 0; pin < 10 && Files.notExists(file()); pin++) {
       AtomicInteger rangesLeft = new AtomicInteger(RANGES / 2);

@@ -1,11 +1,11 @@
 package quarry.meta.storage;
 
-import quarry.meta.consensus.DiskNeed;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import quarry.meta.consensus.DiskAllowance;
+import quarry.meta.consensus.DiskNeed;
 
 /** Decides from measurements how much of a disk must stay free, and whether it is short of that. */
 public final class DiskReserve {

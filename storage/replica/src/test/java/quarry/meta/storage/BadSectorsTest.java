@@ -1,8 +1,7 @@
 package quarry.meta.storage;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
@@ -80,7 +80,9 @@ class BadSectorsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/bad-sector-keeps-node-down.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/bad-sector-keeps-node-down.md",
+      withExceptions = AssertionError.class)
   void aLogWithBadSectorsInFourOfItsFilesIsSetAside() throws IOException {
     assumeThat(options.folder().resolve("log/0000000006.log")).exists();
 

@@ -1,7 +1,5 @@
 package quarry.meta.storage;
 
-import quarry.meta.namespace.store.StoreException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,9 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.storage.log.Logs;
 
 /** A sound folder stays so when its node cannot see it, or has opened another. */
@@ -85,7 +85,9 @@ class DataFolderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/could-not-tell-taken-for-absent.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/could-not-tell-taken-for-absent.md",
+      withExceptions = AssertionError.class)
   void aFlushWritesNothingIntoAFolderThatHasJustBeenMounted() throws IOException {
     Path volume = temp.resolve("volume");
     TestReplica.create(volume, 200).close();

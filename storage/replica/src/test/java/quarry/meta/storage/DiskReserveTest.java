@@ -1,10 +1,10 @@
 package quarry.meta.storage;
 
-import quarry.meta.consensus.DiskNeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.DiskNeed;
 
 /** The disk has 80 MiB, so the floor is 10. */
 class DiskReserveTest {
@@ -50,8 +50,15 @@ class DiskReserveTest {
   void aCopyThatMovesIsLeftAloneUntilTheLastStep() {
     assertThat(
             IntStream.of(14, 13, 11, 6, 4)
-                .mapToObj(free -> new DiskReserve().judge(80 << 20, (long) free << 20, 0, () -> 0).need()))
-        .containsExactly(DiskNeed.NEAR_RESERVE, DiskNeed.NEAR_RESERVE, DiskNeed.AT_RESERVE, DiskNeed.AT_RESERVE, DiskNeed.FILLING);
+                .mapToObj(
+                    free ->
+                        new DiskReserve().judge(80 << 20, (long) free << 20, 0, () -> 0).need()))
+        .containsExactly(
+            DiskNeed.NEAR_RESERVE,
+            DiskNeed.NEAR_RESERVE,
+            DiskNeed.AT_RESERVE,
+            DiskNeed.AT_RESERVE,
+            DiskNeed.FILLING);
   }
 
   @Test

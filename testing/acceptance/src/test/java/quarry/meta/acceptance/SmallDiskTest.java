@@ -1,11 +1,10 @@
 package quarry.meta.acceptance;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,14 +100,16 @@ class SmallDiskTest {
   }
 
   private static void skipIfADiskFilled(SecureCluster cluster) throws IOException {
-    assumeFalse(cluster.logs().contains("No space left on device"), FULL_SPEED_BUG + ": a disk filled");
+    assumeFalse(
+        cluster.logs().contains("No space left on device"), FULL_SPEED_BUG + ": a disk filled");
   }
 
   private static long bytesOf(int batches) {
     return (long) batches * BATCH_KEYS * BODY_BYTES;
   }
 
-  private static void free(SecureCluster cluster, QuarryClient client, int batches) throws Exception {
+  private static void free(SecureCluster cluster, QuarryClient client, int batches)
+      throws Exception {
     assertThat(client.at(cluster.listener()).stat("data", "0/0").exists()).isTrue();
     // Its disk is new, so it must copy and convert a store of voters that may be short.
     cluster.kill("listener");

@@ -1,6 +1,5 @@
 package quarry.meta.simulation;
 
-import quarry.meta.consensus.DiskNeed;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.Story.node;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.DiskNeed;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
@@ -200,7 +200,9 @@ class CatchUpTest {
     long bytes = Objects.requireNonNull(Tree.statusOf(listener).transfer()).totalBytes();
     assertThat(bytes / 4).as("seconds for one copy").isGreaterThan(70);
 
-    for (int i = 0; i < 900 && Tree.statusOf(listener).counters().checkpointsInstalled() == 0; i++) {
+    for (int i = 0;
+        i < 900 && Tree.statusOf(listener).counters().checkpointsInstalled() == 0;
+        i++) {
       story.world.runFor(SECONDS);
     }
 
@@ -342,7 +344,11 @@ class CatchUpTest {
   private static void needRoom(Story story, DiskNeed need) {
     story.every(
         100 * MILLIS,
-        () -> story.cluster.voters().forEach(voter -> node(voter).replica().takeBackCheckpoints(Set.of(), 1, need)));
+        () ->
+            story
+                .cluster
+                .voters()
+                .forEach(voter -> node(voter).replica().takeBackCheckpoints(Set.of(), 1, need)));
   }
 
   private static void restartAtLastChunk(Machine source) {

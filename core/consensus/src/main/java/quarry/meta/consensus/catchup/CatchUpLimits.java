@@ -33,8 +33,8 @@ final class CatchUpLimits {
   static final long LINGER_NANOS = SECONDS.toNanos(60);
 
   /**
-   * How long a listener may at first copy from a source that needs the room. It keeps the files that the
-   * next checkpoint also has, which in a large store are most.
+   * How long a listener may at first copy from a source that needs the room. It keeps the files
+   * that the next checkpoint also has, which in a large store are most.
    */
   static final long TIGHT_COPY_NANOS = SECONDS.toNanos(60);
 

@@ -1,8 +1,5 @@
 package quarry.meta.consensus.catchup;
 
-import quarry.meta.consensus.DiskNeed;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static quarry.meta.consensus.catchup.CatchUpLimits.LISTENER_PLACES;
@@ -15,12 +12,15 @@ import static quarry.meta.consensus.catchup.CatchUpLimits.TIGHT_COPY_NANOS;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.DiskNeed;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.KnownVoters;
 import quarry.meta.consensus.LocalProgress;

@@ -63,7 +63,8 @@ public record Payload(
 
   /** Cuts old values to {@link #OLD_HEAD_BYTES}. Applying needs only their versions and sizes. */
   public static Payload decodeToApply(ByteString encoded) {
-    return Compression.unpack(encoded, plain -> read(plain, (_, isOldValue, _) -> !isOldValue, OLD_HEAD_BYTES));
+    return Compression.unpack(
+        encoded, plain -> read(plain, (_, isOldValue, _) -> !isOldValue, OLD_HEAD_BYTES));
   }
 
   private static Payload read(PlainBytes plain, Wanted wanted, int headBytes) {
@@ -84,7 +85,9 @@ public record Payload(
       RowKey row = new RowKey(key);
       effects.add(
           new Effect(
-              row, readValue(plain, row, true, wanted, headBytes), readValue(plain, row, false, wanted, headBytes)));
+              row,
+              readValue(plain, row, true, wanted, headBytes),
+              readValue(plain, row, false, wanted, headBytes)));
       previous = key;
     }
     ByteReader in = plain.reader(Integer.MAX_VALUE);

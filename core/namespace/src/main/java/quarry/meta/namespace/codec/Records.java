@@ -1,6 +1,5 @@
 package quarry.meta.namespace.codec;
 
-import quarry.meta.protocol.Limits;
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt64SizeNoTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Arrays;
 import java.util.List;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;

@@ -1,9 +1,9 @@
 package quarry.meta.namespace.read;
 
-import quarry.meta.protocol.Limits;
-import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.protocol.Limits;
 
 /** Deleted and overwritten objects that a pin keeps on disk. Not thread-safe. */
 final class KeptRows {
@@ -31,6 +31,8 @@ final class KeptRows {
    * row, or as its successor, if it can have been.
    */
   long bytes(long meanRowBytes) {
-    return (long) Math.min((double) mostBytes, Math.max((double) rows * meanRowBytes, (double) successorBytes));
+    return (long)
+        Math.min(
+            (double) mostBytes, Math.max((double) rows * meanRowBytes, (double) successorBytes));
   }
 }

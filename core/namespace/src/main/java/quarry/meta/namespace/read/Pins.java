@@ -1,20 +1,25 @@
 package quarry.meta.namespace.read;
 
-import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.Keys;
-import java.util.TreeMap;
-import java.util.NavigableMap;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.wire.Request;
 
@@ -46,12 +51,7 @@ public final class Pins {
     final KeptRows kept = new KeptRows();
     long usedNanos;
 
-    Held(
-        NamespaceView view,
-        String owner,
-        boolean ofTenant,
-        long leaseNanos,
-        long nowNanos) {
+    Held(NamespaceView view, String owner, boolean ofTenant, long leaseNanos, long nowNanos) {
       this.view = view;
       this.owner = owner;
       this.ofTenant = ofTenant;
@@ -98,7 +98,8 @@ public final class Pins {
   }
 
   /**
-   * The same, for a credential. It gets no more pins than it leaves free for others.
+   * The same, for a credential. It gets no more pins than it leaves free for others, but its first
+   * may take the place of another's.
    *
    * @param owner its key id, or empty where there are no credentials
    * @param ofTenant whether it is limited to buckets
@@ -111,7 +112,8 @@ public final class Pins {
       free = Math.min(free, MAX_FOR_TENANTS - count(held -> held.ofTenant));
     }
     long id = random.getAsLong();
-    if (closed || own >= free || !view.retain()) {
+    boolean mayDisplace = own == 0 && !owner.isEmpty();
+    if (closed || (own >= free && !(mayDisplace && displaceOne(ofTenant))) || !view.retain()) {
       return 0;
     }
     long grantedMs =
@@ -190,7 +192,8 @@ public final class Pins {
     return bySerial;
   }
 
-  private synchronized void charge(long index, NavigableMap<Long, KeptRows> bySerial, int replaced) {
+  private synchronized void charge(
+      long index, NavigableMap<Long, KeptRows> bySerial, int replaced) {
     replacedRows += replaced;
     KeptRows ofOlder = new KeptRows();
     for (KeptRows rows : bySerial.values()) {
@@ -232,6 +235,32 @@ public final class Pins {
   public synchronized void close() {
     closed = true;
     List.copyOf(pins.keySet()).forEach(this::release);
+  }
+
+  /**
+   * Ends the idlest pin of whoever has most. A credential's only pin stays, unless it is a tenant's
+   * and the newcomer is none. A tenant displaces only tenants.
+   */
+  private boolean displaceOne(boolean forTenant) {
+    Map<String, Long> counts =
+        pins.values().stream().collect(groupingBy(held -> held.owner, counting()));
+    ToLongFunction<Held> siblings = held -> counts.getOrDefault(held.owner, 1L) - 1;
+    long now = nanoClock.getAsLong();
+    Optional<Held> loser =
+        pins.values().stream()
+            .filter(held -> !held.owner.isEmpty())
+            .filter(
+                held ->
+                    forTenant
+                        ? held.ofTenant && siblings.applyAsLong(held) > 0
+                        : held.ofTenant || siblings.applyAsLong(held) > 0)
+            .max(comparingLong(siblings).thenComparingLong(held -> now - held.usedNanos));
+    loser.ifPresent(
+        held -> {
+          pins.values().remove(held);
+          held.view.close();
+        });
+    return loser.isPresent();
   }
 
   private long count(Predicate<Held> which) {

@@ -24,7 +24,9 @@ public final class Reads {
       Replies.error(
           ErrorCode.PIN_LOST, "the pin has expired, or this node does not hold it; start again");
 
-  /** A scan's page may end anywhere. It is built, parsed and sent while heavy entries are applied. */
+  /**
+   * A scan's page may end anywhere. It is built, parsed and sent while heavy entries are applied.
+   */
   private static final int SCAN_PAGES_PER_REPLY = 8;
 
   private final AppliedState state;
@@ -80,7 +82,10 @@ public final class Reads {
           ReadReplies.ok(
               index,
               Scans.objects(
-                  view, request.getScan(), request.getCallerBucketsList(), maxReplyBytes / SCAN_PAGES_PER_REPLY));
+                  view,
+                  request.getScan(),
+                  request.getCallerBucketsList(),
+                  maxReplyBytes / SCAN_PAGES_PER_REPLY));
       case OPEN_PIN ->
           openPin(
               view,

@@ -40,7 +40,8 @@ class LargePayloadTest {
           .usingRecursiveComparison()
           .isEqualTo(payload.effects().get(i).toRow());
     }
-    assertThat(applied.effects()).allMatch(effect -> Effect.length(effect.before()) <= Payload.OLD_HEAD_BYTES);
+    assertThat(applied.effects())
+        .allMatch(effect -> Effect.length(effect.before()) <= Payload.OLD_HEAD_BYTES);
     assertThat(applied.events()).isEqualTo(payload.events());
   }
 

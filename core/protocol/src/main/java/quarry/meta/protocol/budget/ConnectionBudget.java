@@ -42,6 +42,7 @@ public final class ConnectionBudget {
   private long receivedBytes;
   private long handedOverBytes;
   private boolean isClient;
+  private String credential = "";
   private volatile int clientTicks;
   private boolean ticking;
   private volatile boolean closed;
@@ -58,11 +59,22 @@ public final class ConnectionBudget {
 
   /** The caller has shown a credential. Returns false if it must be refused, and closed. */
   public boolean admitClient(String credential) {
+    this.credential = credential;
     isClient = isClient || counted(node.table.promoteToClient(this, credential, address));
     if (isClient && isNewcomer()) {
       keepTicking();
     }
     return isClient;
+  }
+
+  /** As {@link #admitClient}, but a few of these get in however many clients there are. */
+  public boolean admitAdmin(String credential) {
+    isClient = isClient || node.table.promoteToAdmin(this);
+    return admitClient(credential);
+  }
+
+  String credential() {
+    return credential;
   }
 
   /** Any thread may call it. */

@@ -15,10 +15,16 @@ import java.util.Set;
  * and within one by address. Thread-safe.
  */
 final class ConnectionTable {
+  /** A command opens one or two to each node. */
+  private static final int PLACES_FOR_ADMINS = 8;
+
   private final BudgetLimits limits;
   private final Groups strangers = new Groups();
   private final Clients clients = new Clients();
   private final Set<ConnectionBudget> peers = new HashSet<>();
+
+  /** These count among the peers, so no client displaces them. */
+  private final Set<ConnectionBudget> admins = new HashSet<>();
 
   ConnectionTable(BudgetLimits limits) {
     this.limits = limits;
@@ -37,10 +43,8 @@ final class ConnectionTable {
     if (!strangers.contains(connection)) {
       return false;
     }
-    if (clients.size() >= limits.clientConnections() || known() >= limits.knownConnections()) {
-      if (!clients.makeRoomFor(credential, address)) {
-        return false;
-      }
+    if (isFullForClients() && !clients.makeRoomFor(credential, address)) {
+      return false;
     }
     strangers.remove(connection);
     clients.add(connection, credential, address);
@@ -61,14 +65,27 @@ final class ConnectionTable {
     return peers.add(connection);
   }
 
+  /** Only where clients have all of their places, so that idle admins do not hold these. */
+  synchronized boolean promoteToAdmin(ConnectionBudget connection) {
+    return isFullForClients()
+        && admins.size() < PLACES_FOR_ADMINS
+        && promoteToPeer(connection)
+        && admins.add(connection);
+  }
+
   synchronized void remove(ConnectionBudget connection) {
     strangers.remove(connection);
     clients.remove(connection);
     peers.remove(connection);
+    admins.remove(connection);
   }
 
   synchronized int size() {
     return strangers.size() + known();
+  }
+
+  private boolean isFullForClients() {
+    return clients.size() >= limits.clientConnections() || known() >= limits.knownConnections();
   }
 
   private int known() {

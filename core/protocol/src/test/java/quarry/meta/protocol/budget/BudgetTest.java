@@ -206,6 +206,26 @@ class BudgetTest {
   }
 
   @Test
+  void aFewAdminsGetInThoughEachPlaceHasACredentialOfItsOwn() {
+    for (int i = 0; new Caller("a" + i).connection.admitClient("client " + i); ) {
+      i++;
+    }
+    List<Caller> admins = Stream.generate(() -> new Caller("b")).limit(2).toList();
+    assertThat(admins).allMatch(admin -> admin.connection.admitAdmin("admin"));
+    for (int i = 0; i < 6; i++) {
+      assertThat(new Caller("b").connection.admitAdmin("admin")).isTrue();
+    }
+    runTicks(BudgetLimits.NEWCOMER_TICKS);
+    assertThat(new Caller("c").connection.admitClient("latecomer")).isFalse();
+    runTasks();
+    assertThat(admins).noneMatch(admin -> admin.closed);
+
+    admins.get(0).close();
+    runTasks();
+    assertThat(new Caller("b").connection.admitAdmin("admin")).isTrue();
+  }
+
+  @Test
   void aCallerWithEveryConnectionMakesWayForOtherCallersAndForNodes() {
     List<Caller> hog = new ArrayList<>();
     for (Caller next = new Caller("a"); next.connection.admitClient("hog"); ) {

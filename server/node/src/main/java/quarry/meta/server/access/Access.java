@@ -52,6 +52,9 @@ public interface Access extends AutoCloseable {
   /** Whether an admitted client is known to be a node. */
   boolean isNode(Channel channel);
 
+  /** Whether an admitted client has shown an admin's credential. */
+  boolean isAdmin(Channel channel);
+
   /** Whether an admitted client's credential is limited to some buckets. */
   boolean isLimited(Channel channel);
 

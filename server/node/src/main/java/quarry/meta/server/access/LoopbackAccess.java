@@ -44,6 +44,11 @@ public record LoopbackAccess(Credentials httpCredentials) implements Access {
   }
 
   @Override
+  public boolean isAdmin(Channel channel) {
+    return false;
+  }
+
+  @Override
   public boolean isLimited(Channel channel) {
     return false;
   }

@@ -37,6 +37,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
+import quarry.meta.security.Role;
 
 /**
  * TLS on every port, and a certificate from every caller of the native one. A connection is closed
@@ -175,6 +176,12 @@ public final class TlsAccess implements Access {
   public boolean isNode(Channel channel) {
     Shown shown = admitted.get(channel);
     return shown != null && shown.holder().role().isNode();
+  }
+
+  @Override
+  public boolean isAdmin(Channel channel) {
+    Shown shown = admitted.get(channel);
+    return shown != null && shown.holder().role() == Role.ADMIN;
   }
 
   @Override

@@ -223,9 +223,13 @@ public final class NativePort {
 
     /** A node forwards writes as a client, and must not lose its place to one. */
     private boolean findRoom(Channel channel, Hello hello) {
-      return (hello.hasPeer() || access.isNode(channel))
-          ? budget.admitPeer()
-          : budget.admitClient(credentialOf(channel));
+      if (hello.hasPeer() || access.isNode(channel)) {
+        return budget.admitPeer();
+      }
+      String credential = credentialOf(channel);
+      return access.isAdmin(channel)
+          ? budget.admitAdmin(credential)
+          : budget.admitClient(credential);
     }
 
     @Override
