@@ -73,16 +73,19 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
     MirrorMetrics metrics = new MirrorMetrics(views);
     try (StopSignal _ = new StopSignal(Thread.currentThread()::interrupt);
         Closeable _ = metricsOptions.serve(metrics::serve);
-        ClientSource source = awaitCluster();
-        FolderArchive archive =
-            archiveFolder == null
-                ? null
-                : new FolderArchive(archiveFolder, new SourceReader(source));
         Database database = new Database(dialect)) {
-      LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
-      MirrorThreads.run(views, new MeterOptions(billingPeriod, archive), source, database, metrics);
-    } catch (InterruptedException e) {
-      LOG.info("Stopped");
+      try (ClientSource source = awaitCluster();
+          FolderArchive archive =
+              archiveFolder == null
+                  ? null
+                  : new FolderArchive(archiveFolder, new SourceReader(source))) {
+        LOG.info("Mirroring cluster {} into {}", source.clusterId(), dialect);
+        MeterOptions billing = new MeterOptions(billingPeriod, archive);
+        MirrorThreads.run(views, billing, source, database, metrics);
+      } catch (InterruptedException e) {
+        database.takeUpLogs();
+        LOG.info("Stopped");
+      }
     }
     return ExitCode.OK;
   }

@@ -75,6 +75,10 @@ final class ViewReporter implements MeterEvents {
 
   @Override
   public void failed(RuntimeException problem) {
+    if (Thread.currentThread().isInterrupted()) {
+      // The mirror is stopping.
+      return;
+    }
     metrics.failed(view);
     if (!mayWarn()) {
       return;

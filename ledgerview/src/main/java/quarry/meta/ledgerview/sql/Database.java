@@ -115,6 +115,11 @@ public final class Database implements AutoCloseable {
     return connection;
   }
 
+  /** Has {@link #close} empty the logs that a kill left, even where nothing was written since. */
+  public void takeUpLogs() {
+    connections.forEach(WriterConnection::takeUpLog);
+  }
+
   @Override
   public void close() {
     connections.forEach(WriterConnection::close);

@@ -11,7 +11,12 @@ public interface DatabaseLink extends AutoCloseable {
   /** Must come before a transaction's first statement. */
   void begin() throws SQLException;
 
-  /** After a failure: rolls back. Only {@link #checkStillThere} and a way of closing may follow. */
+  /** Rolls back after a failure, if the link is still fit for use. Returns whether it did. */
+  default boolean survives(Exception failure) {
+    return false;
+  }
+
+  /** After any other: rolls back. Only {@link #checkStillThere} and a way of closing may follow. */
   default void abandon() throws SQLException {
     close();
   }

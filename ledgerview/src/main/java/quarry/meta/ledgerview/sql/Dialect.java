@@ -29,6 +29,11 @@ public interface Dialect {
     return true;
   }
 
+  /** Whether commits lie beside the database's file, for a writer to move into it. */
+  default boolean hasLog() {
+    return false;
+  }
+
   /** Whether views gain from a connection each, because they can write at the same time. */
   boolean writesInParallel();
 

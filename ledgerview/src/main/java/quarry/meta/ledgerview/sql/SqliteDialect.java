@@ -38,6 +38,11 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public boolean hasLog() {
+    return file.hasLog();
+  }
+
+  @Override
   public DatabaseLink connectWriter() throws SQLException {
     return file.connectWriter();
   }

@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -35,7 +36,18 @@ record SqliteFile(Path path, int pageBytes) {
     return !Files.notExists(path);
   }
 
+  boolean hasLog() {
+    try {
+      return mayExist() && WalRepair.logBytes(path.toRealPath()) > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   DatabaseLink connectWriter() throws SQLException {
+    if (mayExist()) {
+      new ForeignLog(realPath()).remove();
+    }
     SQLiteConfig config = config();
     config.setPageSize(pageBytes);
     config.setCacheSize(-CACHE_KIB);
@@ -59,6 +71,8 @@ record SqliteFile(Path path, int pageBytes) {
 
       // SQLite keeps its other files beside the target of a link.
       Path real = realPath();
+      // A reader may have been quicker, and these connections would keep its files there.
+      new ForeignLog(real).requireNone();
       WalRepair.run(writer, real);
       // The file's own page size, which is that of whoever created it.
       long size = number(writer, "PRAGMA page_size");

@@ -10,7 +10,9 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 
 /**
@@ -18,6 +20,13 @@ import quarry.meta.ledgerview.mirror.WrongDatabaseException;
  * deleted or replaced, where no reader finds it, so each transaction first looks for that.
  */
 final class SqliteWriter implements DatabaseLink {
+  /** The failures that say nothing about the disk. */
+  private static final Set<SQLiteErrorCode> REFUSALS =
+      Set.of(
+          SQLiteErrorCode.SQLITE_BUSY,
+          SQLiteErrorCode.SQLITE_ERROR,
+          SQLiteErrorCode.SQLITE_CONSTRAINT);
+
   private final Connection connection;
   private final WalCheckpointer checkpointer;
 
@@ -64,6 +73,24 @@ final class SqliteWriter implements DatabaseLink {
       }
     }
     return null;
+  }
+
+  /** A new link writes the whole log again, which only a failure of the disk calls for. */
+  @Override
+  public boolean survives(Exception failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SQLException e
+          && !REFUSALS.contains(SQLiteErrorCode.getErrorCode(e.getErrorCode()))) {
+        return false;
+      }
+    }
+    try {
+      connection.rollback();
+      return true;
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
+      return false;
+    }
   }
 
   /** The others stay open, so that another program's connection is not the last to close. */

@@ -24,12 +24,18 @@ final class WalCheckpointer implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(1);
 
+  /** Each try looks at the whole log, so the next comes after this many times its length. */
+  private static final int REST_FACTOR = 10;
+
   private final Path file;
   private final Connection connection;
   private final long restartPages;
 
-  /** The size of the log at which to try next. */
+  /** The size of the log at which to wait for readers next. A reader may stay for hours. */
   private long duePages;
+
+  /** Until then, tries that do not wait find a reader's rests. */
+  private long nextTryNanos = System.nanoTime();
 
   /**
    * Takes over a connection of its own. Past {@code restartBytes}, the log is made to start over.
@@ -46,18 +52,21 @@ final class WalCheckpointer implements AutoCloseable {
     if (pages < restartPages) {
       duePages = restartPages;
     } else if (pages >= duePages) {
-      // Each try costs a wait and a look at the whole log, and a reader may stay for hours.
-      duePages = copyAll("RESTART") ? restartPages : pages + pages / 4;
+      duePages = copyAll("RESTART", PATIENCE) ? restartPages : pages + pages / 4;
+    } else if (System.nanoTime() - nextTryNanos >= 0) {
+      long start = System.nanoTime();
+      boolean copied = copyAll("RESTART", Duration.ZERO);
+      nextTryNanos = copied ? start : start + REST_FACTOR * (System.nanoTime() - start);
     }
   }
 
   /** Returns false if a reader or another writer is in the way. */
   boolean emptyLog() throws SQLException {
-    return copyAll("TRUNCATE");
+    return copyAll("TRUNCATE", PATIENCE);
   }
 
-  private boolean copyAll(String mode) throws SQLException {
-    BusyHandler.setHandler(connection, new WaitOrInterrupt(connection));
+  private boolean copyAll(String mode, Duration patience) throws SQLException {
+    BusyHandler.setHandler(connection, new WaitOrInterrupt(connection, patience));
     try {
       return pragma(mode, "busy") == 0;
     } catch (SQLException e) {
@@ -88,15 +97,17 @@ final class WalCheckpointer implements AutoCloseable {
    */
   private static final class WaitOrInterrupt extends BusyHandler {
     private final DB database;
+    private final Duration patience;
     private long waitedNanos;
 
-    WaitOrInterrupt(Connection connection) throws SQLException {
-      database = connection.unwrap(SQLiteConnection.class).getDatabase();
+    WaitOrInterrupt(Connection connection, Duration patience) throws SQLException {
+      this.patience = patience;
+      this.database = connection.unwrap(SQLiteConnection.class).getDatabase();
     }
 
     @Override
     protected int callback(int earlierCalls) throws SQLException {
-      if (waitedNanos >= PATIENCE.toNanos()) {
+      if (waitedNanos >= patience.toNanos()) {
         database.interrupt();
         return 0;
       }

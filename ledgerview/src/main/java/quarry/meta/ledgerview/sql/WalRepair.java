@@ -1,11 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -56,13 +52,22 @@ final class WalRepair {
    */
   static void forgetFailedCheckpoint(Path file) throws SQLException {
     try {
-      if (Files.size(Path.of(file + "-wal")) > 0) {
+      if (logBytes(file) > 0) {
         mainFile(file).drop(0, 0);
       }
     } catch (NoSuchFileException e) {
       // Then no checkpoint is to come.
     } catch (IOException e) {
       throw new SQLException(e);
+    }
+  }
+
+  /** 0 if there is no log. */
+  static long logBytes(Path file) throws IOException {
+    try {
+      return Files.size(Path.of(file + "-wal"));
+    } catch (NoSuchFileException e) {
+      return 0;
     }
   }
 
@@ -76,18 +81,22 @@ final class WalRepair {
     return cache;
   }
 
-  /** SQLite holds no lock on this file, so closing it drops none. */
+  /**
+   * SQLite holds no lock on this file, so closing it drops none. A channel would give up at the
+   * interruption that stops the mirror.
+   */
   private static void rewrite(Path wal) throws IOException {
-    try (FileChannel channel = FileChannel.open(wal, READ, WRITE);
+    try (RandomAccessFile log = new RandomAccessFile(wal.toFile(), "rw");
         PageCache cache = new PageCache(wal)) {
-      ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
-      for (long at = 0; channel.read(block.clear(), at) > 0; ) {
-        cache.drop(at, at + block.position() < channel.size() ? block.position() : 0);
-        for (block.flip(); block.hasRemaining(); ) {
-          at += channel.write(block, at);
-        }
+      byte[] block = new byte[BLOCK_BYTES];
+      for (long at = 0, size = log.length(); at < size; at += BLOCK_BYTES) {
+        int length = (int) Math.min(BLOCK_BYTES, size - at);
+        log.readFully(block, 0, length);
+        cache.drop(at, at + length < size ? length : 0);
+        log.seek(at);
+        log.write(block, 0, length);
       }
-      channel.force(false);
+      log.getFD().sync();
     }
   }
 }

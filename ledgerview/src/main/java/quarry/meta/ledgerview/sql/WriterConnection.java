@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 
 /**
- * A writer's connection. It is opened on demand and dropped at any failure, which rolls back.
+ * A writer's connection. It is opened on demand, and dropped at a failure that it does not survive.
  * Threads that share one take turns in the order that they came, except for {@link #transactFirst}.
  */
 final class WriterConnection implements AutoCloseable {
@@ -86,7 +86,7 @@ final class WriterConnection implements AutoCloseable {
 
   /** Waits only for the transaction that is under way. */
   <T> T transactFirst(Work<T> work) {
-    boolean committed = false;
+    boolean isFit = false;
     turn.lock();
     try {
       if (refusal != null) {
@@ -101,23 +101,39 @@ final class WriterConnection implements AutoCloseable {
       T result = work.run(new Sql(link.jdbc(), dialect));
       link.jdbc().commit();
       link.afterCommit();
-      committed = true;
+      isFit = true;
       return result;
     } catch (WrongDatabaseException e) {
       refusal = e;
       throw e;
     } catch (SQLException e) {
+      isFit = link != null && link.survives(e);
       throw new DatabaseException(dialect, e);
+    } catch (RuntimeException e) {
+      isFit = link != null && link.survives(e);
+      throw e;
     } finally {
       try {
         if (refusal != null) {
           close();
-        } else if (!committed) {
+        } else if (!isFit) {
           abandon();
         }
       } finally {
         turn.unlock();
       }
+    }
+  }
+
+  /** See {@link Database#takeUpLogs}. After a failure, the log is to stay. */
+  void takeUpLog() {
+    turn.lock();
+    try {
+      if (link == null && abandoned == null && refusal == null && dialect.hasLog()) {
+        transactFirst(_ -> true);
+      }
+    } finally {
+      turn.unlock();
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +65,29 @@ class WalCheckpointerTest {
         checkpointer.afterCommit();
       }
       assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 2) * 1024).isLessThan(RESTART_BYTES);
+    }
+  }
+
+  @Test
+  void aLogIsCopiedOnceItsReaderHasGoneThoughItGrowsNoMore(@TempDir Path dir) throws SQLException {
+    String url = "jdbc:sqlite:" + dir.resolve("a.db");
+    try (Connection writer = DriverManager.getConnection(url);
+        Connection reader = DriverManager.getConnection(url);
+        WalCheckpointer checkpointer =
+            new WalCheckpointer(
+                dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES)) {
+      Sql sql = createTable(writer, url);
+      reader.setAutoCommit(false);
+      number(new Sql(reader, sql.dialect()), "SELECT count(*) FROM t", 1);
+      sql.update("INSERT INTO t VALUES (randomblob(" + 2 * RESTART_BYTES + "))");
+      checkpointer.afterCommit();
+      reader.commit();
+
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+      while (number(sql, "PRAGMA wal_checkpoint(NOOP)", 3) == 0 && System.nanoTime() < endNanos) {
+        checkpointer.afterCommit();
+      }
+      assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 3)).as("pages copied").isPositive();
     }
   }
 
