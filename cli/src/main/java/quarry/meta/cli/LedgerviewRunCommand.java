@@ -97,6 +97,11 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       } catch (UnavailableException e) {
         LOG.warn("Waiting for the cluster: {}", e.getMessage());
         Thread.sleep(RETRY_MS);
+      } catch (RuntimeException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException("stopped while it connected");
+        }
+        throw e;
       }
     }
   }
