@@ -67,7 +67,8 @@ public final class Archive {
   }
 
   /**
-   * The first moment that it lists: its start, unless the moments before its first base expired.
+   * The first moment that it lists: where it was begun, unless the moments before its first base
+   * expired. Earlier entries serve only to prove bills.
    */
   public Point firstMoment() {
     return bases().stream()
@@ -77,6 +78,15 @@ public final class Archive {
                 base.index() <= manifest.getExpiredBefore()
                     || looksTrimmedBySecondRelease(base)
                     || end().timeMs() - base.timeMs() >= manifest.getRetentionMs())
+        .orElseGet(this::begunAt);
+  }
+
+  /** Its start, unless the log's first entries have been put before that. */
+  private Point begunAt() {
+    return files().stream()
+        .map(file -> Point.of(file.getStart()))
+        .filter(at -> start().index() == 0 && at.index() == manifest.getExpiredBefore())
+        .findFirst()
         .orElse(start());
   }
 
@@ -125,8 +135,21 @@ public final class Archive {
     return gaps;
   }
 
-  /** The stretches that left the log unarchived, in log order. */
+  /** The stretches that left the log unarchived since the archive was begun, in log order. */
   public List<Gap> missingEntries() {
+    long begun = begunAt().index();
+    return holes().stream().filter(gap -> gap.to().index() > begun).toList();
+  }
+
+  /** The entries before its start, unless it has them or has let any expire. */
+  Optional<Gap> prologue() {
+    boolean isLacked =
+        start().index() > 0 && manifest.getExpiredBefore() == 0 && firstMoment().equals(start());
+    return isLacked ? Optional.of(new Gap(Point.BEGINNING, start())) : Optional.empty();
+  }
+
+  /** What lies between its files, in log order. */
+  List<Gap> holes() {
     List<Gap> gaps = new ArrayList<>();
     Point reached = start();
     for (ChangeFile file : files()) {
@@ -138,9 +161,9 @@ public final class Archive {
     return gaps;
   }
 
-  /** The first stretch of {@link #missingEntries} that lacks any after this index. */
+  /** The first stretch between its start and its end that lacks any entry after this index. */
   public Optional<Gap> gapAfter(long index) {
-    return firstAfter(missingEntries(), index);
+    return firstAfter(holes(), index);
   }
 
   private static Optional<Gap> firstAfter(List<Gap> gaps, long index) {
@@ -305,8 +328,10 @@ public final class Archive {
     throw notHeld(asked, whyEndsAt(file.getEnd().getIndex()));
   }
 
+  /** A restored log begins after its backup's index, so one that has a first entry began empty. */
   private boolean isEmptyAt(long index) {
-    return manifest.getBasesList().stream()
+    return index == 0
+        || manifest.getBasesList().stream()
         .anyMatch(base -> base.getAt().getIndex() <= index && base.getDigest() == 0);
   }
 

@@ -126,8 +126,11 @@ final class ArchiveWriter implements Closeable {
     append(current().files().size() - 1, page, completeAtMs);
   }
 
-  /** Adds the entries that follow the start of a gap, as far as it lacks them. */
+  /** Adds the entries that follow the start of a gap or the prologue, as far as it lacks them. */
   void fill(Gap gap, ChangePage page) throws IOException {
+    if (gap.from().index() < current().start().index()) {
+      commit(edit().addFiles(0, emptyFile(gap.from())).setExpiredBefore(gap.to().index()));
+    }
     int place = current().files().size() - 1;
     while (current().files().get(place).getEnd().getIndex() != gap.from().index()) {
       place--;

@@ -1,20 +1,24 @@
 package quarry.meta.archive;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Keeps asking for the entries that an archive lacks, since a node that has them may return. It
- * asks on another thread, as each question waits for the nodes that are down. For one thread.
+ * also asks for those before the archive was begun, which prove a cluster's first period. It asks on
+ * another thread, as each question waits for the nodes that are down. For one thread.
  */
 final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
@@ -34,6 +38,9 @@ final class GapFiller {
 
   /** A round goes from the newest gap to the oldest. Those that end here or later are done. */
   private long askedDownTo = Long.MAX_VALUE;
+
+  /** Most archives are begun when no node has the first entry any more, so one no is enough. */
+  private boolean isPrologueGone;
 
   GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs) {
     this.writer = writer;
@@ -58,13 +65,17 @@ final class GapFiller {
     Optional<ChangePage> page = answerTo(question);
     question = null;
     // Retention may have dropped it meanwhile.
-    if (page.isEmpty() || !writer.current().missingEntries().contains(gap)) {
+    if (page.isEmpty() || !wanted().contains(gap)) {
       askedDownTo = gap.to().index();
       return false;
     }
     writer.fill(gap, page.get());
     if (writer.current().reachFrom(gap.from().index()) >= gap.to().index()) {
-      LOG.info("A node still had the entries up to {}, and that gap is filled", gap.to());
+      LOG.info(
+          isPrologue(gap)
+              ? "Added the log's first entries, up to {}"
+              : "A node still had the entries up to {}, and that gap is filled",
+          gap.to());
     }
     retry.reset();
     askIfDue();
@@ -77,7 +88,7 @@ final class GapFiller {
     }
     Archive archive = writer.current();
     Optional<Gap> next =
-        archive.missingEntries().reversed().stream()
+        wanted().reversed().stream()
             .filter(gap -> gap.to().index() < askedDownTo)
             .findFirst();
     if (next.isEmpty()) {
@@ -92,12 +103,25 @@ final class GapFiller {
             CompletableFuture.supplyAsync(() -> source.changesAfter(cursor, true).value(), thread));
   }
 
+  /** In log order. */
+  private List<Gap> wanted() {
+    Archive archive = writer.current();
+    return Stream.concat(archive.prologue().stream(), archive.holes().stream())
+        .filter(gap -> !isPrologueGone || !isPrologue(gap))
+        .toList();
+  }
+
+  private boolean isPrologue(Gap gap) {
+    return gap.to().index() <= writer.current().firstMoment().index();
+  }
+
   /** The archiver's own reads report whatever is wrong with the cluster or the credential. */
-  private static Optional<ChangePage> answerTo(Question asked) throws IOException {
+  private Optional<ChangePage> answerTo(Question asked) throws IOException {
     try {
       return Optional.of(Background.await(asked.page))
           .filter(page -> page.getLastIndex() > asked.gap.from().index());
     } catch (QuarryException e) {
+      isPrologueGone |= e.code() == ErrorCode.CURSOR_COMPACTED && isPrologue(asked.gap);
       return Optional.empty();
     }
   }

@@ -10,6 +10,9 @@ import quarry.meta.archive.wire.LogPoint;
  * @param timeMs of the last entry up to the index that has a time; 0 if none has
  */
 public record Point(long index, long hash, long timeMs) {
+  /** Before the first entry. */
+  static final Point BEGINNING = new Point(0, 0, 0);
+
   static Point of(LogPoint stored) {
     return new Point(stored.getIndex(), stored.getHash(), stored.getTimeMs());
   }

@@ -94,7 +94,7 @@ abstract class ArchiveFixture {
   /** It holds each entry once and has a base for each moment, but for its gaps, and verifies. */
   void assertExact(Archive archive) throws IOException {
     long from = archive.start().index();
-    for (Gap gap : archive.missingEntries()) {
+    for (Gap gap : archive.holes()) {
       assertHolds(archive, from, gap.from().index());
       from = gap.to().index();
     }

@@ -36,6 +36,52 @@ class GapFillerTest extends ArchiveFixture {
     }
   }
 
+  @Test
+  void theLogsFirstEntriesAreAddedWhileANodeHasThemAndAreNoMoments() throws IOException {
+    cluster.churn(20);
+    long begun = cluster.index();
+    try (Archiver archiver = archiver()) {
+      Archive archive = churn(archiver, 0);
+
+      assertThat(entriesAfter(archive, 0)).isEqualTo(cluster.entries);
+      assertThat(archive.indexAt(ModelCluster.START_MS - 1)).isZero();
+      assertThat(archive.firstMoment().index()).isEqualTo(begun);
+      assertThat(archive.gaps()).isEmpty();
+      assertExact(churn(archiver, 3));
+    }
+  }
+
+  @Test
+  void firstEntriesThatLeaveTheLogMeanwhileMakeNoGap() throws IOException {
+    cluster.churn(20);
+    long begun = cluster.index();
+    Queue<Runnable> questions = new ArrayDeque<>();
+    gapThread = questions::add;
+    try (Archiver archiver = archiver()) {
+      archiver.step();
+      questions.remove().run();
+      archiver.step();
+      cluster.trimmedThrough = begun;
+      questions.remove().run();
+      cluster.nowMs += 2 * GapFiller.LONGEST_RETRY_MS;
+      Archive archive = churn(archiver, 3);
+      cluster.nowMs += 2 * GapFiller.LONGEST_RETRY_MS;
+      archiver.step();
+
+      assertThat(questions).isEmpty();
+      assertThat(archive.gapAfter(0).orElseThrow().to().index()).isEqualTo(begun);
+      assertThat(archive.firstMoment().index()).isEqualTo(begun);
+      assertThat(archive.gaps()).isEmpty();
+      assertThat(archive.missingEntries()).isEmpty();
+      assertExact(archive);
+    }
+    cluster.trimmedThrough = 0;
+    gapThread = Runnable::run;
+    try (Archiver archiver = archiver()) {
+      assertThat(entriesAfter(catchUp(archiver), 0)).isEqualTo(cluster.entries);
+    }
+  }
+
   private void assertFilled(Archiver archiver) throws IOException {
     Archive partly = withLogAfter(archiver, 10);
     assertThat(partly.gaps()).extracting(gap -> gap.from().index()).containsExactly(5L);

@@ -29,7 +29,7 @@ class MomentsTest extends ArchiveFixture {
 
       assertThat(archive.bases()).extracting(Point::index).containsExactly(10L);
       assertThat(archive.gaps())
-          .containsExactly(new Gap(archive.start(), archive.bases().getFirst()));
+          .containsExactly(new Gap(archive.firstMoment(), archive.bases().getFirst()));
       assertThatThrownBy(() -> stateAt(archive, 5)).hasMessageContaining("a gap from index 1 ");
       assertExact(archive);
     }
@@ -151,6 +151,7 @@ class MomentsTest extends ArchiveFixture {
 
   @Test
   void whatTheSecondReleaseTrimmedIsNoGapThoughItsRetentionThenGrew() throws IOException {
+    cluster.trimmedThrough = 1;
     try (Archiver archiver = archiver()) {
       catchUp(archiver);
       churn(archiver, 20);

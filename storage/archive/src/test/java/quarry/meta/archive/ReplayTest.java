@@ -47,6 +47,7 @@ class ReplayTest extends ArchiveFixture {
   @Test
   void whatItDoesNotHoldIsRefusedWithTheReason() throws IOException {
     cluster.churn(4);
+    cluster.trimmedThrough = 1;
     Archive archive = archiveOf(1, 10);
 
     assertThatThrownBy(() -> stateAt(archive, 4)).hasMessageContaining("later base is at index 5");
@@ -62,6 +63,7 @@ class ReplayTest extends ArchiveFixture {
   void aRestoredLogHoldsNoTimeBeforeItsFirstWrite() throws IOException {
     cluster.churn(4);
     long restoredAtMs = cluster.logTimeMs;
+    cluster.trimmedThrough = cluster.index();
     // The entry that begins a restored log has no time.
     cluster.logTimeMs = -100;
     cluster.commit();
@@ -179,7 +181,7 @@ class ReplayTest extends ArchiveFixture {
     try (Stream<Path> all = Files.walk(folder())) {
       files = all.filter(path -> Files.isRegularFile(path) && !path.endsWith("lock")).toList();
     }
-    assertThat(files).hasSize(5);
+    assertThat(files).hasSize(6);
     for (Path file : files) {
       byte[] whole = Files.readAllBytes(file);
       for (int at = whole.length - 1; at >= 0; at -= 7) {

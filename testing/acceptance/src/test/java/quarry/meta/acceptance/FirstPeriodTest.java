@@ -11,7 +11,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOptions;
 import quarry.meta.archive.Archiver;
@@ -31,7 +30,6 @@ class FirstPeriodTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   @Test
-  @ExpectedToFail("journal/bugs/first-month-cannot-be-proved.md")
   void anArchiveProvesItIfItBeganBeforeTheFirstWrite(@TempDir Path dir) throws Exception {
     Path home = dir.resolve("cluster");
     ClusterSpec spec = new ClusterSpec(home).voters(1).listeners(0).small();
@@ -57,7 +55,7 @@ class FirstPeriodTest {
     }
   }
 
-  /** Until it has a base, and all that has been committed. */
+  /** Until it has a base, and all that has been committed from the first entry on. */
   private static void archive(QuarryClient client, Path folder) throws Exception {
     long index = client.readIndex();
     try (Archiver archiver = Archiver.open(folder, client, ArchiveOptions.UNCHANGED)) {
@@ -70,6 +68,8 @@ class FirstPeriodTest {
                 Archive archive = archiver.archive().orElse(null);
                 return archive != null
                     && !archive.bases().isEmpty()
+                    && archive.start().index() == 0
+                    && archive.gapAfter(0).isEmpty()
                     && archive.end().index() >= index;
               });
     }
