@@ -69,22 +69,18 @@ final class ExactPeriods extends Checker {
         .forEach(period -> checkSums(period, owed.getOrDefault(period.startMs(), Map.of())));
   }
 
-  /** Where the filling of a gap has stopped, the skipped entries belong to no period. */
-  private boolean follows(Period period, Period before) {
-    long skipped = period.firstIndex() - before.lastIndex() - 1;
-    return period.startMs() == before.endMs()
-        && (skipped == 0 || (skipped > 0 && !period.complete() && mayBeFilled(before, period)));
-  }
-
   /**
-   * A period that was closed in a gap first shows with the entry after the gap, which the next one
-   * names as its first. So a read from before that entry must not have found it complete.
+   * Where the filling of a gap has stopped, the next period still follows the one that was seen
+   * before it was filled.
    */
-  private boolean mayBeFilled(Period period, Period next) {
-    return period.complete()
-        && reads.stream()
-            .noneMatch(
-                read -> read.call().index() < next.firstIndex() && read.periods().contains(period));
+  private boolean follows(Period period, Period before) {
+    Stream<Period> earlier = period.complete() ? Stream.of() : replaced.stream();
+    return Stream.concat(Stream.of(before), earlier)
+        .anyMatch(
+            other ->
+                other.startMs() == before.startMs()
+                    && other.endMs() == period.startMs()
+                    && other.lastIndex() + 1 == period.firstIndex());
   }
 
   private void checkTimes() {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Period;
 import quarry.meta.faults.history.Step;
@@ -73,12 +74,20 @@ class ExactPeriodsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "false, 0"})
-  void indexesMayBeSkippedOnlyAfterAPeriodThatWasFilled(boolean closedComplete, int broken)
+  @CsvSource({"15, 0", "14, 1", "16, 1"})
+  void aPeriodThatWasFilledIsFollowedFromWhereItHadEnded(long first, int broken)
       throws IOException {
-    read(10, period(0, 1, 9, closedComplete, 8000));
-    read(20, FIRST, period(1000, 15, 19, false, 0));
+    read(15, period(0, 1, 14, false, 8000));
+    read(20, FIRST, period(1000, first, 19, false, 0));
     assertThat(story.broken()).hasSize(broken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 15})
+  void noIndexIsSkippedAfterAnyOther(int firstSeenAt) throws IOException {
+    read(firstSeenAt, FIRST);
+    read(20, FIRST, period(1000, 15, 19, false, 0));
+    assertThat(story.broken()).containsExactly("P4");
   }
 
   @Test
