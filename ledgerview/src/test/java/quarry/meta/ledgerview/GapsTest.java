@@ -165,6 +165,51 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
+  void measuringResumesWhereTheLogBeginsAndNotAtItsEnd() throws Exception {
+    fallBehind();
+    at(35);
+    at(45);
+    at(60);
+    resumeAt(61);
+
+    assertThat(rig.query("SELECT period, byte_ms, complete FROM usage_periods"))
+        .containsExactly(
+            "1|10000|1", "2|2000|0", "3|0|0", "4|15000|0", "5|30000|1", "6|30000|1");
+  }
+
+  @Test
+  void aLogThatIsTrimmedFasterThanItIsReadBackDoesNotKeepTheMeterFromItsEnd() throws Exception {
+    fallBehind();
+    cluster.entryGapMs = 1;
+    cluster.writeRandom(100);
+    MirrorProcess mirror = start(null);
+    for (int step = 0; step < 600; step++) {
+      cluster.writeRandom(1);
+      cluster.regain(cluster.head() - 60);
+      rig.step(mirror);
+    }
+
+    assertThat(rig.step(mirror).get("usage_periods")).isGreaterThan(cluster.head() - 20);
+  }
+
+  @Test
+  void itResumesAfterAResetThatTheLogStillHolds() throws Exception {
+    rig.stopCheckingPeriods();
+    fallBehind();
+    at(35);
+    at(95);
+    at(41);
+    at(45);
+    at(60);
+    resumeAt(61);
+
+    assertThat(rig.query("SELECT 1 FROM ledgerview_time_resets")).hasSize(1);
+    assertThat(rig.query("SELECT 1 FROM billing_periods WHERE period > 6")).isEmpty();
+    assertThat(rig.query("SELECT byte_ms, complete FROM usage_periods WHERE period = 6"))
+        .containsExactly("30000|1");
+  }
+
+  @Test
   void aGapWhoseRecordIsDamagedIsNotFilled() throws Exception {
     skipEntries(null).close();
     Engine.execute(rig.url, "UPDATE ledgerview_gaps SET checksum = checksum + 1");
@@ -296,6 +341,13 @@ class GapsTest extends OnEachEngine {
     at(45);
     rig.settlePeriods(mirror);
     return mirror;
+  }
+
+  private void resumeAt(int second) throws Exception {
+    MirrorProcess mirror = start(null);
+    rig.pollUnchecked(300, mirror);
+    at(second);
+    run(mirror);
   }
 
   /** For long enough to try the gap again. */

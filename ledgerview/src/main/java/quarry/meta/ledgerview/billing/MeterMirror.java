@@ -24,6 +24,8 @@ public final class MeterMirror {
   /** An archive that ends before the entries may yet get them, unless it stands still this long. */
   private static final long ARCHIVE_PATIENCE_MS = 10_000;
 
+  private static final int MAX_REWINDS = 2;
+
   private final SourceReader source;
   private final PeriodStore store;
   private final MeterOptions options;
@@ -45,6 +47,9 @@ public final class MeterMirror {
   private long stuckIndex = -1;
   private long stuckSinceMs;
   private long archiveEndIndex;
+
+  /** How often it has gone back to the log's start since it was last at the end. */
+  private int rewinds;
 
   /** The wall clock serves only to report lag. */
   public MeterMirror(
@@ -117,7 +122,8 @@ public final class MeterMirror {
       return retryAtMs;
     }
     try {
-      if (driven.state().phase() != MeterState.Phase.LOST) {
+      if (rewind == null && driven.state().phase() != MeterState.Phase.LOST) {
+        rewinds = driven.isCaughtUp() ? 0 : rewinds;
         return driven.advance(nowMs, storeClockMs());
       }
       return findTotals(driven, nowMs);
@@ -137,7 +143,7 @@ public final class MeterMirror {
     return retryAtMs;
   }
 
-  /** For a meter that has none, as after an adoption or damage. */
+  /** For a meter that has none, as after a gap, an adoption or damage. */
   private long findTotals(MeterUpdater driven, long nowMs) {
     if (rewind == null) {
       long index = driven.feed().index();
@@ -151,7 +157,11 @@ public final class MeterMirror {
       rewind = new Rewind(source, options, known, index, open.timeMs());
     }
     long dueMs = rewind.advance(nowMs);
-    resume(driven, rewind.result());
+    UsageAtIndex result = rewind.result();
+    if (result != null) {
+      rewind = null;
+      resume(driven, result);
+    }
     return dueMs;
   }
 
@@ -172,7 +182,14 @@ public final class MeterMirror {
     if (usage == null && (archive == null || nowMs - stuckSinceMs >= ARCHIVE_PATIENCE_MS)) {
       usage = store.bucketUsage(stuckIndex + 1);
     }
-    resume(driven, usage);
+    OpenPeriod open = driven.state().open();
+    if (usage == null || open == null || rewinds == MAX_REWINDS) {
+      resume(driven, usage);
+      return;
+    }
+    // The log's start may be trimmed while it is read back, so a second try leaves half of it.
+    long after = rewinds++ == 0 ? stuckIndex : stuckIndex + (usage.index() - stuckIndex) / 2;
+    rewind = new Rewind(source, options, usage, after, open.timeMs()).searching();
   }
 
   private void resume(MeterUpdater driven, @Nullable UsageAtIndex usage) {

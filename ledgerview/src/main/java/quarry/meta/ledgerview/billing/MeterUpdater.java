@@ -82,6 +82,11 @@ final class MeterUpdater {
     return version.index();
   }
 
+  /** A feed that has had no reply yet knows of no later entry, so that alone does not tell. */
+  boolean isCaughtUp() {
+    return state().phase() == MeterState.Phase.MEASURING && feed.isCaughtUp();
+  }
+
   MeterState state() {
     return meter.state();
   }

@@ -38,9 +38,13 @@ final class Rewind {
 
   private boolean hasSearched;
   private boolean hasUndone;
+  private long lastEntryMs = Long.MIN_VALUE;
   private @Nullable UsageAtIndex result;
 
-  /** It goes back to the index at most, and to no entry of a time that has been measured. */
+  /**
+   * It goes back to the index at most, and to no entry of a time that has been measured. Nor does
+   * it pass a reset, since a meter that resumes takes up every reset at once.
+   */
   Rewind(
       SourceReader source,
       MeterOptions options,
@@ -54,6 +58,13 @@ final class Rewind {
     this.index = index;
     this.history = new History(known.history().id(), 0);
     this.feed = new MeterFeed(source, options.pacing(), index, history);
+  }
+
+  /** For when the entry after the index is known to be gone, or about to go. */
+  Rewind searching() {
+    hasSearched = true;
+    start = new LogStart(source.in(history), index, known.index());
+    return this;
   }
 
   /** Null until {@link #advance} has come to an end. */
@@ -75,7 +86,13 @@ final class Rewind {
       start = null;
     }
     for (ChangeEntry entry; (entry = feed.next()) != null && entry.getIndex() <= known.index(); ) {
-      hasUndone |= entry.getTimeMs() >= measuredUntilMs;
+      if (entry.getTimeMs() < lastEntryMs) {
+        undoing.drain();
+        hasUndone = false;
+      } else {
+        hasUndone |= entry.getTimeMs() >= measuredUntilMs;
+      }
+      lastEntryMs = entry.getTimeMs();
       if (hasUndone) {
         entry.getChangesList().forEach(change -> undoing.apply(reversed(change)));
       } else {
