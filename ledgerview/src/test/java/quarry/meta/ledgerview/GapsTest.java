@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.ledgerview.FakeCluster.Op;
@@ -207,6 +208,31 @@ class GapsTest extends OnEachEngine {
     assertThat(rig.query("SELECT 1 FROM billing_periods WHERE period > 6")).isEmpty();
     assertThat(rig.query("SELECT byte_ms, complete FROM usage_periods WHERE period = 6"))
         .containsExactly("30000|1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/idle-log-stalls-the-meter.md", withExceptions = AssertionError.class)
+  void theMeterCatchesUpAfterAGapThoughNothingMoreIsLogged() throws Exception {
+    fallBehind();
+    MirrorProcess mirror = start(null);
+    rig.pollUnchecked(300, mirror);
+
+    assertThat(rig.step(mirror)).containsEntry("usage_periods", cluster.head());
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/billing-gap-is-never-filled.md", withExceptions = AssertionError.class)
+  void aDatabasesFirstPeriodIsFilledToo() throws Exception {
+    at(0, Op.put("a", 1));
+    at(2);
+    cluster.compact();
+    resumeAt(5);
+    at(12);
+    cluster.regain(0);
+    run(start(null));
+
+    assertThat(rig.query("SELECT period, byte_ms, complete FROM usage_periods"))
+        .containsExactly("1|10000|1");
   }
 
   @Test

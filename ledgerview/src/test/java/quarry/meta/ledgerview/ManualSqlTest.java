@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialect;
 import quarry.meta.ledgerview.view.View;
@@ -76,6 +77,21 @@ class ManualSqlTest {
     BigInteger exact = BigInteger.valueOf(Long.MAX_VALUE).shiftLeft(1).add(BigInteger.valueOf(3));
 
     assertThat(start("sum\\(bytes\\)").inputReader().lines()).containsExactly("logs|" + exact);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/sqlite-sum-rounds.md", withExceptions = AssertionError.class)
+  void aPlainSumPastSixtyFourBitsIsExactOrFails() throws Exception {
+    cluster.write(put("a", Long.MAX_VALUE), put("b", Long.MAX_VALUE));
+    try (MirrorProcess mirror = new MirrorProcess(url, cluster, VIEWS)) {
+      run(mirror, 100);
+    }
+    Process sum =
+        new ProcessBuilder("sqlite3", "views.db", "SELECT sum(bytes) FROM bucket_usage")
+            .directory(folder.toFile())
+            .start();
+
+    assertThat(sum.inputReader().readLine()).isIn(null, "18446744073709551614");
   }
 
   /** Starts the manual's first command of sqlite3 that has these words. */

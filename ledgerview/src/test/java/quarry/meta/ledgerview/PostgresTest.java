@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
@@ -259,6 +260,28 @@ class PostgresTest {
           .hasSize(1);
       holder.commit();
       assertThat(load.get().version()).isEqualTo(at);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/mirror-waits-for-no-need.md", withExceptions = AssertionError.class)
+  void norDoesAnAdoption() throws Exception {
+    try (Database database = new Database(Dialect.of(direct));
+        Connection holder = DriverManager.getConnection(direct);
+        Statement statement = holder.createStatement()) {
+      database.periods().progress("cluster");
+      holder.setAutoCommit(false);
+      statement.execute("LOCK ledgerview_meter_pages");
+      FutureTask<Void> adoption = new FutureTask<>(() -> database.adopt("restored", 7), null);
+      Thread.startVirtualThread(adoption);
+      while (run(direct, "SELECT 1 FROM pg_locks WHERE NOT granted AND " + OF_PAGES).isEmpty()) {
+        Thread.sleep(10);
+      }
+      var free = run(direct, "SELECT one FROM ledgerview_meter FOR UPDATE SKIP LOCKED");
+      holder.commit();
+      adoption.get();
+
+      assertThat(free).as("the meter's row, if it is free").hasSize(1);
     }
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
@@ -218,6 +219,23 @@ class SqliteFileTest {
             .hasMessageContaining("views.db-objects");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/sqlite-log-trusted-after-failed-sync.md", withExceptions = AssertionError.class)
+  void theMainFileIsLeftAloneAfterAFailureByAProgramThatMayWriteIt() throws Exception {
+    try (MirrorProcess mirror = start()) {
+      run(mirror);
+      mirror.hook =
+          (_, _) -> {
+            throw new SQLException("the sync failed");
+          };
+      run(mirror);
+    }
+    long size = Files.size(file);
+    Engine.execute("jdbc:sqlite:" + file, "SELECT count(*) FROM view_progress");
+
+    assertThat(file).hasSize(size);
   }
 
   private long stopAndCopy(Path copy) throws IOException {

@@ -7,6 +7,7 @@ import static quarry.meta.ledgerview.FakeCluster.Op.put;
 import example.UsageByExtension;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.mirror.SharedScans;
 
 /** What the tables hold, and how views are added and changed. */
@@ -123,5 +124,23 @@ class ViewsTest extends OnEachEngine {
         """);
     rig.settle(mirror);
     assertThat(rig.query("SELECT generation FROM ledgerview_rows_objects")).containsExactly("3");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/views-fall-behind-for-good.md", withExceptions = AssertionError.class)
+  void aBuildEndsThoughTheLogMovesFasterThanItsRowsAreWritten() throws Exception {
+    for (int i = 0; i < 200; i++) {
+      cluster.write(FakeCluster.Op.put("k" + (100 + i), 1));
+    }
+    MirrorProcess mirror = rig.start(List.of(Rig.VIEWS.getLast()));
+    for (int step = 0; step < 400; step++) {
+      for (int i = 0; i < 10; i++) {
+        cluster.write(FakeCluster.Op.put("k" + (100 + i), step));
+      }
+      cluster.regain(cluster.head() - 50);
+      rig.pollUnchecked(1, mirror);
+    }
+
+    assertThat(rig.step(mirror)).as("after %d builds", mirror.builds).containsKey("objects");
   }
 }

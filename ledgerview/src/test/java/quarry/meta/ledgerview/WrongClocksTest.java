@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
@@ -175,6 +176,40 @@ class WrongClocksTest extends OnEachEngine {
     mirror();
 
     assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  void aJumpThatIsWaitedOutLeavesNoPeriodExact() throws Exception {
+    at(520);
+    tick(521, 600);
+    mirror();
+
+    assertThat(exact("usage_periods")).doesNotContain(200, 300, 400);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  void anOutageDoesNotHideJumpsThatAddUp() throws Exception {
+    tick(320, 540);
+    tick(610, 620);
+    tick(900, 910);
+    at(780);
+    mirror();
+
+    assertThat(exact("usage_periods")).doesNotContain(200, 300, 400, 500);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  void aResetInAGapIsFoundThoughTheSecondReleaseMadeIt() throws Exception {
+    at(520);
+    mirror();
+    tick(255, 600);
+    cluster.settings.clear();
+    missUpTo(610);
+
+    assertThat(exact("usage_periods")).doesNotContain(200, 300, 400);
   }
 
   private void missUpTo(int second) throws Exception {
