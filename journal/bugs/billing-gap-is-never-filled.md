@@ -24,20 +24,25 @@ cluster id, which is that of the cluster that closed it. Loading the meter disca
   rejected: its index would fall, and a source that vanished again would cost the later state.
 - The meter waits for as long as an archive that ends too early still advances.
 - `Rewind` takes `bucket_usage` back through the entries' `before` records. It stops short of entries whose time the old cluster has billed, which would pass for a reset.
+- After a gap the meter uses `Rewind` too, and so measures from where the log begins, or from the last reset in it. A log under load may be trimmed meanwhile, so a second
+  try goes back half as far, and after that the meter goes on from the log's end.
 - `adopt` notes the former log, whose archive may then give the sums of the periods that the new log's first entry closed.
 - Staged rows are discarded by a mirror's first write, not by its load.
 
 ## Tests
 
 `GapsTest`, and `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact`. The seeded tests and the simulator fill gaps too. Their checkers, and that of the fault tests,
-had held that no closed period changes. They now let an incomplete one become complete, and check it as a new one.
+had held that no closed period changes. They now let an incomplete one become complete, and check it as a new one. The fault tests allow skipped indexes only after a period
+that they saw before it was filled, and only up to where it then ended.
 
 ## Cost
 
 An incomplete period's amounts may rise once. Each of up to 16 gaps keeps a copy of the meter, about 1 MB for 40,000 accounts, and costs every node a small request a minute.
-After `adopt` the new log is read twice. Two tables and a column join format 3.
+After `adopt` or a gap the log is searched and read twice, and billing stalls meanwhile. A node that is down prolongs the search. Two tables and a column join format 3.
 
 ## What remains
 
 Nothing is filled that 0.2.0 left incomplete, nor a database's first period, the period of a damaged meter, or a gap with a reset of the time in or after it.
 `verify --archive` gives their sums, unless a wrong clock dated their writes. It needs one archive that holds the whole period, so not that of a restore itself.
+
+`GapsTest.aDatabasesFirstPeriodIsFilledToo` is expected to fail. To fill it, every database that is begun on an old cluster would have to ask for the first entry for ever.

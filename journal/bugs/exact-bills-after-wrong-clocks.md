@@ -47,9 +47,11 @@ before it, and after a drift back to the previous reset. Their amounts stay, and
 ## What remains
 
 - Until `reset-time` is run, and for good if the operator waits for the clocks to catch up instead, nothing in the log says that its time was wrong.
-- Clocks that were wrong for over 31 days, or in several steps, with an outage at least as long as their error since: the periods before that outage stay unmarked.
+- Clocks that were wrong for over 31 days, or in several steps, with outages since that make up for the first step: the periods before the step or outage that completes the sum stay unmarked.
   To cover that too, every reset would have to mark all of history.
 - A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.
 - Clocks that jumped under 0.2.0 mark only the periods that end after the true time, and at most those of the 31 days before the migration.
 - Those 31 days may be marked though they were right, if no jump since the migration explains a reset of up to two periods. A busy period of format 2 with such a jump in it
   is stored exactly as one without, so marking fewer could leave a wrong one exact. If an outage since the migration explains that reset, the marks begin only there.
+
+Three tests in `WrongClocksTest` are expected to fail, one for each of the first three. The first has the very log of an outage, whose periods are exact, so no rule on the log alone can pass it.

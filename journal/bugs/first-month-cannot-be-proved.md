@@ -1,7 +1,7 @@
 # A cluster's first month cannot be proved
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the manual's steps
 - **Cases:** user/first-month-cannot-be-proved
 
@@ -15,10 +15,17 @@
 
 ## Fix
 
+The archive still begins at a pin. `GapFiller` then asks for the entries before it, and puts them in front. The verifier sums them from an empty namespace. A restored log begins after
+its backup's index, so no node gives its first entry, and it is never taken for empty. The entries are no moments to export, and their lack is no gap.
+
 Letting an empty base without a time stand for the log's beginning failed: an idle log gets its time within a second, and the archiver is seldom that quick.
-An empty base alone proves nothing, since objects may have come and gone. The archiver should start at the beginning while the log still has it, and the verifier must
-then not take a restored cluster for empty there.
+Starting the archiver itself at the first entry was rejected: if the log were trimmed while it caught up, a sound archive would have a gap.
 
 ## Tests
 
-`FirstPeriodTest`, which is expected to fail.
+`FirstPeriodTest`, and the two tests of the log's first entries in `GapFillerTest`. Three tests whose archives must lack those entries now trim their model's log first.
+
+## Cost
+
+An archive that is begun while a node still has the first entry copies all of that log. Otherwise each start of the archiver asks every node once, until history first expires.
+An archive that is begun after the first entry has left every log cannot prove the periods before its first base.

@@ -27,4 +27,6 @@ An idle cluster whose time is stuck now logs as much as any other idle one.
 
 ## What remains
 
-At format level 1 an idle leader logs nothing, so such a meter waits for the next write, and the simulator does not check it there. Run `upgrade`. No period closes while the time is stuck.
+At format level 1 an idle leader logs nothing, so a meter that finds no entry left in the log waits for the next write, and the simulator does not check it there. Run `upgrade`. No period closes while the time is stuck.
+
+`GapsTest.theMeterCatchesUpAfterAGapThoughNothingMoreIsLogged` is expected to fail.

@@ -33,3 +33,5 @@ More statements for the same rows, and one more connection while the meter loads
 
 By reading, three rare steps still fetch a large reply under a lock: loading a damaged meter, `adopt`, and deleting retired rows with long keys. Behind a pooler on a Unix socket,
 a process that is paused just then holds up the other mirror until it resumes or dies.
+
+`PostgresTest.norDoesAnAdoption` shows the lock of one of them, and is expected to fail.

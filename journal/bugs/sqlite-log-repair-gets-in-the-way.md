@@ -1,7 +1,7 @@
 # SQLite's log grows, or is rewritten in turns, beside long readers
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of Ledgerview's checkpoints
 - **Cases:** two-mirrors-rewrite-the-log-in-turns, polling-reader-grows-the-log-without-bound, sigterm-soon-after-start-leaves-the-log
 
@@ -15,8 +15,15 @@ SQLITE_BUSY drops the connection, and each new one runs `WalRepair` under the wr
 
 ## Fix
 
-None has been tried. Keep the connection at SQLITE_BUSY, try checkpoints by time, and finish the repair before stopping.
+- A writer rolls back and keeps its connection after SQLITE_BUSY, an error in a statement, or a refusal of Ledgerview's own. Any other failure of SQLite still costs the connection, and so a repair.
+- Between the checkpoints that wait for readers, the writer tries without waiting, for at most a tenth of its time.
+- The repair uses a file that no interruption closes. A mirror that is stopped before its first transaction, as while the cluster is down, opens the database to empty its log.
 
 ## Tests
 
-None yet. The cases are in `testing/cases/found`.
+`WalCheckpointerTest.aLogIsCopiedOnceItsReaderHasGoneThoughItGrowsNoMore`, and in `WriterConnectionTest` the two on failures and the two on stops.
+The polling reader's log now stays at 125 MiB, and two mirrors write 4 MiB in 45 s where they wrote over 2 GiB. The cases with a disk that really fails its syncs still hold.
+
+## Cost
+
+While a reader keeps the log above 64 MB, up to a tenth of the writer's time goes into tries. Each start of a mirror still writes the log that it finds once more.

@@ -40,10 +40,12 @@ so no test shows the dropping of pages. Such a disk was also run by hand: failin
 The writer waits for each checkpoint, at every 64 MB of log, and after a long reader for all that has built up.
 At 5,000 writes a second on 500,000 keys, in runs of 20 s on a busy machine, the p99 lag of the totals was 68 and 85 ms, against 71 and 127 ms for 0.2.0.
 Higher rates and the inventory, whose checkpoints are far larger, have not been measured.
-After a kill or a failure, the mirror rewrites the log, for which other writers wait, and goes on with a cold cache.
+After a kill or a failure of the disk, the mirror rewrites the log, for which other writers wait, and goes on with a cold cache.
 A command that reads a stopped mirror's database leaves an empty `-wal` file and a `-shm` file.
 
 ## What remains
 
 Another program that opens the file for writing makes SQLite's own checkpoints: when it commits, and when it closes last. If syncs fail then, or within the next half minute, the file can be corrupt.
 So can a disk that loses a write and reports success.
+
+`SqliteFileTest.theMainFileIsLeftAloneAfterAFailureByAProgramThatMayWriteIt` is expected to fail.

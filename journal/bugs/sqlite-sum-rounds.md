@@ -31,3 +31,5 @@ None.
 ## What remains
 
 A user's own `sum` or `+` over such a cell still rounds, to about 16 digits. No stored value can both be read exactly and make `sum` fail.
+
+`ManualSqlTest.aPlainSumPastSixtyFourBitsIsExactOrFails` is expected to fail.

@@ -19,4 +19,4 @@ None has been tried. Load in bulk and apply the changes afterwards, and keep the
 
 ## Tests
 
-None yet.
+`ViewsTest.aBuildEndsThoughTheLogMovesFasterThanItsRowsAreWritten`, which is expected to fail.
