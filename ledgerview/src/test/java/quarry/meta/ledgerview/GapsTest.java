@@ -174,8 +174,7 @@ class GapsTest extends OnEachEngine {
     resumeAt(61);
 
     assertThat(rig.query("SELECT period, byte_ms, complete FROM usage_periods"))
-        .containsExactly(
-            "1|10000|1", "2|2000|0", "3|0|0", "4|15000|0", "5|30000|1", "6|30000|1");
+        .containsExactly("1|10000|1", "2|2000|0", "3|0|0", "4|15000|0", "5|30000|1", "6|30000|1");
   }
 
   @Test
@@ -211,7 +210,9 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/idle-log-stalls-the-meter.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/idle-log-stalls-the-meter.md",
+      withExceptions = AssertionError.class)
   void theMeterCatchesUpAfterAGapThoughNothingMoreIsLogged() throws Exception {
     fallBehind();
     MirrorProcess mirror = start(null);
@@ -221,7 +222,9 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/billing-gap-is-never-filled.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/billing-gap-is-never-filled.md",
+      withExceptions = AssertionError.class)
   void aDatabasesFirstPeriodIsFilledToo() throws Exception {
     at(0, Op.put("a", 1));
     at(2);

@@ -80,7 +80,9 @@ class ManualSqlTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/sqlite-sum-rounds.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/sqlite-sum-rounds.md",
+      withExceptions = AssertionError.class)
   void aPlainSumPastSixtyFourBitsIsExactOrFails() throws Exception {
     cluster.write(put("a", Long.MAX_VALUE), put("b", Long.MAX_VALUE));
     try (MirrorProcess mirror = new MirrorProcess(url, cluster, VIEWS)) {

@@ -264,7 +264,9 @@ class PostgresTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/mirror-waits-for-no-need.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/mirror-waits-for-no-need.md",
+      withExceptions = AssertionError.class)
   void norDoesAnAdoption() throws Exception {
     try (Database database = new Database(Dialect.of(direct));
         Connection holder = DriverManager.getConnection(direct);

@@ -222,7 +222,9 @@ class SqliteFileTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/sqlite-log-trusted-after-failed-sync.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/sqlite-log-trusted-after-failed-sync.md",
+      withExceptions = AssertionError.class)
   void theMainFileIsLeftAloneAfterAFailureByAProgramThatMayWriteIt() throws Exception {
     try (MirrorProcess mirror = start()) {
       run(mirror);

@@ -127,7 +127,9 @@ class ViewsTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/views-fall-behind-for-good.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/views-fall-behind-for-good.md",
+      withExceptions = AssertionError.class)
   void aBuildEndsThoughTheLogMovesFasterThanItsRowsAreWritten() throws Exception {
     for (int i = 0; i < 200; i++) {
       cluster.write(FakeCluster.Op.put("k" + (100 + i), 1));

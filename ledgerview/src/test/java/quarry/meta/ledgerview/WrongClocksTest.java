@@ -179,7 +179,9 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
   void aJumpThatIsWaitedOutLeavesNoPeriodExact() throws Exception {
     at(520);
     tick(521, 600);
@@ -189,7 +191,9 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
   void anOutageDoesNotHideJumpsThatAddUp() throws Exception {
     tick(320, 540);
     tick(610, 620);
@@ -201,7 +205,9 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/exact-bills-after-wrong-clocks.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
   void aResetInAGapIsFoundThoughTheSecondReleaseMadeIt() throws Exception {
     at(520);
     mirror();

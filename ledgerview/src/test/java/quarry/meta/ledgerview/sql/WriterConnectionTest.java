@@ -44,7 +44,8 @@ class WriterConnectionTest {
       try (DatabaseLink other = dialect.connectWriter()) {
         insert.run(new Sql(other.jdbc(), dialect));
         // A transaction that has read does not wait for the lock.
-        assertThatThrownBy(() -> writer.update(sql -> sql.update("INSERT INTO t VALUES (?)", rows(sql))))
+        assertThatThrownBy(
+                () -> writer.update(sql -> sql.update("INSERT INTO t VALUES (?)", rows(sql))))
             .hasMessageContaining("SQLITE_BUSY");
       }
       assertThat(writer.transact(Sql::connection)).as("after SQLITE_BUSY").isSameAs(first);

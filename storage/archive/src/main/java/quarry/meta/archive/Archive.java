@@ -332,7 +332,7 @@ public final class Archive {
   private boolean isEmptyAt(long index) {
     return index == 0
         || manifest.getBasesList().stream()
-        .anyMatch(base -> base.getAt().getIndex() <= index && base.getDigest() == 0);
+            .anyMatch(base -> base.getAt().getIndex() <= index && base.getDigest() == 0);
   }
 
   boolean startsFileAt(long index) {

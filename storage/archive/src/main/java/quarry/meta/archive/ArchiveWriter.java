@@ -284,7 +284,8 @@ final class ArchiveWriter implements Closeable {
   private void dropExpired(long nowMs) throws IOException {
     List<Point> bases = current().bases();
     int oldest = Retention.oldestBaseNeeded(current(), nowMs);
-    if (oldest < 0) {
+    // The log's first entries go with the first base, since each drop holds back the next.
+    if (oldest < 0 || (oldest == 0 && current().start().index() == 0)) {
       return;
     }
     Manifest.Builder manifest = edit().setExpiredBefore(bases.get(oldest).index());

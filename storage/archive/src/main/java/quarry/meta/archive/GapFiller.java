@@ -17,8 +17,8 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Keeps asking for the entries that an archive lacks, since a node that has them may return. It
- * also asks for those before the archive was begun, which prove a cluster's first period. It asks on
- * another thread, as each question waits for the nodes that are down. For one thread.
+ * also asks for those before the archive was begun, which prove a cluster's first period. It asks
+ * on another thread, as each question waits for the nodes that are down. For one thread.
  */
 final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
@@ -88,9 +88,7 @@ final class GapFiller {
     }
     Archive archive = writer.current();
     Optional<Gap> next =
-        wanted().reversed().stream()
-            .filter(gap -> gap.to().index() < askedDownTo)
-            .findFirst();
+        wanted().reversed().stream().filter(gap -> gap.to().index() < askedDownTo).findFirst();
     if (next.isEmpty()) {
       askedDownTo = Long.MAX_VALUE;
       retry.failed();

@@ -99,6 +99,18 @@ class ArchiveCopyTest extends ArchiveFixture {
   }
 
   @Test
+  void theLogsFirstEntriesExpireOnlyWithTheFirstBase() throws IOException {
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(20), ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      while (archive.bases().getFirst().index() == 1) {
+        assertThat(archive.start().index()).isZero();
+        archive = churn(archiver, 20);
+      }
+      assertThat(archive.start()).isEqualTo(archive.bases().getFirst());
+    }
+  }
+
+  @Test
   void aShorterRetentionGivesRoomAtOnce() throws IOException {
     Path oldest;
     try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(10)))) {
