@@ -1,22 +1,27 @@
-# A listener with data waits below empty ones
+# A listener with data waited below empty ones
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** a model-run reading of the journal and the manual's caveats
 - **Cases:** none
 
 ## How it showed
 
-If every place in the tree is below an empty listener, a late listener that has data refuses reads until one has filled. This was read from the code.
+If every place in the tree is below an empty listener, a late listener that has data refuses reads until one has filled. This was read from the code, and then shown in the simulator.
 
 ## Cause
 
-It learns only from its parent whether its history is the cluster's (`HistoryFence`).
+An empty listener's log starts too late to feed it. Nor may it take that one's word that it is behind, since an empty listener names no history (`HistoryFence`). The voters were full, and refused it before they looked at its log.
 
 ## Fix
 
-None has been tried. Let it ask a voter.
+A full voter whose every place below is at an empty listener takes such a listener as an extra child, once two rounds of its search have failed. It feeds it, or tells it that it is behind, and asks it to move at once.
+The child keeps the voter until another parent accepts it. Telling it only to copy a checkpoint would cost an hour where a few entries are missing.
 
 ## Tests
 
-None yet.
+`LateListenerTest`.
+
+## Cost
+
+For that time a voter has more children, within the same limit as when a large subtree displaces a small one: twice `maxChildren`.

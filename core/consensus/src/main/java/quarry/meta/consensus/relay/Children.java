@@ -245,7 +245,21 @@ final class Children {
     long displaced = listeners().filter(child -> child.displaced).count();
     return !isFull()
         || (displaced < node.settings().maxChildren()
-            && displaces(follow.getSubtreeSize(), smallestSubtree()));
+            && (displaces(follow.getSubtreeSize(), smallestSubtree()) || isStranded(follow)));
+  }
+
+  /**
+   * Whether the asker has data, and every place below this voter is at an empty listener. Those
+   * lack the entries that it needs, and it cannot take their word that it is behind, since they
+   * name no history. So the voter feeds it until one of them can.
+   */
+  private boolean isStranded(Follow follow) {
+    if (!node.progress().isVoter() || !follow.getLastResort() || follow.getLast().getIndex() == 0) {
+      return false;
+    }
+    List<NodeInfo> places = descendants().filter(info -> info.getVacancies() > 0).toList();
+    return !places.isEmpty()
+        && places.stream().allMatch(info -> info.getCatchingUp() && info.getAppliedIndex() == 0);
   }
 
   private boolean isFull() {
@@ -268,7 +282,9 @@ final class Children {
   }
 
   private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
-    if (!voter && isFull()) {
+    boolean isExtra = !voter && isFull();
+    boolean takesPlace = isExtra && displaces(follow.getSubtreeSize(), smallestSubtree());
+    if (takesPlace) {
       Child displaced = smallest().orElseThrow();
       displaced.displaced = true;
       sendFeeding(displaced);
@@ -282,6 +298,7 @@ final class Children {
             .setVacancies(1)
             .build();
     Child child = new Child(from, voter, feed, follow, presumed);
+    child.displaced = isExtra && !takesPlace;
     children.put(from.id(), child);
     return child;
   }
