@@ -1,23 +1,29 @@
-# A voter's checkpoint crawls when its round trips are long
+# A voter's checkpoint crawled behind delays that come and go
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** a model-run review of fault tests whose limits were set after their results
 - **Cases:** none
 
 ## How it showed
 
-A listener of two billion keys needs 48 MB/s to fill in an hour. In a model of a 125 MB/s link, delays of 12 ms at half of all looks hold the copy to 19 MB/s, which is two and a half hours.
-If replication fills the link, or delays pass 50 ms, it gets about 0.5 MiB/s.
+A listener of two billion keys needs 48 MB/s to fill in an hour. In a model of a 125 MB/s link, delays of 12 ms at half of all looks held the copy to 19 MB/s, which is two and a half hours.
 
 ## Cause
 
-`BackgroundSendRate` takes a delay that ends during its pause for its own queue. A delay that comes and goes at random often does.
+`BackgroundSendRate` took a delay that ends during its pause for its own queue. A delay that comes and goes at random often does.
 
 ## Fix
 
-None has been tried. A floor would let the copy slow every commit on a link that really is full.
+The pause lasts one more look. A queue stays away while nothing is sent, and noise is often back, and is then allowed for. Over 20 seeds the model's mean rose from 19 to 72 MB/s, and its worst from 4 to 60.
+It has not been measured on real links.
 
 ## Tests
 
-`BackgroundSendRateTest.delaysThatComeAndGoAtRandomLetAListenerFillInTime` is expected to fail. The other four kinds of noise meet that limit.
+`BackgroundSendRateTest.busyProcessorsLetAListenerFillInTime`, with `HALF_OF_ALL_LOOKS`.
+
+## Cost
+
+On a quiet link a copy is 4% slower in the model. Under that noise its mean queue is 2.6 ms, up from 0.6.
+
+If replication fills the link, or delays stay above 50 ms, a copy still gets about 0.5 MiB/s. That is meant: a floor would slow every commit on a link that really is full.

@@ -57,7 +57,7 @@ public final class BackgroundSendRate {
   /** The delay that began the present pause, or 0 if there is none. */
   private long pausedForNanos;
 
-  /** The delay at the pause's last look. */
+  /** The delay at the pause's last look, or 0 if it had ended. */
   private long drainingNanos;
 
   public BackgroundSendRate(long now) {
@@ -113,7 +113,13 @@ public final class BackgroundSendRate {
       drainingNanos = queuedNanos;
       return;
     }
-    if (queuedNanos <= pausedForNanos / 2 || queuedNanos > MAX_NOISE_NANOS) {
+    boolean hasEnded = queuedNanos <= pausedForNanos / 2;
+    if (hasEnded && drainingNanos > 0) {
+      // Noise often ends by chance. Unlike a queue, it may be back at the next look.
+      drainingNanos = 0;
+      return;
+    }
+    if (hasEnded || queuedNanos > MAX_NOISE_NANOS) {
       fullAt = bytesPerSecond;
       bytesPerSecond = Math.max(LEAST, bytesPerSecond * FALL);
     }

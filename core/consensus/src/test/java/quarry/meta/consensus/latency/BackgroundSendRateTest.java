@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackgroundSendRateTest {
   private static final int CHUNK_BYTES = 16 << 10;
@@ -76,15 +75,9 @@ class BackgroundSendRateTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "HALF_OF_ALL_LOOKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource
   void busyProcessorsLetAListenerFillInTime(Noise noise) {
     assertThat(copy(125_000_000, 0.1, noise).bytesPerSecond).isGreaterThan(FILL_BYTES_PER_SECOND);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/copy-crawls-behind-delays.md")
-  void delaysThatComeAndGoAtRandomLetAListenerFillInTime() {
-    busyProcessorsLetAListenerFillInTime(Noise.HALF_OF_ALL_LOOKS);
   }
 
   @ParameterizedTest
