@@ -1,7 +1,7 @@
 # A node that was behind a rotation denied valid keys
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of histories, and of credentials
 - **Cases:** history/node-behind-a-rotation-calls-valid-keys-invalid, security/starting-node-rejects-valid-key, security/node-with-replaced-secret-stays-ready
 
@@ -16,7 +16,10 @@ A secret that the applied log did not name was taken for a retired one, though i
 ## Fix
 
 A secret is handed out only after it is logged. So a node denies one that it holds and the log does not name only once a check has been confirmed that began after it got the secret.
-For a secret that it neither holds nor knows, it answers 503 unless it is within its lag limit. Readiness uses the same rule. The leader leaves a forwarded write's unknown secret to the `Decider`.
+Readiness uses the same rule.
+
+For a secret that it neither holds nor knows, the check must have begun after a caller first named it. A first fix trusted any node within its lag limit, which still denied a key that was used just after its rotation.
+The leader leaves a forwarded write's unknown secret to the `Decider`.
 
 ## Tests
 
@@ -24,8 +27,4 @@ For a secret that it neither holds nor knows, it answers 503 unless it is within
 
 ## Cost
 
-Keys of other clusters get 503 from a node that is behind.
-
-## What remains
-
-A node that has neither the new secret's file nor the rotation's entry, and is still within its lag limit, denies a new key. That takes a key that is used within that limit of the rotation, before its node was given the file.
+A key of another cluster gets 503 the first time that a node sees its secret, and while the node is behind. Its retry gets 401 or 403. A node remembers 1,024 such secrets.

@@ -42,15 +42,12 @@ record HostedClusterState(
   }
 
   @Override
-  public boolean isCurrent() {
-    return host.replica.gate().isServing();
-  }
-
-  @Override
   public BooleanSupplier awaitCommitted() {
     ReadGate gate = host.replica.gate();
     long ticket = gate.ticket();
-    host.core.execute(host.replica::requestCheck);
+    if (gate.isFirstToWait(ticket)) {
+      host.core.execute(host.replica::requestCheck);
+    }
     return () -> gate.confirmedTicket() >= ticket;
   }
 

@@ -19,9 +19,6 @@ public interface ClusterState {
   /** Whether the node has, since it started, applied all that the cluster had then committed. */
   boolean hasCaughtUp();
 
-  /** Whether the node is within its lag limit. */
-  boolean isCurrent();
-
   /** Returns what becomes true once the node has applied all that the cluster has now committed. */
   BooleanSupplier awaitCommitted();
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.Settings;
@@ -37,6 +38,9 @@ final class Gatekeeper {
           "a credential that is limited to buckets needs format level 2; run 'quarry-meta"
               + " upgrade'");
 
+  /** Anybody can make up fingerprints. To forget one costs its caller a retry. */
+  private static final int MAX_UNKNOWN_SECRETS = 1024;
+
   /** The logged credentials of one {@link Settings}, ready to be looked up. */
   private record Logged(Settings source, Set<String> revoked, Map<String, Long> secretEnds) {
     static Logged of(Settings source) {
@@ -52,6 +56,10 @@ final class Gatekeeper {
   private final ClusterState cluster;
   private final InstantSource clock;
   private final BusiestNames callers = new BusiestNames(System::nanoTime);
+
+  /** By fingerprint: whether this node has heard the log since a caller first named the secret. */
+  private final Map<String, BooleanSupplier> unknownSecrets = new ConcurrentHashMap<>();
+
   private volatile Logged logged;
   private volatile @Nullable Held held;
 
@@ -157,10 +165,21 @@ final class Gatekeeper {
     return Objects.equals(objectionToHeld(fingerprint), WITHDRAWN);
   }
 
-  /** Whether a secret that this node lacks is in force, or the node is too far behind to say. */
+  /**
+   * Whether a secret that this node lacks is in force, or the node cannot say yet. If the log does
+   * not name it, a check that began after the node first met it tells.
+   */
   boolean mayBeInForce(String fingerprint) {
-    boolean isCurrent = cluster.isCurrent();
-    return logged().secretEnds().containsKey(fingerprint) ? !hasEnded(fingerprint) : !isCurrent;
+    if (!logged().secretEnds().containsKey(fingerprint)) {
+      if (unknownSecrets.size() >= MAX_UNKNOWN_SECRETS) {
+        unknownSecrets.clear();
+      }
+      if (!unknownSecrets.computeIfAbsent(fingerprint, _ -> cluster.awaitCommitted()).getAsBoolean()) {
+        return true;
+      }
+    }
+    // Looked at again, since the log is now at least as new as what the check vouches for.
+    return logged().secretEnds().containsKey(fingerprint) && !hasEnded(fingerprint);
   }
 
   /**

@@ -99,11 +99,6 @@ class TlsAccessTest {
     }
 
     @Override
-    public boolean isCurrent() {
-      return caughtUp;
-    }
-
-    @Override
     public BooleanSupplier awaitCommitted() {
       return () -> caughtUp && !cutOff;
     }
@@ -457,7 +452,7 @@ class TlsAccessTest {
 
     cluster.caughtUp = true;
     cluster.cutOff = true;
-    assertThat(http("writer", STAT)).isEqualTo(503);
+    assertThat(List.of(http("writer", STAT), status(ofUnheldSecret, STAT))).containsOnly(503);
 
     cluster.cutOff = false;
     assertThat(List.of(http("writer", STAT), status(ofUnheldSecret, STAT))).containsOnly(401);
