@@ -24,7 +24,7 @@ Starting a restored log's indexes far above the old ones would not help: voters 
 
 ## Tests
 
-`SavedPositionsTest`.
+`SavedPositionsTest`. In the simulation's `TwoHistoriesTest`, `aSessionOfTheLogThatTheVotersLeftIsToldSo` and `soIsAStreamThatStartsFromItsToken` are expected to fail.
 
 ## Cost
 
@@ -34,3 +34,6 @@ Programs that send `afterIndex`, run `watch --after INDEX` or call `readChanges`
 
 Stored tokens keep working, and two kinds have no hash: those of 0.1.0, and a session's. A stream that starts from one is not told that all voters went back to old disks,
 once the new log has passed its index. From its first page on it has the hash. Nor is a session told, or a caller that sends `minIndex`.
+
+For a token that is stored already, no fix exists: its request is the same from either log. A new session could be told if every reply named the era of its index, and every request
+sent it back. That changes the protocol and the token, and was not built.

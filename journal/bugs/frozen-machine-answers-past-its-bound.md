@@ -7,7 +7,7 @@
 
 ## How it showed
 
-It has not been run. If a virtual machine is frozen and neither of its clocks counts the pause, its next bounded-stale answer is older than the bound by that much.
+It shows in the simulator, and has not been run on machines. If a virtual machine is frozen and neither of its clocks counts the pause, its next bounded-stale answer is older than the bound by that much.
 
 ## Cause
 
@@ -19,7 +19,8 @@ There is none on the node. Take two runs: in one a read arrives 1 ms after a che
 So it either answers in both, or asks another machine in both, and a read that always asks is the default read.
 
 The caller's wall clock would tell the runs apart, but would make every bounded-stale read depend on two machines' clocks agreeing to within the bound.
+Comparing how far the two clocks have moved since an earlier reply needs no agreement, but does nothing for a caller's first read.
 
 ## Tests
 
-`LeadershipTest.aSuspendedLeaderWhoseClocksHideThePauseGivesNoStaleAnswer` shows that default reads stay right. No test is expected to fail, since none could ever pass.
+`ReadCheckTest.aListenerWhoseClocksHideAPauseGivesNoAnswerPastItsBound` is expected to fail. `LeadershipTest.aSuspendedLeaderWhoseClocksHideThePauseGivesNoStaleAnswer` shows that default reads stay right.

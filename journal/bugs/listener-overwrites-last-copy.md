@@ -27,7 +27,7 @@ The case in `testing/cases/adapted` also removes the voter's watermark, without 
 
 ## Tests
 
-`LineageTest`, `ListenerCopyTest`, and in the simulation's `TwoHistoriesTest` the three stories of voters that went back.
+`LineageTest`, `ListenerCopyTest`, and in the simulation's `TwoHistoriesTest` the three stories of voters that went back. Its `itKeepsTheLastCopyThoughItWasDownUntilTheVotersForgotTheFork` is expected to fail.
 
 ## Cost
 
@@ -37,3 +37,7 @@ Up to 800 bytes more with each apply step, and in each such refusal. A listener 
 
 A listener that never met the voters after they went back still copies over its data if their eras do not reach its index: after 64 more elections or membership changes,
 or while they run 0.2.0 or earlier, which keeps none. It looks the same as one that was simply down for as long, and refusing those would leave them down until an operator came.
+With voters of 0.2.0 no rule can tell the two apart. The limit of 64 could go if the eras had a file of their own, which would be a new format, and was not built.
+
+Such a listener loses its store, but [keeps its log](returning-listener-drops-the-last-copy.md) for a day. A reader whose cursor has the hash of that log can still get those changes from it,
+and so can one from before the fork, which is refused once it goes on in the voters' log.

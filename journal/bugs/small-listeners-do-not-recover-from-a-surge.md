@@ -19,4 +19,5 @@ None has been tried. Refuse reads while merges are behind, and stray reads on a 
 
 ## Tests
 
-None yet.
+None shows it. It comes of threads that compete for one core, and the simulator has no processors, so a deterministic test would have to script the starvation that it looks for.
+`ReadRoutingTest.aListenerThatReturnsColdDelaysNoReadByMuch` passes: one cold listener among warm ones is not the cause. To see it, run `bench --workload overload` against one-core listeners.

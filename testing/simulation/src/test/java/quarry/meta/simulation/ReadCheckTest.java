@@ -9,6 +9,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.CheckMessage;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.LeaderReport;
@@ -57,6 +58,25 @@ class ReadCheckTest {
     story.world.runFor(50 * World.MILLIS);
 
     assertThat(replies).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/frozen-machine-answers-past-its-bound.md", withExceptions = AssertionError.class)
+  void aListenerWhoseClocksHideAPauseGivesNoAnswerPastItsBound() {
+    Story story = new Story(1, 3, 1);
+    Machine frozen = story.cluster.machine("l1");
+    node(frozen).process().pause(10 * SECONDS, true);
+    story.isolate(List.of(frozen));
+    story.write();
+    long acknowledged = story.committed();
+    story.world.runFor(9 * SECONDS);
+    frozen.clock().stepWall(-10 * SECONDS);
+    List<Reply> replies = new ArrayList<>();
+    node(frozen).handle(Requests.list().toBuilder().setMaxStalenessMs(1000).build(), replies::add);
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(replies)
+        .noneMatch(reply -> reply.getError() == ErrorCode.OK && reply.getIndex() < acknowledged);
   }
 
   @OnManySeeds

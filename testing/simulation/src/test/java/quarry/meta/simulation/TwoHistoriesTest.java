@@ -10,9 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.DiskImage;
@@ -89,6 +92,51 @@ class TwoHistoriesTest {
     write(story, 200);
 
     assertRefusesAndKeepsItsData(story, warned);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/listener-overwrites-last-copy.md", withExceptions = AssertionError.class)
+  void itKeepsTheLastCopyThoughItWasDownUntilTheVotersForgotTheFork() {
+    Survivor survivor = survivorOf(beforeTheFork(), 30);
+    Story story = afterGoingBack();
+    holdElections(story, 70);
+    write(story, 200);
+    Machine listener = restore(story, survivor);
+    story.world.runFor(10 * SECONDS);
+
+    assertThat(node(listener).namespace().appliedIndex()).isEqualTo(survivor.index());
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/bare-index-goes-on-in-another-log.md", withExceptions = AssertionError.class)
+  void aSessionOfTheLogThatTheVotersLeftIsToldSo() {
+    assertToldOfTheOtherLog(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/bare-index-goes-on-in-another-log.md", withExceptions = AssertionError.class)
+  void soIsAStreamThatStartsFromItsToken() {
+    assertToldOfTheOtherLog(true);
+  }
+
+  /** A session's token has the history's id and an index, and no hash. */
+  private static void assertToldOfTheOtherLog(boolean readsChanges) {
+    Story old = beforeTheFork();
+    write(old, 30);
+    Request.Builder read =
+        Requests.list().toBuilder()
+            .setHistoryId(node(old.leader()).replica().gate().historyId())
+            .setMinIndex(old.committed());
+    if (readsChanges) {
+      read.setReadChanges(ReadChanges.newBuilder().setAfterIndex(old.committed()));
+    }
+    Story story = afterGoingBack();
+    write(story, (int) (old.committed() - story.committed()) + 1);
+    List<Reply> replies = new ArrayList<>();
+    node(story.leader()).handle(read.build(), replies::add);
+    story.world.runFor(SECONDS);
+
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.WRONG_CLUSTER);
   }
 
   @Test

@@ -161,6 +161,18 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aListenerThatReturnsColdDelaysNoReadByMuch() {
+    Node cold = cluster.node("l1");
+    cold.script = request -> Replies.unavailable("starting");
+    cluster.stream(STAT, 1000, 100);
+    cold.script = request -> Replies.ok(1);
+    cold.answersEveryMs = 2;
+    cold.answersAtOnce = 2;
+
+    assertAnsweredWithin(cluster.stream(STAT, 3000, 100), 100);
+  }
+
+  @Test
   void followersServeWhileEveryListenerRefuses() {
     List.of("l1", "l2", "l3")
         .forEach(name -> cluster.node(name).script = request -> Replies.unavailable("cut off"));
