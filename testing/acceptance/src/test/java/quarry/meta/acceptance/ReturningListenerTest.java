@@ -62,8 +62,9 @@ class ReturningListenerTest {
     }
   }
 
+  /** Neither size leaves anything for a cold log while the log proper is full. */
   private static NodeConfig withLog(NodeConfig config) {
-    long bytes = config.role() == NodeConfig.Role.VOTER ? 64L << 10 : 1L << 30;
+    long bytes = config.role() == NodeConfig.Role.VOTER ? 64L << 10 : 256L << 20;
     return config.withTuning(config.tuning().withLogRetention(bytes));
   }
 

@@ -61,7 +61,9 @@ class ReadCheckTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/frozen-machine-answers-past-its-bound.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/frozen-machine-answers-past-its-bound.md",
+      withExceptions = AssertionError.class)
   void aListenerWhoseClocksHideAPauseGivesNoAnswerPastItsBound() {
     Story story = new Story(1, 3, 1);
     Machine frozen = story.cluster.machine("l1");

@@ -95,7 +95,9 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/listener-overwrites-last-copy.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/listener-overwrites-last-copy.md",
+      withExceptions = AssertionError.class)
   void itKeepsTheLastCopyThoughItWasDownUntilTheVotersForgotTheFork() {
     Survivor survivor = survivorOf(beforeTheFork(), 30);
     Story story = afterGoingBack();
@@ -108,13 +110,17 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/bare-index-goes-on-in-another-log.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/bare-index-goes-on-in-another-log.md",
+      withExceptions = AssertionError.class)
   void aSessionOfTheLogThatTheVotersLeftIsToldSo() {
     assertToldOfTheOtherLog(false);
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/bare-index-goes-on-in-another-log.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/bare-index-goes-on-in-another-log.md",
+      withExceptions = AssertionError.class)
   void soIsAStreamThatStartsFromItsToken() {
     assertToldOfTheOtherLog(true);
   }

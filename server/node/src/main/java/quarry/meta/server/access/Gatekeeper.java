@@ -174,7 +174,9 @@ final class Gatekeeper {
       if (unknownSecrets.size() >= MAX_UNKNOWN_SECRETS) {
         unknownSecrets.clear();
       }
-      if (!unknownSecrets.computeIfAbsent(fingerprint, _ -> cluster.awaitCommitted()).getAsBoolean()) {
+      if (!unknownSecrets
+          .computeIfAbsent(fingerprint, _ -> cluster.awaitCommitted())
+          .getAsBoolean()) {
         return true;
       }
     }

@@ -113,8 +113,11 @@ public final class SpaceWatch implements AutoCloseable {
       boolean flushFrees = periodsToFlush > 0;
       core.execute(() -> act(disk, logBytes, flushFrees, isShortOfMemory));
       ColdLog cold = storage.log().cold();
+      long heldBytes = cold.bytes() + storage.log().bytesUpTo(Long.MAX_VALUE);
       cold.trim(
-          retention.coldBytes(disk, cold.bytes(), logBytes), retention.coldSince(Instant.now()));
+          retention.coldBytes(disk, cold.bytes(), logBytes),
+          retention.wholeBytes(disk, heldBytes, logBytes),
+          retention.coldSince(Instant.now()));
       takeBack(disk, storeBytes, core);
     } catch (IOException | StoreException e) {
       // A disk that has failed stops the node at the log's next write.

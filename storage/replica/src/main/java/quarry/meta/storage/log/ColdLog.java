@@ -173,10 +173,6 @@ public final class ColdLog implements AutoCloseable {
     }
   }
 
-  public void trim(long maxBytes, Instant writtenSince) throws IOException {
-    trim(maxBytes, 0, writtenSince);
-  }
-
   private synchronized boolean returnedSince(Instant time) {
     return !returnedAt.isBefore(time);
   }
