@@ -106,6 +106,16 @@ public final class ClientConnection implements RequestReader.Sink {
     flush();
   }
 
+  /** Whether a part of a request is here, and the rest is awaited. */
+  public boolean isInFrame() {
+    return reader.isInFrame();
+  }
+
+  /** Sends what the answer to a ping would be. */
+  public void showLife() {
+    replies.write(0, Reply.getDefaultInstance());
+  }
+
   public void flush() {
     replies.flush();
   }

@@ -26,11 +26,15 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
 
   private static final long DRAIN_POLL_MS = 10;
 
+  /** A client's ping waits behind its large request, and it gives up after 3 s of silence. */
+  private static final long SHOW_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final WriteBufferWaterMark UNREAD_REPLIES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private final Channel channel;
   private final ClientConnection connection;
+  private long showLifeAt;
 
   ClientChannel(Channel channel, ConnectionBudget budget, RequestHandler requests) {
     this.channel = channel;
@@ -41,7 +45,17 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
+    boolean wasInFrame = connection.isInFrame();
     connection.onInput(input);
+    if (connection.isInFrame()) {
+      long now = context.executor().ticker().nanoTime();
+      if (!wasInFrame) {
+        showLifeAt = now + SHOW_LIFE_NANOS;
+      } else if (now - showLifeAt >= 0) {
+        showLifeAt = now + SHOW_LIFE_NANOS;
+        connection.showLife();
+      }
+    }
   }
 
   @Override

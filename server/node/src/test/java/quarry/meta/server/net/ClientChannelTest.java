@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,21 @@ class ClientChannelTest {
         .extracting(Reply::getCause)
         .containsExactly(Cause.OVERLOADED, Cause.NO_CAUSE);
     assertThat(replies.get(1)).isEqualTo(page.toBuilder().setId(2).build());
+  }
+
+  @Test
+  void aClientHearsFromTheNodeEverySecondWhileItsRequestArrives() {
+    channel.freezeTime();
+    ByteBuf frame = frames(stat(1, 10 * READ_BYTES));
+    send(channel, frame.readSlice(READ_BYTES), READ_BYTES);
+    while (frame.readableBytes() > READ_BYTES) {
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      assertThat(replies(channel)).as("while nothing arrives").isEmpty();
+      send(channel, frame.readSlice(READ_BYTES), READ_BYTES);
+      assertThat(replies(channel)).containsExactly(Reply.getDefaultInstance());
+    }
+    send(channel, frame, READ_BYTES);
+    assertThat(received).containsExactly(stat(1, 10 * READ_BYTES));
   }
 
   private EmbeddedChannel connect() {
