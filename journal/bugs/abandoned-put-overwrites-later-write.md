@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
-- **Cases:** clients/abandoned-put-overwrites-later-write
+- **Cases:** clients/abandoned-put-overwrites-later-write, later-bytes-make-old-put-fresh, pause-after-age-is-taken
 
 ## How it showed
 
@@ -15,11 +15,17 @@ A put lay in the socket of a paused node. It replaced a write that was acknowled
 
 ## Fix
 
-`WriteAge` counts the 5 s from when the request's last byte reached the machine, which the kernel keeps (`TCP_INFO`). That covers a pause and a full accept queue alike,
-and the rounds of S3's `If-Match` lost their own timer to it. JSON's changes of voters go the same way.
+`WriteAge` counts the 5 s from the last moment at which the request is known not to have arrived. That is the connection's handshake, which the kernel dates (`TCP_INFO`),
+or a later poll that found its socket empty (`LoopPolls`). That covers a pause and a full accept queue alike, and the rounds of S3's `If-Match` lost their own timer to it. JSON's changes of voters go the same way.
 
-Two other ways were dropped on paper. Refusing writes for a while after a stall of the event loop refuses fresh ones too, and has no right length. Looking only for the caller's close misses a caller whose machine died.
-The kernel's time alone is not enough either: the end of a long body waits in the buffer of a caller that has closed, and arrives fresh. The close comes with it, so a write whose caller has closed is not begun.
+It first used the kernel's date of the connection's last byte. Independent model-run testing showed three faults in that:
+
+- Any later byte made an old put fresh.
+- A wait behind other requests counted, so 888 of 1,500 pipelined puts got 503 from a healthy node. Now each prompt response starts the time anew, while the caller's machine acknowledges them.
+- Without Netty's epoll library there was no date at all. A node now refuses to start without it.
+
+Refusing writes for a fixed while after a stall was dropped on paper, since it has no right length. Looking only for the caller's close misses a caller whose machine died.
+A date alone is not enough either: the end of a long body waits in the buffer of a caller that has closed, and arrives fresh. The close comes with it, so a write whose caller has closed is not begun.
 
 The first form passed that age on as a duration. Independent model-run testing of it paused a busy listener between there and the client, where the time went uncounted. The client now counts from the same reading of the clock.
 
@@ -27,16 +33,15 @@ A request that is held on the way looks the same as a fresh one. For that a call
 
 ## Tests
 
-`AbandonedWriteTest`, with a closed connection, an open one and a long body, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
+`AbandonedWriteTest`, with a closed connection, an open one, a long body, later requests and no epoll, `PipelinedWritesTest`, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
 
 ## Cost
 
-One system call for each HTTP write. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
-A pipelined write that waits 5 s behind others gets 503: 888 of 1,500 did, in one run on a loaded machine.
+One system call for each HTTP write and connection, and ten timers a second on each loop that has served HTTP. A write may have 0.1 s less than its 5 s. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
+A write that comes late in a long pause, on a connection from before it, gets 503 though it is fresh. Nodes no longer start on unsupported systems that have no epoll.
 
 ## What remains
 
-The same testing showed two more. The kernel dates a connection and not a request, so a caller that gives up on a put and sends more on the same connection makes the put fresh. And without Netty's epoll library there is no such date.
-A leader of 0.1.0 ignores the bound.
+A leader of 0.1.0 ignores the bound. A caller that gives up on a pipelined write, but stays connected and is still being answered, looks the same as one that waits for it.
 
-Without a deadline, a request held by a proxy or the network can take effect late. A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.
+Without a deadline, a request held by a proxy or the network can take effect late (`aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused`, expected to fail). A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.

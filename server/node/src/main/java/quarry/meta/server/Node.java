@@ -18,6 +18,7 @@ import quarry.meta.protocol.Dialing;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.loop.ThreadPlacement;
+import quarry.meta.server.net.Sockets;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.state.CommitRecorder;
 import quarry.meta.storage.BadSectors;
@@ -100,6 +101,7 @@ public final class Node {
   }
 
   private static void run(Node node, Vouching vouching) throws IOException {
+    Sockets.requireEpoll();
     Sizing sizing = new Sizing(node.firstConfig);
     ThreadPlacement.start(sizing.isVoter(), sizing.isVoter() ? 0 : sizing.requestLoops());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();

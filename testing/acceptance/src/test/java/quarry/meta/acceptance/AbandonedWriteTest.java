@@ -3,24 +3,28 @@ package quarry.meta.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterFile.Node;
 import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.Limits;
 
@@ -28,6 +32,9 @@ import quarry.meta.protocol.Limits;
 @Tag("slow")
 class AbandonedWriteTest {
   private static final long WAIT_MS = Limits.HTTP_WRITE_TIME.toMillis() + 500;
+  private static final String STAT = "{'bucket':'logs','key':'warm'}";
+  private static final Pattern RESPONSE_HEAD =
+      Pattern.compile("(?is)HTTP/1.1 (\\d+).*content-length: (\\d+)");
 
   @TempDir Path dir;
   private LocalCluster cluster;
@@ -70,6 +77,74 @@ class AbandonedWriteTest {
   }
 
   @Test
+  void laterRequestsOnItsConnectionDoNotMakeAWriteFresh() throws Exception {
+    List<String> keys = List.of("unaccepted", "used", "second");
+    try (Socket used = send(listener, "put", "", put("warm", "new"))) {
+      assertThat(nextStatus(used)).isEqualTo(200);
+      cluster.process(listener.id()).pause();
+      try (Socket unaccepted = send(listener, "put", "", put("unaccepted", "old"))) {
+        send(used, "put", "", put("used", "old"));
+        send(used, "put", "", put("second", "old"));
+        Thread.sleep(WAIT_MS);
+        for (String key : keys) {
+          assertThat(statusOf(send(voter, "put", "", put(key, "new")))).isEqualTo(200);
+        }
+        send(used, "stat", "", STAT);
+        send(unaccepted, "stat", "", STAT);
+
+        cluster.process(listener.id()).resume();
+        List<Integer> statuses =
+            List.of(nextStatus(unaccepted), nextStatus(used), nextStatus(used));
+
+        assertThat(keys.stream().map(this::etagOf)).containsExactly("new", "new", "new");
+        assertThat(statuses).containsOnly(503);
+      }
+      nextStatus(used);
+      Thread.sleep(WAIT_MS);
+      send(used, "put", "", put("fresh", "new"));
+      send(used, "put", "", put("fresh", "newer"));
+      assertThat(List.of(nextStatus(used), nextStatus(used))).containsOnly(200);
+    }
+  }
+
+  @Test
+  void aNodeThatCouldNotDateRequestsDoesNotStart() throws Exception {
+    Path log = dir.resolve("without-epoll.log");
+    List<String> command =
+        Commands.build(
+            null,
+            "small",
+            List.of("-Dio.netty.transport.noNative=true"),
+            "node",
+            "--config=" + dir.resolve(listener.id()).resolve("node.json"));
+    cluster.process(listener.id()).kill();
+    Process node =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      assertThat(node.waitFor(MixedCluster.PATIENCE)).as("it has ended").isTrue();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    assertThat(log).content().contains("needs Linux and Netty's epoll library");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/abandoned-put-overwrites-later-write.md",
+      withExceptions = AssertionError.class)
+  void aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused() throws Exception {
+    String held = put("k", "old");
+    try (Socket proxy = connect(listener)) {
+      Thread.sleep(WAIT_MS);
+      assumeThat(statusOf(send(voter, "put", "", put("k", "new")))).isEqualTo(200);
+      send(proxy, "put", "", held);
+      nextStatus(proxy);
+    }
+
+    assertThat(etagOf("k")).isEqualTo("new");
+  }
+
+  @Test
   void aWriteThatWasHeldOnTheWayPastItsDeadlineIsRefused() throws Exception {
     long now = System.currentTimeMillis();
 
@@ -103,13 +178,24 @@ class AbandonedWriteTest {
         .collect(joining(",", "{'bucket':'logs','ops':[", "]}"));
   }
 
-  private static Socket send(Node node, String operation, String headers, String json)
-      throws IOException {
+  private static Socket connect(Node node) throws IOException {
     URI http = URI.create(node.http());
     Socket socket = new Socket();
     socket.setSendBufferSize(1 << 20);
     socket.setSoTimeout(30_000);
     socket.connect(new InetSocketAddress(http.getHost(), http.getPort()));
+    return socket;
+  }
+
+  private static Socket send(Node node, String operation, String headers, String json)
+      throws IOException {
+    Socket socket = connect(node);
+    send(socket, operation, headers, json);
+    return socket;
+  }
+
+  private static void send(Socket socket, String operation, String headers, String json)
+      throws IOException {
     String request =
         """
         POST /v1/%s HTTP/1.1\r
@@ -121,13 +207,24 @@ class AbandonedWriteTest {
         """
             .formatted(operation, json.length(), headers, json.replace('\'', '"'));
     socket.getOutputStream().write(request.getBytes(UTF_8));
-    return socket;
   }
 
   private static int statusOf(Socket socket) throws IOException {
-    try (var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
-      return Integer.parseInt(
-          in.readLine().substring("HTTP/1.1 ".length(), "HTTP/1.1 200".length()));
+    try (socket) {
+      return nextStatus(socket);
     }
+  }
+
+  /** Reads one response, and nothing of the next. */
+  private static int nextStatus(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) in.readUnsignedByte());
+    }
+    Matcher parts = RESPONSE_HEAD.matcher(head);
+    assertThat(parts.lookingAt()).as("%s", head).isTrue();
+    in.skipNBytes(Long.parseLong(parts.group(2)));
+    return Integer.parseInt(parts.group(1));
   }
 }

@@ -55,7 +55,6 @@ public final class Exchange {
   private boolean isAnonymous = true;
   private boolean mayHaveWritten;
   private long charged;
-  private long readAtNanos;
 
   Exchange(HttpConnection connection, HttpRequest head) {
     this.connection = connection;
@@ -153,7 +152,6 @@ public final class Exchange {
       body.add(piece.content());
       if (piece instanceof LastHttpContent) {
         upload = null;
-        readAtNanos = System.nanoTime();
         body.serve(connection.frontEnd);
       }
     } catch (RuntimeException e) {
@@ -195,7 +193,7 @@ public final class Exchange {
 
   private Request withAge(Request change) {
     LeaderTime.Builder age = LeaderTime.newBuilder().setClock(System.nanoTime());
-    age.setNanos(WriteAge.nanos(channel, head, readAtNanos));
+    age.setNanos(connection.age.nanos(head));
     return change.toBuilder().setDecideBy(age).build();
   }
 

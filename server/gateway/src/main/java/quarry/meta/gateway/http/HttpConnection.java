@@ -44,6 +44,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   final ConnectionBudget budget;
   final RequestHandler handler;
   final FrontEnd frontEnd;
+  final WriteAge age;
   private final RequestDecoder decoder;
 
   /** The request whose body is arriving, if that is being kept. */
@@ -69,7 +70,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     this.budget = budget;
     this.handler = handler;
     this.frontEnd = frontEnd;
-    this.decoder = new RequestDecoder(channel);
+    this.age = new WriteAge(channel);
+    this.decoder = new RequestDecoder(channel, age::onReadingResumed);
   }
 
   /** Appends the handlers that speak HTTP/1.1 for a front end. */
@@ -79,6 +81,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       RequestHandler handler,
       FrontEnd frontEnd) {
     HttpConnection connection = new HttpConnection(pipeline.channel(), budget, handler, frontEnd);
+    pipeline.addFirst(connection.age);
     pipeline.addLast(
         new IdleStateHandler(0, MAX_SECONDS_WITHOUT_REPLY, 0),
         new HttpResponseEncoder(),
@@ -91,6 +94,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     if (!channel.isActive()) {
       return;
     }
+    age.onDecoded();
     if (message instanceof HttpRequest head) {
       inBody = true;
       owesReply = true;
@@ -177,6 +181,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
               budget.finishSending(account, bytes);
               if (keepAlive && !draining && written.isSuccess()) {
                 owesReply = false;
+                age.onResponded();
                 decoder.resume();
               } else if (inBody && bodyFollows && written.isSuccess()) {
                 closeAfterBody = true;

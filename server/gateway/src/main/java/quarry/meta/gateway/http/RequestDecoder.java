@@ -22,17 +22,19 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int HEADER_GROWTH = 32;
 
   private final Channel channel;
+  private final Runnable onReadingResumed;
   private boolean paused;
 
   /** Consumed since the last head or piece of a body was passed on. */
   private int headerBytes;
 
-  RequestDecoder(Channel channel) {
+  RequestDecoder(Channel channel, Runnable onReadingResumed) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES));
     this.channel = channel;
+    this.onReadingResumed = onReadingResumed;
   }
 
   void pause() {
@@ -44,6 +46,13 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (actualReadableBytes() > 0) {
       channel.eventLoop().execute(this::decodeWaiting);
     } else {
+      resumeReading();
+    }
+  }
+
+  private void resumeReading() {
+    if (!channel.config().isAutoRead()) {
+      onReadingResumed.run();
       channel.config().setAutoRead(true);
     }
   }
@@ -85,7 +94,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (context == null || paused) {
       return;
     }
-    channel.config().setAutoRead(true);
+    resumeReading();
     try {
       channelRead(context, Unpooled.EMPTY_BUFFER);
       channelReadComplete(context);

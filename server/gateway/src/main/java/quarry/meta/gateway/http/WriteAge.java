@@ -2,7 +2,10 @@ package quarry.meta.gateway.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.http.HttpRequest;
@@ -10,36 +13,109 @@ import java.util.List;
 import quarry.meta.protocol.Limits;
 
 /**
- * How much of a write's {@link Limits#HTTP_WRITE_TIME} has gone. It runs from when the request
- * reached this machine, since a paused node reads it long after its caller has moved on.
+ * How much of a write's {@link Limits#HTTP_WRITE_TIME} has gone. It runs from the earliest time at
+ * which the request can have reached this machine, since a paused node reads it long after its
+ * caller has moved on. For a pipelined request it runs from the response before, as long as
+ * responses come promptly.
+ *
+ * <p>It comes before TLS in one connection's pipeline. Event loop only.
  */
-final class WriteAge {
+final class WriteAge extends ChannelInboundHandlerAdapter {
   private static final String DEADLINE_HEADER = "x-quarry-deadline";
   private static final long ALL_NANOS = Limits.HTTP_WRITE_TIME.toNanos();
+
+  /** Less than all, since the caller sees a longer wait than the node does. */
+  private static final long PROMPT_NANOS = ALL_NANOS * 4 / 5;
+
   private static final int TCP_ESTABLISHED = 1;
 
-  private WriteAge() {}
+  private final Channel channel;
+  private final LoopPolls polls;
 
-  /** Takes the time at which the node read the request's last byte. May throw a refusal. */
-  static long nanos(Channel channel, HttpRequest head, long readAtNanos) {
-    long waited = Math.max(System.nanoTime() - readAtNanos, silenceNanos(channel));
+  /** The last read, or the end of a time in which the socket was not read. */
+  private long activeAt;
+
+  /** What is still in the socket came after this. */
+  private long unreadAfter;
+
+  /** The last byte of each request that is yet to be decoded came after this. */
+  private long undecodedAfter;
+
+  private long promptResponseAt;
+
+  /** When the time of the request that is being served began. */
+  private long startedAt;
+
+  WriteAge(Channel channel) {
+    this.channel = channel;
+    this.polls = LoopPolls.of(channel.eventLoop());
+    activeAt = System.nanoTime();
+    // Until something is sent, the kernel counts this from the handshake.
+    long queuedMs =
+        channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataSent() : 0;
+    unreadAfter = activeAt - MILLISECONDS.toNanos(queuedMs);
+    undecodedAfter = unreadAfter;
+    promptResponseAt = unreadAfter;
+    startedAt = unreadAfter;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    // Reading is off while whole requests wait in the decoder.
+    if (channel.config().isAutoRead()) {
+      if (polls.beganAfter() - activeAt > 0) {
+        unreadAfter = polls.beganAfter();
+      }
+      undecodedAfter = unreadAfter;
+    }
+    boolean emptiedSocket = ((ByteBuf) bytes).isWritable();
+    if (emptiedSocket) {
+      unreadAfter = later(unreadAfter, polls.beganAfter());
+    }
+    activeAt = System.nanoTime();
+    context.fireChannelRead(bytes);
+  }
+
+  void onReadingResumed() {
+    activeAt = System.nanoTime();
+  }
+
+  /** Call for each part of a request. */
+  void onDecoded() {
+    startedAt = later(undecodedAfter, promptResponseAt);
+  }
+
+  void onResponded() {
+    long now = System.nanoTime();
+    if (now - startedAt < PROMPT_NANOS) {
+      promptResponseAt = now;
+    }
+  }
+
+  /** Of the request that is being served. May throw a refusal. */
+  long nanos(HttpRequest head) {
+    long waited = Math.max(System.nanoTime() - startedAt, silenceNanos());
     return Math.max(waited, ALL_NANOS - nanosUntilDeadline(head));
   }
 
   /**
-   * The kernel knows when the caller's last byte came. The end of a long body can come late, from
-   * the buffer of a caller that has closed, but then the close comes with it.
+   * Responses that the caller's machine does not acknowledge keep no write fresh. The end of a long
+   * body can come late, from the buffer of a caller that has closed, but the close comes with it.
    */
-  private static long silenceNanos(Channel channel) {
+  private long silenceNanos() {
     if (!channel.isActive()) {
       return ALL_NANOS;
     } else if (channel instanceof EpollSocketChannel socket) {
       EpollTcpInfo info = socket.tcpInfo();
       return info.state() == TCP_ESTABLISHED
-          ? MILLISECONDS.toNanos(info.lastDataRecv())
+          ? MILLISECONDS.toNanos(Math.min(info.lastDataRecv(), info.lastAckRecv()))
           : ALL_NANOS;
     }
     return 0;
+  }
+
+  private static long later(long one, long other) {
+    return one - other > 0 ? one : other;
   }
 
   private static long nanosUntilDeadline(HttpRequest head) {

@@ -1,7 +1,6 @@
 package quarry.meta.server.net;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -11,49 +10,35 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import org.slf4j.LoggerFactory;
+import java.io.IOException;
 import quarry.meta.protocol.Dialing;
 
-/** Chooses epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
+/** A node's sockets use epoll. Java's own cannot tell how long a request has lain in the kernel. */
 public final class Sockets {
-  private static final boolean EPOLL = Epoll.isAvailable();
+  private Sockets() {}
 
-  static {
-    if (!EPOLL) {
-      LoggerFactory.getLogger(Sockets.class)
-          .warn(
-              "Netty's epoll is unavailable, so links may take two minutes to recover from a"
-                  + " partition, and after a pause this node may carry out abandoned HTTP writes:"
-                  + " {}",
-              String.valueOf(Epoll.unavailabilityCause()));
+  public static void requireEpoll() throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          "a node needs Linux and Netty's epoll library, which did not load: "
+              + Epoll.unavailabilityCause());
     }
   }
 
-  private Sockets() {}
-
   public static EventLoopGroup loops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threads, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
   }
 
   static Bootstrap dialer(EventLoop loop) {
     return new Bootstrap()
         .group(loop)
-        .channel(channelClass())
+        .channel(EpollSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Dialing.CONNECT_TIMEOUT_MS);
   }
 
-  private static Class<? extends Channel> channelClass() {
-    return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
-  }
-
   static Class<? extends ServerChannel> serverChannelClass() {
-    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    return EpollServerSocketChannel.class;
   }
 }
