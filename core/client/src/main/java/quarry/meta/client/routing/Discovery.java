@@ -43,10 +43,16 @@ final class Discovery {
   private final BiConsumer<String, List<String>> hint;
   private final Map<String, String> nodeIds = new HashMap<>();
   private final Set<String> beingAsked = new HashSet<>();
+
+  /** The voters whose last answer was of another history than {@link #termsHistory}. */
+  private final Set<String> dissenters = new HashSet<>();
+
   private List<String> voters = List.of();
   private List<String> listeners = List.of();
   private @Nullable String leader;
   private long term;
+  private long termsHistory;
+  private long endedHistory;
   private long answers;
   private boolean searching;
   private long searchingSince;
@@ -168,14 +174,46 @@ final class Discovery {
       return;
     }
     try {
-      learn(Directory.parseFrom(reply.getBody()));
+      learn(address, Directory.parseFrom(reply.getBody()));
     } catch (InvalidProtocolBufferException e) {
       problem = address + ": " + e.getMessage();
     }
   }
 
-  private void learn(Directory directory) {
+  /**
+   * Terms start again in a restored cluster, and a node that is left over may name a higher one for
+   * ever. A history can have no leader once most of its voters hold another.
+   */
+  private void checkHistory(String address, long history) {
+    if (history == termsHistory || termsHistory == 0) {
+      dissenters.remove(address);
+      return;
+    }
+    dissenters.add(address);
+    dissenters.retainAll(voters);
+    if (dissenters.size() > voters.size() / 2) {
+      endedHistory = termsHistory;
+      term = 0;
+      countTermsIn(history);
+    }
+  }
+
+  private void countTermsIn(long history) {
+    if (history != termsHistory) {
+      termsHistory = history;
+      dissenters.clear();
+    }
+  }
+
+  private void learn(String address, Directory directory) {
     answers++;
+    long history = directory.getHistoryId();
+    if (history != 0) {
+      checkHistory(address, history);
+      if (history == endedHistory) {
+        return;
+      }
+    }
     if (directory.getListenersCount() > 0) {
       listeners = addresses(directory.getListenersList());
     }
@@ -186,6 +224,7 @@ final class Discovery {
     // A deposed leader that is cut off still names itself, but under an older term.
     if (current && !directory.getLeader().getAddress().isEmpty()) {
       term = directory.getTerm();
+      countTermsIn(history == 0 ? termsHistory : history);
       leader = place(directory.getLeader());
     }
     nodeIds

@@ -162,8 +162,15 @@ final class ScriptedCluster implements Network {
     term++;
   }
 
+  /** Begins another history, whose terms start again. */
+  void restore(String firstLeader) {
+    historyId++;
+    leader = firstLeader;
+    term = 1;
+  }
+
   Directory directory() {
-    Directory.Builder directory = Directory.newBuilder().setTerm(term).setLeader(address(leader));
+    Directory.Builder directory = Directory.newBuilder().setTerm(term).setHistoryId(historyId).setLeader(address(leader));
     for (String name : nodes.keySet()) {
       if (name.startsWith("v")) {
         directory.addVoters(address(name));

@@ -1,0 +1,65 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/** A restored cluster has lower terms than the one before it had. */
+class RestoredClusterTest {
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(1, RoutingOptions.of(List.of("l1", "v2")));
+
+  RestoredClusterTest() {
+    cluster.historyId = 1;
+    for (int i = 0; i < 10; i++) {
+      cluster.elect("v1");
+    }
+  }
+
+  @Test
+  void aListenerThatIsLeftOverDoesNotHideTheNextLeader() {
+    cluster.node("l1").staleDirectory = cluster.directory();
+    cluster.restore("v1");
+    assertThat(cluster.call(WRITE).from).isEqualTo("v1");
+
+    cluster.node("v1").kill();
+    cluster.elect("v3");
+
+    assertThat(cluster.stream(WRITE, 3000, 1)).allMatch(write -> write.from.equals("v3"));
+  }
+
+  @Test
+  void aWriterOfTheEarlierHistoryIsToldThoughItsLeaderIsGone() {
+    Request tied = WRITE.toBuilder().setHistoryId(1).build();
+    assertThat(cluster.call(tied).code()).isEqualTo(ErrorCode.OK);
+
+    cluster.node("v1").kill();
+    cluster.restore("v2");
+    cluster.node("v2").script = request -> Replies.error(ErrorCode.WRONG_CLUSTER, "restored");
+    cluster.run(10);
+
+    assertThat(cluster.call(tied).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
+  void oneVoterOfAnotherHistoryDrawsNoWritesDuringAnOutage() {
+    assertThat(cluster.call(WRITE).from).isEqualTo("v1");
+    Directory.Builder other = cluster.directory().toBuilder().setHistoryId(2).setTerm(1);
+    cluster.node("v2").staleDirectory = other.setLeader(other.getVoters(1)).build();
+
+    cluster.node("v1").kill();
+    cluster.call(WRITE);
+
+    assertThat(cluster.node("v2").writes).isEmpty();
+  }
+}
