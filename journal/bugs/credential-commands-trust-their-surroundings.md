@@ -33,4 +33,4 @@ Commands on one folder run one at a time. The status gains two fields.
 
 ## What remains
 
-Older releases report neither field. Under their leaders a rotation with an overlap reuses a leftover secret, and says so, and their voters are counted by name. `access-keys.secret` names no cluster.
+Older releases report neither field. Under their leaders a rotation with an overlap reuses a leftover secret, and says so, and their voters are counted by name.

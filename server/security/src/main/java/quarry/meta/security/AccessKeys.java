@@ -2,6 +2,7 @@ package quarry.meta.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.CredentialFolder;
 
 /**
  * Keys for HTTP and S3. An access key spells out its grant, and its secret is a keyed hash of it,
@@ -55,8 +57,18 @@ public final class AccessKeys {
   private final AtomicReferenceArray<@Nullable Key> remembered =
       new AtomicReferenceArray<>(REMEMBERED_KEYS);
 
-  AccessKeys(String file) {
+  private AccessKeys(String file) {
     this.roots = Stream.of(file.strip().split("\\s+")).map(RootSecret::new).toList();
+  }
+
+  static AccessKeys read(CredentialFolder folder, String clusterId) throws IOException {
+    AccessKeys keys = new AccessKeys(folder.readSecret(FILE));
+    if (!keys.roots.stream().allMatch(root -> root.mayBelongTo(clusterId))) {
+      throw new IOException(
+          "%s holds a secret of another cluster than %s"
+              .formatted(folder.path().resolve(FILE), clusterId));
+    }
+    return keys;
   }
 
   /** Of the root secrets, newest first. */

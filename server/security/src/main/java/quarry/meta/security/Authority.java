@@ -74,7 +74,7 @@ public final class Authority {
     PrivateFiles.write(folder, CLUSTER_FILE, clusterId + "\n");
     PrivateFiles.write(folder, KEY_FILE, Certificates.pem(key.getPrivate()));
     PrivateFiles.write(folder, AUTHORITY_FILE, Certificates.authority(clusterId, key));
-    PrivateFiles.write(folder, AccessKeys.FILE, Certificates.randomHex(32) + "\n");
+    PrivateFiles.write(folder, AccessKeys.FILE, RootSecret.newHex(clusterId) + "\n");
     PrivateFiles.write(
         folder, Revocations.FILE, Revocations.sign(Set.of(), key.getPrivate()).text());
     // Copied over the folder of an earlier cluster's node, this replaces that cluster's keys.
@@ -172,7 +172,7 @@ public final class Authority {
 
   private void writeKeys(Holder holder) throws IOException {
     AccessKeys.Key key =
-        new AccessKeys(own.readSecret(AccessKeys.FILE)).of(holder, issuesLongKeys());
+        AccessKeys.read(own, clusterId).of(holder, issuesLongKeys());
     PrivateFiles.write(
         root.resolve(holder.name()),
         KEYS_FILE,
@@ -200,7 +200,7 @@ public final class Authority {
             || !isLogged.test(
                 new RootSecret(own.readSecret(NEXT_SECRET_FILE).strip()).fingerprint());
     if (isNew) {
-      PrivateFiles.write(own.path(), NEXT_SECRET_FILE, Certificates.randomHex(32) + "\n");
+      PrivateFiles.write(own.path(), NEXT_SECRET_FILE, RootSecret.newHex(clusterId) + "\n");
     }
     String next = own.readSecret(NEXT_SECRET_FILE).strip();
     announce.accept(new RootSecret(next).fingerprint());

@@ -37,7 +37,7 @@ public final class NodeSecurity {
       throw new IOException(path + " holds a client's credentials, not a node's");
     }
     this.authorities = folder.authorities();
-    this.accessKeys = new AccessKeys(folder.readSecret(AccessKeys.FILE));
+    this.accessKeys = AccessKeys.read(folder, self.clusterId());
     this.adoptedKeys = AdoptedKeys.read(folder, self.clusterId());
     this.revocations = Revocations.read(path, authorities);
     this.outgoingTls = folder.clientTls();
@@ -141,7 +141,7 @@ public final class NodeSecurity {
 
   /** Takes up a root secret that has been replaced on disk, and returns whether there was one. */
   public boolean reloadAccessKeys() throws IOException {
-    AccessKeys found = new AccessKeys(folder.readSecret(AccessKeys.FILE));
+    AccessKeys found = AccessKeys.read(folder, self.clusterId());
     boolean changed = !found.fingerprints().equals(accessKeys.fingerprints());
     if (changed) {
       accessKeys = found;

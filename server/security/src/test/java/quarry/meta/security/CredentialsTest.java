@@ -2,6 +2,7 @@ package quarry.meta.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.Admin;
@@ -75,6 +77,43 @@ class CredentialsTest {
 
   private Grant grantOf(String token) {
     return Objects.requireNonNull(node.accessKeys().checkToken(token)).grant();
+  }
+
+  @Test
+  void aNodeDoesNotTakeAnotherClustersSecret() throws IOException {
+    Authority other = Authority.create(temp.resolve("theirs"), "c2");
+    Path theirs = other.add("voter-1", Role.VOTER, List.of("a.b"), DAY).resolve(AccessKeys.FILE);
+    String token = token(new CredentialFolder(other.add("stranger", Role.WRITE, List.of(), DAY)));
+    Path folder = temp.resolve("ours/voter-1");
+
+    Files.writeString(folder.resolve(AccessKeys.FILE), Files.readString(theirs));
+    Throwable refusal = catchThrowable(node::reloadAccessKeys);
+
+    assertThat(node.accessKeys().checkToken(token)).as("the other cluster's token").isNull();
+    assertThat(grantOf(token(reader)).name()).isEqualTo("reports");
+    assertThat(refusal).hasMessageContaining("another cluster");
+
+    other.rotate(false, _ -> false, _ -> {});
+    Files.writeString(folder.resolve(AccessKeys.FILE), Files.readString(theirs));
+    assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("another cluster");
+
+    Files.writeString(folder.resolve(AccessKeys.FILE), "AB".repeat(32));
+    assertThat(node.reloadAccessKeys()).as("one that was made by hand").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/secret-names-no-cluster.md",
+      withExceptions = AssertionError.class)
+  void aNodeDoesNotTakeAnotherClustersSecretFromAnEarlierRelease() throws IOException {
+    Path theirs = temp.resolve("theirs");
+    Authority.create(theirs, "c2");
+    Path secret = theirs.resolve("authority").resolve(AccessKeys.FILE);
+    Files.writeString(secret, Certificates.randomHex(32) + "\n");
+
+    Files.writeString(temp.resolve("ours/voter-1/" + AccessKeys.FILE), Files.readString(secret));
+
+    assertThatThrownBy(node::reloadAccessKeys).hasMessageContaining("another cluster");
   }
 
   @Test
