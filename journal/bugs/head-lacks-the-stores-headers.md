@@ -31,3 +31,5 @@ A HEAD that asks for a checksum loads Quarry. The recorded headers count towards
 ## What remains
 
 A header that Quarry did not record is still missing, and a listener cannot tell that from an object that has none. Listings show one version of each object, since records have no others.
+
+`ProxyTest.aHeadGivesTheStoresHeadersThoughNobodyRecordedThem` is expected to fail.

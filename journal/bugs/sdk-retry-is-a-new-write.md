@@ -15,8 +15,12 @@ An HTTP caller has no write session.
 
 ## Fix
 
-None has been tried. Take the SDK's invocation id as a write id. The retry may reach another node, so the leader would have to keep those ids.
+None has been built. SDKs send the same `amz-sdk-invocation-id` with each attempt, so a fix exists: the leader would log that id with the write's outcome, and keep it for some minutes.
+That is a new table in the log and in every store, with its own limit and format level. Write sessions cannot carry it, since the leader numbers them.
+
+Two smaller ways are wrong. A table on the forwarding node misses a retry that reaches another node, and holds no outcome after a 504.
+Taking an equal etag for the first attempt would give a lock to two callers that put the same bytes.
 
 ## Tests
 
-None yet.
+`AwsSdkTest.aConditionalPutWhoseFirstAnswerIsLostDoesNotFailOnItself` is expected to fail.

@@ -28,3 +28,5 @@ A link to a file in a read-only folder now counts as a read-only configuration.
 ## What remains
 
 Editors take no lock, so a save in the microseconds between the second read and the rename is still lost.
+
+So is one by an editor that opened the file for writing before the rename, and writes after it. `WholeFileTest.anEditKeepsASaveThatBeganBeforeItEnded` shows that, and is expected to fail.

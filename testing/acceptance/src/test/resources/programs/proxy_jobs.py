@@ -174,6 +174,13 @@ def head_many_entries():
     print(len(client().head_object(Bucket=BUCKET, Key="entries")["Metadata"]), "entries")
 
 
+def cache_control():
+    s3 = client()
+    s3.put_object(Bucket=BUCKET, Key="cached", Body=b"x", CacheControl="max-age=60")
+    for ask in (s3.get_object, s3.head_object):
+        print(ask(Bucket=BUCKET, Key="cached").get("CacheControl"))
+
+
 def list_one_by_one():
     pages = client().get_paginator("list_objects_v2").paginate(
         Bucket=BUCKET, Prefix="~", PaginationConfig={"PageSize": 1})

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
@@ -109,6 +110,24 @@ class StorageClassesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 6})
   void thousandsOfStoredClassesDoNotShutOutOneThatIsInUse(int thousands) {
+    upgradeWithTapeBehindOtherClasses(thousands);
+
+    assertThat(known().contains("TAPE")).isEqualTo(thousands == 1);
+    assertThat(node.edit(KnownClasses.add("TAPE")).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(put("y", "TAPE")).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-refuses-stored-classes.md",
+      withExceptions = AssertionError.class)
+  void aStoredClassNeedsNoAdminHoweverManyThereAre() {
+    upgradeWithTapeBehindOtherClasses(5);
+
+    assertThat(put("y", "TAPE")).isEqualTo(ErrorCode.OK);
+  }
+
+  private void upgradeWithTapeBehindOtherClasses(int thousands) {
     node.formatLevel = FormatLevel.FIRST;
     node.write(Requests.createBucket());
     for (int i = 0; i < thousands; i++) {
@@ -123,10 +142,6 @@ class StorageClassesTest {
     node.formatLevel = FormatLevel.SECOND;
     node.settle();
     finishSurvey();
-
-    assertThat(known().contains("TAPE")).isEqualTo(thousands == 1);
-    assertThat(node.edit(KnownClasses.add("TAPE")).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(put("y", "TAPE")).isEqualTo(ErrorCode.OK);
   }
 
   private void finishSurvey() {

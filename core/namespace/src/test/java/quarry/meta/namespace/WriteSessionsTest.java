@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
@@ -70,6 +71,19 @@ class WriteSessionsTest {
     assertThat(write("bob", session, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
     assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
     assertThat(node.stat("k").getEtag()).isEqualTo("ann");
+  }
+
+  /** Without a sender, a session is opened as an older leader opens it for any. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/session-taken-over-at-level-1.md",
+      withExceptions = AssertionError.class)
+  void aSessionThatAnOlderLeaderOpenedGoesToNoOtherCredential() {
+    node.formatLevel = FormatLevel.FIRST;
+    long annsSession = open("");
+    node.flushAndRestart();
+
+    assertThat(write("bob", annsSession, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
 
   @Test

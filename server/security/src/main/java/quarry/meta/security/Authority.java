@@ -171,8 +171,7 @@ public final class Authority {
   }
 
   private void writeKeys(Holder holder) throws IOException {
-    AccessKeys.Key key =
-        AccessKeys.read(own, clusterId).of(holder, issuesLongKeys());
+    AccessKeys.Key key = AccessKeys.read(own, clusterId).of(holder, issuesLongKeys());
     PrivateFiles.write(
         root.resolve(holder.name()),
         KEYS_FILE,

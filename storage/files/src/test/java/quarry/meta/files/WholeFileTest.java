@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WholeFileTest {
   @Test
@@ -27,6 +30,21 @@ class WholeFileTest {
 
     assertThat(file).hasContent("by hand, edited");
     assertThat(dir.toFile().list()).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voter-overwrites-edit-of-its-configuration.md",
+      withExceptions = AssertionError.class)
+  void anEditKeepsASaveThatBeganBeforeItEnded(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("a"), "old");
+
+    try (OutputStream editor = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
+      WholeFile.edit(file, contents -> (new String(contents, UTF_8) + ", edited").getBytes(UTF_8));
+      editor.write("by hand".getBytes(UTF_8));
+    }
+
+    assertThat(file).content().contains("by hand");
   }
 
   @Test

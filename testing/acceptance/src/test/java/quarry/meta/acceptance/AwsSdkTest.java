@@ -2,24 +2,33 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterFile.S3Credentials;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -29,13 +38,14 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 class AwsSdkTest {
   private final QuarryClient client;
   private final String bucket;
+  private final S3ClientBuilder builder;
   private final S3Client s3;
 
   AwsSdkTest(SharedCluster cluster) {
     client = cluster.client();
     bucket = cluster.newBucket();
     S3Credentials keys = cluster.describe().s3Credentials();
-    s3 =
+    builder =
         S3Client.builder()
             .httpClientBuilder(ApacheHttpClient.builder())
             .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
@@ -43,8 +53,8 @@ class AwsSdkTest {
             .region(Region.US_EAST_1)
             .credentialsProvider(
                 StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())))
-            .build();
+                    AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())));
+    s3 = builder.build();
   }
 
   @AfterEach
@@ -102,6 +112,37 @@ class AwsSdkTest {
                 r -> r.bucket(bucket).key("in-quarry").ifNoneMatch("*"), RequestBody.empty()));
     assertRefused(404, () -> s3.headObject(r -> r.bucket(bucket).key("big")));
     assertRefused(409, () -> s3.deleteBucket(r -> r.bucket(bucket)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sdk-retry-is-a-new-write.md",
+      withExceptions = AssertionError.class)
+  void aConditionalPutWhoseFirstAnswerIsLostDoesNotFailOnItself() {
+    AtomicInteger attempts = new AtomicInteger();
+    ExecutionInterceptor timingOut =
+        new ExecutionInterceptor() {
+          @Override
+          public SdkHttpResponse modifyHttpResponse(
+              Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+            return attempts.incrementAndGet() == 1
+                ? context.httpResponse().toBuilder().statusCode(504).build()
+                : context.httpResponse();
+          }
+        };
+    builder.overrideConfiguration(c -> c.addExecutionInterceptor(timingOut));
+
+    try (S3Client retrying = builder.build()) {
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  retrying.putObject(
+                      r -> r.bucket(bucket).key("k").ifNoneMatch("*"), RequestBody.empty()));
+
+      assumeThat(attempts.get()).isGreaterThan(1);
+      assumeThat(client.stat(bucket, "k").object()).isPresent();
+      assertThat(failure).isNull();
+    }
   }
 
   private static void assertRefused(int status, ThrowingCallable call) {

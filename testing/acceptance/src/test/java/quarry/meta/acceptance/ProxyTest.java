@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real clients at the one endpoint of {@link ProxySite}. The later tests kill its listeners. */
 @Tag("slow")
@@ -109,6 +111,19 @@ class ProxyTest {
     Stream<String> entries = IntStream.range(0, 400).mapToObj("--meta=m%d=v"::formatted);
     site.admin(Stream.concat(put, entries).toArray());
     assertThat(site.python("head_many_entries")).isEqualTo("400 entries\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/head-lacks-the-stores-headers.md",
+      withExceptions = AssertionError.class)
+  @Order(1)
+  void aHeadGivesTheStoresHeadersThoughNobodyRecordedThem() throws IOException {
+    site.admin("put", ProxySite.BUCKET + "/cached", "--size=1", "--etag=e");
+    List<String> getAndHead = site.python("cache_control").lines().toList();
+
+    assumeThat(getAndHead.getFirst()).isEqualTo("max-age=60");
+    assertThat(getAndHead.getLast()).isEqualTo("max-age=60");
   }
 
   @Test

@@ -170,7 +170,8 @@ final class ScriptedCluster implements Network {
   }
 
   Directory directory() {
-    Directory.Builder directory = Directory.newBuilder().setTerm(term).setHistoryId(historyId).setLeader(address(leader));
+    Directory.Builder directory =
+        Directory.newBuilder().setTerm(term).setHistoryId(historyId).setLeader(address(leader));
     for (String name : nodes.keySet()) {
       if (name.startsWith("v")) {
         directory.addVoters(address(name));

@@ -93,7 +93,8 @@ public final class DiscoveryReplies {
   /** Called on the core thread. */
   Directory directory() {
     ReplicaStatus status = replica.status();
-    Directory.Builder directory = Directory.newBuilder().setTerm(status.term()).setHistoryId(replica.gate().historyId());
+    Directory.Builder directory =
+        Directory.newBuilder().setTerm(status.term()).setHistoryId(replica.gate().historyId());
     if (status.leader() != null) {
       directory.setLeader(addressOf(status.leader()));
     }
