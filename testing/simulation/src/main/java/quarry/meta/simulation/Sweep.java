@@ -16,18 +16,6 @@ public final class Sweep {
   /** A broken build fails most seeds, and the first few say enough. Long sweeps allow more. */
   private static final int MAX_FAILURES = 20;
 
-  /** Those that fail for an open bug, and are left to a test that expects it. */
-  static final List<Seed> KNOWN_FAILURES =
-      List.of(
-          new Seed(2174, false),
-          new Seed(100628, false),
-          new Seed(113497, false),
-          new Seed(900104, true),
-          new Seed(901209, true),
-          new Seed(903187, true));
-
-  record Seed(long number, boolean changingVoters) {}
-
   private final long maxFailures;
   private final Map<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
   private final Map<Probe, Long> seedsByProbe = new ConcurrentHashMap<>();
@@ -80,7 +68,7 @@ public final class Sweep {
   }
 
   private void run(long seed, boolean changingVoters) {
-    if (failures.size() >= maxFailures || KNOWN_FAILURES.contains(new Seed(seed, changingVoters))) {
+    if (failures.size() >= maxFailures) {
       return;
     }
     try {

@@ -1,12 +1,18 @@
 package quarry.meta.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.status;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 
@@ -34,6 +40,38 @@ class MissedChangesTest {
   @ExpectedToFail(BUG)
   void aVoterThatMissedTwoRemovalsAnswersARollCallAtTheFirstLevel() {
     assertRecoversAfterTwoRemovals(FormatLevel.FIRST);
+  }
+
+  /** The operator asks for each removal at once, and corrects the files only when refused. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoRemovalsAtTheFirstLevelLeaveNoConfigurationThatStopsARollCall(boolean readOnly) {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.FIRST);
+    if (readOnly) {
+      story.cluster.makeConfigurationsReadOnly();
+    }
+    List<Machine> leaving = story.followers().subList(0, 2);
+    leaving.forEach(Machine::kill);
+    story.removeVoter(leaving.getFirst());
+    List<String> refusals = new ArrayList<>();
+    story.askUntil(
+        voter -> {
+          AdminResult verdict = voter.removeVoter(leaving.getLast().id());
+          if (verdict.outcome() == AdminResult.Outcome.REFUSED) {
+            refusals.add(verdict.message());
+            Configuration current = Configuration.of(status(story.leader()).membership());
+            story.cluster.voters().forEach(each -> each.configure(current));
+          }
+          return verdict;
+        },
+        () -> !story.cluster.isMember(leaving.getLast()));
+    story.write();
+    story.cluster.voters().forEach(Machine::cutPower);
+    story.cluster.voters().forEach(Machine::start);
+
+    assertThat(story.write()).isLessThan(2 * SECONDS);
+    assertThat(!refusals.isEmpty()).isEqualTo(readOnly);
+    assertThat(refusals).allMatch(each -> each.contains("Take " + leaving.getFirst().id() + " out"));
   }
 
   private static void assertListenerReturns(boolean removedRuns) {

@@ -1,7 +1,6 @@
 package quarry.meta.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
 import quarry.meta.simulation.world.World;
 
 /**
@@ -36,24 +34,9 @@ class SeedsTest {
 
   /** Each once failed. Any change of the product tells other stories with them. */
   @ParameterizedTest
-  @CsvSource({"148320, false", "428946, false", "931853, true", "932631, true"})
+  @CsvSource({"148320, false", "428946, false", "931853, true", "932631, true", "2174, false", "100628, false", "113497, false", "129200, false", "900104, true", "901209, true", "902324, true", "903187, true"})
   void aSeedThatOnceStoppedANodeOrTheClusterPasses(long seed, boolean changingVoters) {
     assertThat(Simulation.run(seed, changingVoters, null).probes()).isNotEmpty();
-  }
-
-  /** An unrelated change can steer a seed past the bug. {@link MissedChangesTest} shows a fix. */
-  @ParameterizedTest
-  @FieldSource("quarry.meta.simulation.Sweep#KNOWN_FAILURES")
-  void aSeedThatIsExpectedToFailBreaksNoOtherPromise(Sweep.Seed seed) {
-    try {
-      assertThat(Simulation.run(seed.number(), seed.changingVoters(), null).probes()).isNotEmpty();
-    } catch (AssertionError failure) {
-      assertThat(failure)
-          .hasMessageContainingAll(
-              "never saw a write succeed at format level 1",
-              "records a voter that this log does not know");
-      abort("journal/bugs/node-that-missed-changes-waits.md");
-    }
   }
 
   @Test

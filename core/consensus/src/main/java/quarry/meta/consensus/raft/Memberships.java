@@ -44,7 +44,7 @@ public final class Memberships {
     return !member.getJoining() && !member.getLeaving();
   }
 
-  static boolean isAtFirstLevel(Membership membership) {
+  public static boolean isAtFirstLevel(Membership membership) {
     return FormatLevel.of(membership.getFormatLevel()) == FormatLevel.FIRST;
   }
 

@@ -208,6 +208,11 @@ public final class Raft {
     record.onConfigured(votersAdded, written);
   }
 
+  /** Takes the voters that the configuration lists now. */
+  public void onListed(List<Peer> voters) {
+    record.onListed(voters.stream().map(Peer::id).toList());
+  }
+
   public AdminResult addVoter(Peer peer) {
     return role instanceof Leader leader ? leader.reconfiguration().add(peer) : NOT_LEADER;
   }

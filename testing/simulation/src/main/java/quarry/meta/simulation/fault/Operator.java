@@ -146,7 +146,11 @@ public final class Operator {
     Node node = machine.node();
     Probe probe = node != null && node.isLeading() ? Probe.LEADER_REMOVED : Probe.VOTER_REMOVED;
     persist(
-        voter -> voter.removeVoter(machine.id()),
+        voter -> {
+          if (voter.removeVoter(machine.id()).message().contains("out of \"voters\"")) {
+            world.after(0, this::dropLastRemoved);
+          }
+        },
         () -> !cluster.isMember(machine) || cluster.voters().equals(List.of(machine)),
         () -> {
           world.hit(probe, machine.id());
@@ -154,6 +158,18 @@ public final class Operator {
             machine.kill();
           }
         });
+  }
+
+  /** Does what a refused removal asks for, and no more. */
+  private void dropLastRemoved() {
+    String last = membership().getLastRemoved();
+    for (Machine member : cluster.machines().stream().filter(cluster::isMember).toList()) {
+      Configuration old = member.configuration();
+      member.configure(
+          new Configuration(
+              old.voters().stream().filter(peer -> !peer.id().equals(last)).toList(),
+              old.votersAdded()));
+    }
   }
 
   private void persist(Consumer<VoterReplica> request, BooleanSupplier isDone, Runnable then) {
