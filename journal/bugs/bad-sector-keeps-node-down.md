@@ -18,6 +18,9 @@ A read error is never taken for damage.
 After every second stop for an I/O error, `BadSectors` reads the closed log and store whole. A place counts as damage if it fails four times, a second apart, while a probe can be written,
 synced and read back from the device. Its part is then set aside, as for wrong bytes. More than three unreadable files look like a device that is partly away, and nothing is moved.
 
+Independent model-run reading of that found that the count of stops never falls, and that RocksDB's own text logs were read too. Two passing errors could so condemn a sound store. Those files are now skipped.
+The count stays, since a bad sector in cold data stops a node only once in hours.
+
 ## Tests
 
 `BadSectorsTest`, in which `aLogWithBadSectorsInFourOfItsFilesIsSetAside` is expected to fail. The two cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.

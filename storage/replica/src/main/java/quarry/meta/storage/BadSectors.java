@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import quarry.meta.files.Presence;
 import quarry.meta.storage.checkpoint.StateFolder;
 
@@ -27,6 +28,9 @@ public final class BadSectors {
 
   /** With more, a whole region of the device is away, and may return. */
   private static final int MAX_FILES = 3;
+
+  /** RocksDB's notes for people, which it never reads. */
+  private static final Pattern TEXT_LOG = Pattern.compile("LOG(\\.old\\.\\d+)?");
 
   private record Place(String part, Path file, long offset) {}
 
@@ -72,7 +76,9 @@ public final class BadSectors {
 
   private void scan(String part, Path files) throws IOException {
     for (Path file : Disk.list(files)) {
-      if (found.size() <= MAX_FILES && Presence.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      if (found.size() <= MAX_FILES
+          && !TEXT_LOG.matcher(String.valueOf(file.getFileName())).matches()
+          && Presence.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
         long offset = firstUnreadable(file, 0, Long.MAX_VALUE);
         if (offset >= 0) {
           found.add(new Place(part, file, offset));

@@ -54,6 +54,13 @@ class BadSectorsTest {
   }
 
   @Test
+  void aBadSectorInAFileThatTheStoreNeverReadsIsNoDamage() throws IOException {
+    search(new Spoiled(file -> file.endsWith("LOG") || file.toString().contains("LOG.old.")));
+
+    assertThat(damaged()).doesNotExist();
+  }
+
+  @Test
   void anErrorThatPassesIsNoDamage() throws IOException {
     Spoiled disk = new Spoiled(BadSectorsTest::isSecondSegment);
     disk.errorsLeft = 3;
