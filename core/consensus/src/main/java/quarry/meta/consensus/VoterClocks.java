@@ -38,6 +38,9 @@ public final class VoterClocks {
   /** The monotonic clock is one voter's too, so nothing is carried further on it than this. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(10);
 
+  /** Two voters can each find their certificate valid only by the other's clock, and take turns. */
+  private static final long STAY_NANOS = SECONDS.toNanos(60);
+
   /** Empty from a voter of release 0.1.0. */
   private record Reading(OptionalLong wallMillis, long lostMillis, long heardAt) {}
 
@@ -54,6 +57,11 @@ public final class VoterClocks {
   private long expectedMillis;
 
   private long expectedAt;
+
+  /** When this voter last gave way because of its certificate. The term is 0 if it never has. */
+  private long gaveWayInTerm;
+
+  private long gaveWayAt;
 
   public VoterClocks(String self, Clock clock) {
     this.self = self;
@@ -168,17 +176,15 @@ public final class VoterClocks {
 
   /**
    * If this voter's clock is far from a majority's, returns that majority. Where no majority
-   * agrees, a clock at which its own certificate is not valid counts as wrong.
+   * agrees, a clock at which its own certificate is not valid counts as wrong, but in at most one
+   * term a minute.
+   *
+   * @param term the one that this voter leads
    */
-  public synchronized List<String> fitterToLead(LongPredicate isCertifiedAt) {
+  public synchronized List<String> fitterToLead(long term, LongPredicate isCertifiedAt) {
     OptionalLong agreed = majorityMillis();
     if (agreed.isEmpty()) {
-      return isCertifiedAt.test(clock.wallMillis())
-          ? List.of()
-          : othersClocks().entrySet().stream()
-              .filter(voter -> isCertifiedAt.test(voter.getValue()))
-              .map(Map.Entry::getKey)
-              .toList();
+      return isCertifiedAt.test(clock.wallMillis()) ? List.of() : certifying(term, isCertifiedAt);
     }
     if (Math.abs(clock.wallMillis() - agreed.getAsLong()) <= UNFIT_MILLIS) {
       return List.of();
@@ -187,6 +193,22 @@ public final class VoterClocks {
         .filter(voter -> agree(voter.getValue(), agreed.getAsLong()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private List<String> certifying(long term, LongPredicate isCertifiedAt) {
+    if (gaveWayInTerm != 0 && gaveWayInTerm != term && clock.nanos() - gaveWayAt < STAY_NANOS) {
+      return List.of();
+    }
+    List<String> fitter =
+        othersClocks().entrySet().stream()
+            .filter(voter -> isCertifiedAt.test(voter.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!fitter.isEmpty()) {
+      gaveWayInTerm = term;
+      gaveWayAt = clock.nanos();
+    }
+    return fitter;
   }
 
   /** Says what is wrong with the clocks or the log's time, and what to do; empty if nothing. */

@@ -32,20 +32,34 @@ class VoterClocksTest implements Clock {
   @Test
   void onlyAMajorityThatAgreesOnAFarOtherTimeIsFitterToLead() {
     hear("b", NOW + DAY);
-    assertThat(clocks.fitterToLead(_ -> true)).isEmpty();
+    assertThat(clocks.fitterToLead(1, _ -> true)).isEmpty();
     hear("c", NOW + DAY);
-    assertThat(clocks.fitterToLead(_ -> true)).containsExactly("b", "c");
+    assertThat(clocks.fitterToLead(1, _ -> true)).containsExactly("b", "c");
 
     wallMillis += DAY - 30_000;
-    assertThat(clocks.fitterToLead(_ -> true)).isEmpty();
+    assertThat(clocks.fitterToLead(1, _ -> true)).isEmpty();
   }
 
   @Test
   void ofTwoClocksThatDisagreeOneThatRejectsItsCertificateIsWrong() {
     hear("b", NOW + DAY);
 
-    assertThat(clocks.fitterToLead(millis -> millis > NOW)).containsExactly("b");
-    assertThat(clocks.fitterToLead(_ -> false)).isEmpty();
+    assertThat(clocks.fitterToLead(1, millis -> millis > NOW)).containsExactly("b");
+    assertThat(clocks.fitterToLead(1, _ -> false)).isEmpty();
+  }
+
+  /** The other's certificate may be as wrong by its own clock, and right by this one. */
+  @Test
+  void aLeadThatComesBackIsKeptForAMinuteInSpiteOfTheCertificate() {
+    hear("b", NOW + DAY);
+    assertThat(clocks.fitterToLead(1, millis -> millis > NOW)).containsExactly("b");
+
+    assertThat(clocks.fitterToLead(3, millis -> millis > NOW)).isEmpty();
+
+    monotonicMillis += 60_000;
+    hear("b", NOW + DAY);
+    assertThat(clocks.fitterToLead(3, millis -> millis > NOW)).containsExactly("b");
+    assertThat(clocks.fitterToLead(3, millis -> millis > NOW)).containsExactly("b");
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
+import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -46,7 +47,12 @@ final class AutomaticHandover {
    * links to the other voters keep it in office. On the core thread.
    */
   static void beginIfClockIsWrong(VoterReplica voter, Access access) {
-    String successor = voter.giveWayToOneOf(voter.clocks().fitterToLead(access::isCertifiedAt));
+    RaftStatus raft = voter.raftStatus();
+    if (raft == null || !raft.role().equals("leader")) {
+      return;
+    }
+    String successor =
+        voter.giveWayToOneOf(voter.clocks().fitterToLead(raft.term(), access::isCertifiedAt));
     if (successor != null) {
       LOG.warn("This leader's clock is wrong, so it hands over to {}", successor);
     }
