@@ -24,8 +24,11 @@ The first form looked only at memberships after the index. Independent model-run
 and a leader whose log no longer shows that one refuses to repeat an addition. Refusing removals too was a mistake: the next testing found that every `voter remove` that needs an announcement
 failed once the log had been trimmed.
 
+`voter lead` was repeated also while no leader could be seen, and so could depose the one that it had just made. Every change is now repeated only after a leader has shown that it is missing.
+
 ## Tests
 
+`QuarryClientTest.aHandoverIsNotAskedForAgainWhileItsOutcomeCannotBeSeen`.
 `OperatorsRequestsTest.aRemovalIsRepeatedAfterItsAnnouncementThoughTheLogHasBeenTrimmed`.
 `OperatorsRequestsTest.aRepeatThatBeganWhileTheVoterWasJoiningDoesNotUndoItsRemoval`.
 `VoterChangesTest.anAdditionThatIsStillWaitingDoesNotUndoARemoval`, which needs no cut link, and `OperatorsRequestsTest.aLeaderTellsAChangeThatWasUndoneFromOneThatWasNeverMade`.
@@ -36,4 +39,4 @@ One more round trip. A change that a failover lost is not repeated to a leader o
 
 ## What remains
 
-The tools of 0.2.0 still repeat blindly. A cut-off `voter lead ID` can hand over a second time, which loses nothing.
+The tools of 0.2.0 still repeat blindly. If the lead moves on from ID while `voter lead ID` is cut off, that hands it back, which loses nothing.

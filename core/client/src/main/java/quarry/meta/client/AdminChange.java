@@ -50,7 +50,8 @@ final class AdminChange {
                 "The change has begun but not ended; the status tells how far it is")
             .withCallersStack();
       }
-      boolean mayRepeat = !repeat.hasRepeatSince() || (leader != null && leader.getJudgesRepeats());
+      // With no leader in sight, the repeat could reach the one that a handover has just made.
+      boolean mayRepeat = leader != null && (!repeat.hasRepeatSince() || leader.getJudgesRepeats());
       if (shown == null && mayRepeat && System.nanoTime() - askedAt > ASK_GAP.toNanos()) {
         ask(scope.withTimeout(LOOK_TIMEOUT), repeat, true);
         askedAt = System.nanoTime();
