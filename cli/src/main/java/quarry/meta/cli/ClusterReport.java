@@ -131,6 +131,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
           + "If it does not, check the network between them.";
     } else if (voters().stream().anyMatch(this::isStalled)) {
       return "Too few voters store the leader's entries, so no write can commit.";
+    } else if (voters().stream().allMatch(ClusterReport::awaitsCheckpoint)) {
+      return "No voter has a store that its log goes on from, so none can lead.";
     } else if (absent.isEmpty() && voters().stream().allMatch(ClusterReport::isBlank)) {
       return "No voter knows of any election. If this lasts, and the cluster is new, they were"
           + " started without --create: run 'init' again, and use empty data folders.";
@@ -146,6 +148,11 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
             + " Unverified voters wait for every voter. If one is gone for good, restart those"
             + " whose disks are certainly current with 'node --trust-disk'."
         : start;
+  }
+
+  private static boolean awaitsCheckpoint(Survey.Node voter) {
+    NodeStatus status = voter.status();
+    return status != null && status.hasCatchUp() && status.getCatchUp().getSource().isEmpty();
   }
 
   private static boolean isBlank(Survey.Node voter) {

@@ -105,6 +105,9 @@ final class StatusText {
   private String state(Survey.Node node, NodeStatus status) {
     if (status.hasCatchUp()) {
       CatchUpStatus copy = status.getCatchUp();
+      if (copy.getSource().isEmpty()) {
+        return "waiting for a checkpoint";
+      }
       return "copying from %s: %d%% of %,d MiB"
           .formatted(
               copy.getSource(),

@@ -20,10 +20,12 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 
@@ -133,6 +135,40 @@ class TwoHistoriesTest {
       assertThat(fresh.withTimeout(PATIENCE).stat(bucket, "first").exists()).isFalse();
     } finally {
       cluster.discard();
+    }
+  }
+
+  @Test
+  void statusSaysWhatToDoWhenNoRestoredVoterHasAStore(SharedCluster source, @TempDir Path temp)
+      throws Exception {
+    source.newBucket();
+    Path backup = temp.resolve("backup.qmb");
+    Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
+    Path dir = temp.resolve("c");
+    Cli.PLAIN.ok(
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
+    Path file = dir.resolve("voter-1/node.json");
+    NodeConfig config = NodeConfig.read(file);
+    Files.writeString(Path.of(config.dataDir(), "state/live"), "damaged");
+    Process voter =
+        new ProcessBuilder(Commands.small("node", "--config", file.toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(temp.resolve("output").toFile())
+            .start();
+    try (QuarryClient client = QuarryClient.connect(config.advertise())) {
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> client.admin().status(config.advertise()).hasCatchUp());
+
+      assertThat(Cli.PLAIN.run("status", "--seeds", config.advertise()).out())
+          .doesNotContain("No action is needed", "'init'", "copying from")
+          .contains("waiting for a checkpoint", "No voter has a store", "restore a backup");
+    } finally {
+      voter.destroyForcibly().waitFor();
+      Files.deleteIfExists(
+          StorageOptions.defaultMarkFolder()
+              .resolve(StorageOptions.markName(config.clusterId(), config.id())));
     }
   }
 

@@ -96,6 +96,10 @@ public final class StatusReporter {
     if (replica.gate().isServing()) {
       return "";
     }
+    if (self.getCatchingUp() && status.transfer() == null && replica instanceof VoterReplica) {
+      return "It needs a checkpoint, and no node is sending one yet. If this lasts, start the nodes"
+          + " that are down. If none has a store, restore a backup on empty folders.";
+    }
     if (self.getCatchingUp()) {
       return "It is copying a checkpoint from another node. No action is needed.";
     }
