@@ -27,6 +27,7 @@ Independent model-run testing of that found a voter that had moved, and then los
 ## Tests
 
 `CopyGuardTest`, and `OldFolderTest.aSoleVotersCopyStartsElsewhereOnlyOnceTheMoveIsVouchedFor`. The model and the simulator have no addresses that could tell.
+`OldFolderTest.aSoleVoterDoesNotServeOnceACopyHasGoneOnAtItsAddress` is expected to fail.
 
 ## Cost
 

@@ -26,6 +26,7 @@ The loss is saved with the voter's state, so the rule outlasts a restart. It als
 ## Cost
 
 Where voters are created or restored again beside their old watermarks, one that starts on an empty or damaged folder before the first election now stops that election. Create or restore that one too.
+So does a folder that 0.2.0 restored and started there without an election: it noted no watermarks, and is the same as an early copy.
 
 ## What remains
 

@@ -24,7 +24,7 @@ Refusing removals from an even number at level 1 was rejected: a dead voter woul
 ## Tests
 
 `QuorumModelTest` now has level 1. With `IGNORES_DROPPED_VOTERS` it finds the fork among two voters and among four, and with the rule none. The second rule only refuses, and is not in the model.
-`OldFoldersTest.atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedByEither` shows each rule alone.
+`OldFoldersTest.atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedByEither` shows each rule alone. `atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedWithoutEither` is expected to fail.
 
 ## Cost
 

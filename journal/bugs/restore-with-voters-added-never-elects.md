@@ -19,9 +19,12 @@ The files' `votersAdded` was above the new log's 0, which is how a roll call kno
 
 Taking the count at the first start would excuse an old copy of a folder that had not run yet. Resetting it in `node.json` fails where that is read-only.
 
+Independent model-run reading of that found that files may differ. A founder with a lower count could win, and a read-only file with a higher one then barred every roll call.
+A first start now reports its folder's count, so the founder with the highest wins.
+
 ## Tests
 
-`TwoHistoriesTest.aConfigurationThatCountedAddedVotersServesARestoreAcrossAReboot`, in the acceptance tests.
+`TwoHistoriesTest.aConfigurationThatCountedAddedVotersServesARestoreAcrossAReboot`, in the acceptance tests, and `OldFoldersTest.votersThatWereCreatedWithDifferentCountsComeBackFromAPowerCut`.
 
 ## Cost
 

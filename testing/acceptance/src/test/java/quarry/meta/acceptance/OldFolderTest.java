@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import quarry.meta.client.UnavailableException;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.List;
 import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -107,6 +110,52 @@ class OldFolderTest {
     } finally {
       if (moved != null) {
         moved.destroyForcibly().waitFor();
+      }
+      cluster.discard();
+    }
+  }
+
+  /** The address is pointed at the copy's machine, and later back. Each has its own marks. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/copied-voter-runs-beside-original.md",
+      withExceptions = AssertionError.class)
+  void aSoleVoterDoesNotServeOnceACopyHasGoneOnAtItsAddress(@TempDir Path temp) throws Exception {
+    LocalCluster cluster = soleVoter(temp.resolve("c"));
+    ClusterFile.Node voter = cluster.describe().voters().getFirst();
+    Process copy = null;
+    try (QuarryClient client =
+        QuarryClient.builder(List.of(voter.address())).timeout(Duration.ofMinutes(1)).build()) {
+      client.createBucket("early");
+      Path mark =
+          StorageOptions.defaultMarkFolder()
+              .resolve(StorageOptions.markName(client.clusterId(), voter.id()));
+      cluster.process(voter.id()).kill();
+      copy(Path.of(voter.dataDir()), temp.resolve("copy"));
+      JsonMapper json = new JsonMapper();
+      ObjectNode settings =
+          json.readValue(temp.resolve("c/voter-1/node.json").toFile(), ObjectNode.class);
+      Path config = temp.resolve("node.json");
+      json.writeValue(config.toFile(), settings.put("dataDir", "copy"));
+      Files.delete(mark);
+      copy =
+          new ProcessBuilder(Commands.small("node", "--config", config.toString()))
+              .redirectErrorStream(true)
+              .redirectOutput(temp.resolve("output").toFile())
+              .start();
+      client.createBucket("late");
+      copy.destroyForcibly().waitFor();
+      Files.delete(mark);
+      cluster.process(voter.id()).restart();
+
+      try (QuarryClient fresh = QuarryClient.connect(voter.address())) {
+        assertThat(fresh.withTimeout(Duration.ofMinutes(1)).listBuckets("")).hasSize(2);
+      } catch (UnavailableException refusal) {
+        assertThat(cluster.process(voter.id()).isAlive()).isFalse();
+      }
+    } finally {
+      if (copy != null) {
+        copy.destroyForcibly().waitFor();
       }
       cluster.discard();
     }

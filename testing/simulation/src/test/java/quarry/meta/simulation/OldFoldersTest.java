@@ -21,6 +21,7 @@ import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
 /** Old folders, and parts of them, that look current unless something outside them remembers. */
@@ -157,6 +158,27 @@ class OldFoldersTest {
     new Story(cluster).write();
   }
 
+  @OnManySeeds
+  void votersThatWereCreatedWithDifferentCountsComeBackFromAPowerCut(long seed) {
+    Cluster cluster = new Cluster(new World(seed, null), Setup.plain(3, 0), FormatLevel.NEWEST);
+    cluster.makeConfigurationsReadOnly();
+    List<Machine> voters = cluster.voters();
+    voters.forEach(Machine::cutPower);
+    for (Machine voter : voters) {
+      int votersAdded = voter.equals(voters.getLast()) ? 2 : 0;
+      voter.configure(new Configuration(voter.configuration().voters(), votersAdded));
+      voter.disk().createAgain(votersAdded);
+    }
+    voters.forEach(Machine::start);
+    Story story = new Story(cluster);
+    story.write();
+
+    voters.forEach(Machine::cutPower);
+    voters.forEach(Machine::start);
+
+    assertThat(story.write()).isLessThan(2 * SECONDS);
+  }
+
   @Test
   void newVotersElectALeaderThoughOneHasLostItsDisk() {
     Cluster cluster = new Cluster(new World(1, null), Setup.plain(3, 0), FormatLevel.NEWEST);
@@ -227,6 +249,20 @@ class OldFoldersTest {
   @ParameterizedTest
   @ValueSource(strings = {"configuration", "watermark"})
   void atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedByEither(String remembering) {
+    assertRemovedAndEmptiedAreStopped(
+        remembering.equals("configuration"), remembering.equals("watermark"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/removed-voter-revives-old-log-at-level-1.md",
+      withExceptions = Violation.class)
+  void atTheFirstLevelARemovedVoterAndAnEmptiedOneAreStoppedWithoutEither() {
+    assertRemovedAndEmptiedAreStopped(false, false);
+  }
+
+  private static void assertRemovedAndEmptiedAreStopped(
+      boolean keepsConfiguration, boolean keepsWatermark) {
     Story story = new Story(1, Setup.plain(2, 0), FormatLevel.FIRST);
     Machine stays = story.leader();
     Machine removed = story.followers().getFirst();
@@ -239,9 +275,10 @@ class OldFoldersTest {
 
     stays.cutPower();
     stays.disk().wipe();
-    if (remembering.equals("watermark")) {
+    if (!keepsConfiguration) {
       stays.configure(stale);
-    } else {
+    }
+    if (!keepsWatermark) {
       stays.disk().loseWatermarkFile();
     }
     stays.start();

@@ -62,9 +62,13 @@ final class VoterRecord {
               .build();
     }
     VoterStore.Disk disk = watermarks.foundBehind() ? VoterStore.Disk.LOST : store.disk();
-    // A configuration that is used again for a new cluster speaks of the old one.
+    // A configuration that is used again for a new cluster speaks of the old one. Still, the log
+    // must begin at the highest count that a founder's folder has, so only that founder may win.
     boolean justCreated = disk == VoterStore.Disk.CURRENT && state.getStartId().isEmpty();
-    this.configuredVotersAdded = justCreated ? 0 : options.votersAdded();
+    this.configuredVotersAdded = 
+        justCreated
+            ? Math.min(options.votersAdded(), state.getVotersAddedAtCreation())
+            : options.votersAdded();
     boolean lost = disk == VoterStore.Disk.LOST || state.getLost();
     boolean vouched =
         options.trustDisk() && !lost && configuredVotersAdded <= found.getVotersAdded();

@@ -61,6 +61,13 @@ public final class Disk {
     writeMark();
   }
 
+  /** Formats it again, as for a voter whose configuration has served an earlier cluster. */
+  public void createAgain(int votersAdded) {
+    image = new DiskImage();
+    image.voter = VoterState.newBuilder().setVotersAddedAtCreation(votersAdded).build();
+    writeMark();
+  }
+
   public VoterState voterState() {
     return image.voter;
   }
