@@ -42,6 +42,28 @@ class MissedChangesTest {
     assertRecoversAfterTwoRemovals(FormatLevel.FIRST);
   }
 
+  @Test
+  void atTheFirstLevelAWorkingVoterStaysUntilOneThatMissedTheLastRemovalIsBack() {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.FIRST);
+    List<Machine> followers = story.followers();
+    Machine away = followers.getLast();
+    away.cutPower();
+    story.removeVoter(followers.get(0));
+    story.world.runFor(2 * SECONDS);
+
+    AdminResult verdict =
+        story.ask(story.leader(), voter -> voter.removeVoter(followers.get(1).id()));
+
+    assertThat(verdict.outcome()).isEqualTo(AdminResult.Outcome.REFUSED);
+    assertThat(verdict.message()).contains("Start " + away.id());
+    away.start();
+    story.removeVoter(followers.get(1));
+    story.write();
+    story.cluster.machines().forEach(Machine::cutPower);
+    story.cluster.voters().forEach(Machine::start);
+    assertThat(story.write()).isLessThan(2 * SECONDS);
+  }
+
   /** The operator asks for each removal at once, and corrects the files only when refused. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -71,7 +93,8 @@ class MissedChangesTest {
 
     assertThat(story.write()).isLessThan(2 * SECONDS);
     assertThat(!refusals.isEmpty()).isEqualTo(readOnly);
-    assertThat(refusals).allMatch(each -> each.contains("Take " + leaving.getFirst().id() + " out"));
+    assertThat(refusals)
+        .allMatch(each -> each.contains("Take " + leaving.getFirst().id() + " out"));
   }
 
   private static void assertListenerReturns(boolean removedRuns) {
@@ -90,13 +113,12 @@ class MissedChangesTest {
   }
 
   private static void assertRecoversAfterTwoRemovals(int level) {
-    Story story = new Story(1, Setup.plain(5, 0), level);
+    Story story = new Story(1, Setup.plain(7, 0), level);
     List<Machine> followers = story.followers();
     followers.getLast().cutPower();
-    for (Machine leaving : followers.subList(0, 2)) {
-      story.removeVoter(leaving);
-      leaving.kill();
-    }
+    followers.subList(0, 2).forEach(Machine::kill);
+    story.world.runFor(2 * SECONDS);
+    followers.subList(0, 2).forEach(story::removeVoter);
     story.world.runFor(SECONDS);
     story.cluster.voters().forEach(Machine::cutPower);
     story.cluster.voters().forEach(Machine::start);

@@ -34,7 +34,21 @@ class SeedsTest {
 
   /** Each once failed. Any change of the product tells other stories with them. */
   @ParameterizedTest
-  @CsvSource({"148320, false", "428946, false", "931853, true", "932631, true", "2174, false", "100628, false", "113497, false", "129200, false", "900104, true", "901209, true", "902324, true", "903187, true"})
+  @CsvSource({
+    "148320, false",
+    "428946, false",
+    "931853, true",
+    "932631, true",
+    "2174, false",
+    "100628, false",
+    "113497, false",
+    "129200, false",
+    "900104, true",
+    "901209, true",
+    "902324, true",
+    "903187, true",
+    "930472, true"
+  })
   void aSeedThatOnceStoppedANodeOrTheClusterPasses(long seed, boolean changingVoters) {
     assertThat(Simulation.run(seed, changingVoters, null).probes()).isNotEmpty();
   }

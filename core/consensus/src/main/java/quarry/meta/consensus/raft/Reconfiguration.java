@@ -133,7 +133,7 @@ final class Reconfiguration {
     if (!Quorum.isMet(rest, followers.standingsIf(followers::isReachable))) {
       return refusalToShrink(id, Memberships.voters(rest));
     }
-    AdminResult refusal = refusalToForgetLastRemoved(id);
+    AdminResult refusal = FirstLevelRemoval.refusal(membership(), id, followers);
     if (refusal != null) {
       return refusal;
     }
@@ -165,41 +165,6 @@ final class Reconfiguration {
         ? AdminResult.busy("without " + id + ", too few voters are verified and working" + stalls)
         : AdminResult.refused(
             "without " + id + ", the voters that are up would be no quorum" + stalls);
-  }
-
-  /**
-   * At level 1 a roll call excuses a configuration for naming the last removed member, and no
-   * earlier one: see {@link RollCall#isOutdated}. So the next removal waits until none names it. A
-   * member that is not working cannot hold it up, or two dead voters would keep each other.
-   */
-  private @Nullable AdminResult refusalToForgetLastRemoved(String leavingId) {
-    String last = membership().getLastRemoved();
-    if (!Memberships.isAtFirstLevel(membership()) || Memberships.find(membership(), last) != null) {
-      return null;
-    }
-    List<String> stale = new ArrayList<>();
-    boolean readOnly = false;
-    for (Member each : RollCall.roll(membership())) {
-      Incarnation heard = followers.standingsIf(followers::isReachable).apply(each.getId());
-      if (heard != null
-          && !each.getId().equals(leavingId)
-          && heard.getListedVotersList().contains(last)) {
-        stale.add(each.getId());
-        readOnly |= heard.getConfigurationReadOnly();
-      }
-    }
-    if (stale.isEmpty()) {
-      return null;
-    }
-    String why =
-        ("the configuration of %s still lists %s, so after another removal the cluster would not"
-                + " come back from a power cut")
-            .formatted(String.join(", ", stale), last);
-    return readOnly
-        ? AdminResult.refused(
-            "%s. Take %s out of \"voters\" in each node.json, and ask again; no restart is needed"
-                .formatted(why, last))
-        : AdminResult.busy(why);
   }
 
   private AdminResult onceSettled(String message) {

@@ -65,7 +65,7 @@ final class VoterRecord {
     // A configuration that is used again for a new cluster speaks of the old one. Still, the log
     // must begin at the highest count that a founder's folder has, so only that founder may win.
     boolean justCreated = disk == VoterStore.Disk.CURRENT && state.getStartId().isEmpty();
-    this.configuredVotersAdded = 
+    this.configuredVotersAdded =
         justCreated
             ? Math.min(options.votersAdded(), state.getVotersAddedAtCreation())
             : options.votersAdded();

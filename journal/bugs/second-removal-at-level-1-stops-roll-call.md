@@ -1,0 +1,37 @@
+# Two removals at format level 1 and a power cut stopped the cluster
+
+- **Kind:** crash or hang
+- **State:** fixed
+- **Found by:** the simulator, and traced by independent model-run testing of the quorum rules
+- **Cases:** read-only-configurations-stop-level-1
+
+## How it showed
+
+Two of five voters were removed while every `node.json` was read-only. After a power cut the other three elected nobody, as with 0.2.0. Writable files did the same if the cut came before they were rewritten.
+About one random run in 15,000 met it.
+
+## Cause
+
+At level 1, a configuration that names a voter which the log does not is how an old log looks. Only the last removed voter is excused.
+
+## Fix
+
+A removal at level 1 waits until no working voter's configuration lists the voter that was removed before. If a file cannot be written, the removal is refused, and says which name to take out.
+The voter reads such a file again each second, so the correction needs no restart. A sweep of that still met a voter that was down throughout, so the removal of a working voter waits for such a one too.
+No rule of the roll call changed, and so the model did not.
+
+Excusing every removed voter is unsafe. Remove A and B from five, and copy the disks of C and D. A leader of 0.1.0 adds A and B again, and takes writes, while E is down. After a power cut C and D return on
+their copies. That is a minority, and every file is current. Yet C, D and E see just what they would if A and B had stayed away, and would serve without the writes.
+
+## Tests
+
+`MissedChangesTest.twoRemovalsAtTheFirstLevelLeaveNoConfigurationThatStopsARollCall`, and the test before it. The seeds that had failed are in `SeedsTest`, and no sweep skips any. The simulated operator
+takes the one name out when a removal is refused for it, and the case does the same.
+
+## Cost
+
+At level 1, read-only files need an edit between two removals, and a dead voter may have to be removed before a working one. `Incarnation.listed_voters`, sent only at level 1, which earlier releases ignore.
+
+## What remains
+
+A dead voter is removed [without asking others that are down](node-that-missed-changes-waits.md), which takes six voters or more. Voters and leaders of earlier releases take no part.
