@@ -1,22 +1,33 @@
 # One credential with many connections takes the processor
 
 - **Kind:** security
-- **State:** open
+- **State:** narrowed
 - **Found by:** a model-run reading of the journal and the manual's caveats
-- **Cases:** none
+- **Cases:** room/many-connections-take-the-loop
 
 ## How it showed
 
-One caller with costly frames once shut out all new clients for 20 s. That frame was mended, and the kind was not.
+One caller kept 1,000 lists in flight on each of 64 connections. Another's stats then took 2 s each.
 
 ## Cause
 
-`FairShare` and the event loops take connections in turn, so a credential's share grows with its connections.
+A listener's loop answered every read that had arrived before it looked at its sockets again. So a credential's share grew with its connections.
 
 ## Fix
 
-None has been tried. Share by credential, and bound the work of one connection in each turn of a loop.
+`LoopTurns` gives each credential a few milliseconds of reads in each turn of a loop. The rest wait, and their connections are not read meanwhile. The other caller's stats now take under 30 ms.
+A credential that has the loop to itself gets sixteen times as much: with short turns for all, a saturated loop answered a quarter fewer stats.
 
 ## Tests
 
-None yet.
+`LoopTurnsTest`, and `ClientConnectionTest.aConnectionIsNotReadWhileItsReadsAwaitTheirCredentialsTurn`. `LoopTurnsTest.theWorkersAreSharedByCredentialToo` is expected to fail.
+
+## Cost
+
+One lookup in a small map for each read on a listener, and a timer for every 4,096 stats or 30 lists of 1,000 keys.
+That is about 4% of a stat, which is near the noise. A loop that is both shared and saturated, with 64,000 stats in flight, answers about a quarter fewer.
+
+## What remains
+
+Worker threads, which answer scans and all of a voter's reads, still take connections in turn. So do the parsing of requests, TLS, and the disk.
+A list is priced by the keys that it asks for. A credential that uses several ports has a share on each.

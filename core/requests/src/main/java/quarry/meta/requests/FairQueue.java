@@ -8,7 +8,7 @@ import quarry.meta.protocol.wire.Reply;
 
 /** The way to some workers, by way of each read's {@link FairShare}. Called on the read's loop. */
 public final class FairQueue implements Consumer<Read> {
-  private static final Reply ABANDONED = Replies.unavailable("the caller has gone");
+  static final Reply ABANDONED = Replies.unavailable("the caller has gone");
 
   private final ReadGate gate;
   private final Consumer<Read> workers;

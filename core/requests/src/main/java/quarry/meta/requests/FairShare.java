@@ -37,10 +37,20 @@ public final class FairShare {
 
   private final Loop loop;
   private final BooleanSupplier isWritable;
+  private int awaitingTurn;
 
   public FairShare(Loop loop, BooleanSupplier isWritable) {
     this.loop = loop;
     this.isWritable = isWritable;
+  }
+
+  /** Whether some of its reads wait because its credential has had its turn of the loop. */
+  public boolean awaitsTurn() {
+    return awaitingTurn > 0;
+  }
+
+  void countAwaitingTurn(int change) {
+    awaitingTurn += change;
   }
 
   boolean isWritable() {

@@ -9,20 +9,22 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * A listener's way through a read: stats and lists on the loop, and scans and pins on workers. A
- * read first waits for its connection's turn if the disk is busy, and also for room if its reply
- * may be large.
+ * read on the loop waits for its credential's turn, then for its connection's if the disk is busy,
+ * and also for room if its reply may be large.
  */
 public final class ListenerRoute implements ReadRoute {
   private final ReadGate gate;
   private final LoopReader reader;
   private final FairQueue withRoom;
   private final ReadRoute workers;
+  private final LoopTurns turns;
 
-  public ListenerRoute(ReadGate gate, LoopReader reader, ReadRoute workers) {
+  public ListenerRoute(Loop loop, ReadGate gate, LoopReader reader, ReadRoute workers) {
     this.gate = gate;
     this.reader = reader;
     this.withRoom = new FairQueue(gate, read -> reader.add(read.request(), read.done(), null));
     this.workers = workers;
+    this.turns = new LoopTurns(loop, this::answerOnLoop);
   }
 
   /** Serves as {@link LoopReader.Host#refusalAfterWait}. */
@@ -32,10 +34,16 @@ public final class ListenerRoute implements ReadRoute {
 
   @Override
   public void answer(Read read) {
-    Request request = read.request();
-    if (!LoopReader.takes(request)) {
+    if (LoopReader.takes(read.request())) {
+      turns.accept(read);
+    } else {
       workers.answer(read);
-    } else if (LoopReader.isLarge(request) || (!request.hasStat() && read.isCallerBackedUp())) {
+    }
+  }
+
+  private void answerOnLoop(Read read) {
+    Request request = read.request();
+    if (LoopReader.isLarge(request) || (!request.hasStat() && read.isCallerBackedUp())) {
       withRoom.accept(read);
     } else if (reader.isBehind()) {
       takeTurn(read);

@@ -46,7 +46,7 @@ class ClientConnectionTest {
   private final Budget budget = new Budget(new BudgetLimits(64 * MIB, 16 * MIB, MIB, 64));
   private final HandGate replica = new HandGate();
   private final List<Read> atWorkers = new ArrayList<>();
-  private final FairQueue queue = new FairQueue(replica.gate, atWorkers::add);
+  private Consumer<Read> route = new FairQueue(replica.gate, atWorkers::add);
   private final Socket socket = new Socket();
   private final ConnectionBudget held = budget.open("caller", socket);
   private final ClientConnection connection =
@@ -66,6 +66,21 @@ class ClientConnectionTest {
     send(STAT);
     assertThat(socket.reading).isFalse();
     answer(Replies.ok(1));
+    assertThat(socket.reading).isTrue();
+  }
+
+  @Test
+  void aConnectionIsNotReadWhileItsReadsAwaitTheirCredentialsTurn() throws IOException {
+    route = new LoopTurns(socket, atWorkers::add);
+    for (int sent = 0; sent == atWorkers.size(); sent++) {
+      assertThat(socket.reading).isTrue();
+      send(LIST);
+    }
+    assertThat(socket.reading).isFalse();
+
+    socket.timers.fireTimers();
+    answer(Replies.ok(1));
+
     assertThat(socket.reading).isTrue();
   }
 
@@ -190,7 +205,7 @@ class ClientConnectionTest {
   }
 
   private void handle(Request request, Consumer<Reply> done) {
-    queue.accept(
+    route.accept(
         new Read(request, done, 0, ((FairShare.Caller) done).share(), (BudgetedCall) done));
   }
 

@@ -44,6 +44,11 @@ public abstract class BudgetedCall implements Consumer<Reply> {
     current = condition;
   }
 
+  /** Tells callers apart. It is empty where there are no credentials. */
+  public final String credential() {
+    return budget.credential();
+  }
+
   /** Whether the connection has closed, so that any work on the reply is wasted. Any thread. */
   public final boolean isAbandoned() {
     return budget.isClosed();

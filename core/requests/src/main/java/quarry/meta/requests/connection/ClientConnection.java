@@ -123,7 +123,9 @@ public final class ClientConnection implements RequestReader.Sink {
   /** With nothing in flight, all that the connection holds is a frame that has yet to be read. */
   private void throttle() {
     boolean full =
-        inFlight >= Limits.REQUESTS_IN_FLIGHT || (inFlight > 0 && budget.requests.isFull());
+        inFlight >= Limits.REQUESTS_IN_FLIGHT
+            || share.awaitsTurn()
+            || (inFlight > 0 && budget.requests.isFull());
     if (paused != (full || !socket.isWritable())) {
       paused = !paused;
       socket.setReading(!paused);

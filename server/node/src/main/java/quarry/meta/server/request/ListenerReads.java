@@ -12,6 +12,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ListenerRoute;
 import quarry.meta.requests.ReadRoute;
 import quarry.meta.server.loop.DiskReads;
+import quarry.meta.server.loop.NettyLoop;
 
 /** Gives one of a listener's event loops its {@link ListenerRoute}, and its way to the disk. */
 final class ListenerReads implements LoopReader.Host {
@@ -30,7 +31,7 @@ final class ListenerReads implements LoopReader.Host {
         new LoopReader(new PoolFetcher(pool, disk.queue()), new ListenerReads(loop, parts));
     disk.onStop(reader::abandon);
     ((SingleThreadEventExecutor) loop).addShutdownHook(reader::abandon);
-    return new ListenerRoute(parts.gate(), reader, workers);
+    return new ListenerRoute(new NettyLoop(loop), parts.gate(), reader, workers);
   }
 
   @Override

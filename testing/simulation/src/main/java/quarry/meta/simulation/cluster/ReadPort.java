@@ -75,7 +75,7 @@ public final class ReadPort {
             loop,
             gate,
             replica::requestCheck,
-            SimReads.route(cluster, node, gate),
+            SimReads.route(cluster, node, loop, gate),
             changes,
             new RequestCounters());
     slowShare = new FairShare(loop, () -> slowCallerPauses == 0);

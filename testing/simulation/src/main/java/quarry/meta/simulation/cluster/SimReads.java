@@ -8,6 +8,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.FairQueue;
 import quarry.meta.requests.ListenerRoute;
+import quarry.meta.requests.Loop;
 import quarry.meta.requests.ReadRoute;
 import quarry.meta.simulation.world.Probe;
 
@@ -21,12 +22,12 @@ final class SimReads implements LoopReader.Host {
     this.node = node;
   }
 
-  static ReadRoute route(Cluster cluster, Node node, ReadGate gate) {
+  static ReadRoute route(Cluster cluster, Node node, Loop loop, ReadGate gate) {
     ReadRoute workers =
         new FairQueue(gate, read -> read.done().accept(node.namespace().read(read.request())))
             ::accept;
     LoopReader reader = node.state().newReader(new SimReads(cluster, node));
-    return reader == null ? workers : new ListenerRoute(gate, reader, workers);
+    return reader == null ? workers : new ListenerRoute(loop, gate, reader, workers);
   }
 
   @Override

@@ -1,0 +1,121 @@
+package quarry.meta.requests;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Request;
+
+/**
+ * Shares one event loop by credential. In a turn of the loop each gets a few milliseconds of reads,
+ * however many connections it has. The rest wait until the loop has looked at its sockets again,
+ * and their connections are not read meanwhile. Called on the loop.
+ */
+final class LoopTurns implements Consumer<Read> {
+  /** Work is counted in stats, each of which takes about a microsecond. */
+  static final int STATS_PER_TURN = 4096;
+
+  /** Waiting costs a read its place in the processor's cache, so a lone credential waits less. */
+  static final int STATS_PER_TURN_ALONE = 16 * STATS_PER_TURN;
+
+  /** How long the loop counts as shared after two credentials have met on it: some seconds. */
+  private static final int SHARED_TURNS = 1024;
+
+  private static final int STATS_PER_LIST = 8;
+  private static final int LISTED_KEYS_PER_STAT = 8;
+
+  private static final class Share {
+    final ArrayDeque<Read> waiting = new ArrayDeque<>(0);
+    int spent;
+  }
+
+  private final Loop loop;
+  private final Consumer<Read> answer;
+  private final Map<String, Share> shares = new HashMap<>();
+  private boolean isTurnScheduled;
+  private int sharedTurnsLeft;
+
+  LoopTurns(Loop loop, Consumer<Read> answer) {
+    this.loop = loop;
+    this.answer = answer;
+  }
+
+  @Override
+  public void accept(Read read) {
+    BudgetedCall call = read.call();
+    if (call == null) {
+      answer.accept(read);
+      return;
+    }
+    Share share = shareOf(call.credential());
+    if (hasRoom(share) && share.waiting.isEmpty()) {
+      pass(share, read);
+    } else {
+      share.waiting.add(read);
+      countWaiting(read, 1);
+    }
+  }
+
+  private Share shareOf(String credential) {
+    Share share = shares.get(credential);
+    if (share == null) {
+      share = new Share();
+      shares.put(credential, share);
+    }
+    if (shares.size() > 1) {
+      sharedTurnsLeft = SHARED_TURNS;
+    }
+    return share;
+  }
+
+  private boolean hasRoom(Share share) {
+    return share.spent < (sharedTurnsLeft > 0 ? STATS_PER_TURN : STATS_PER_TURN_ALONE);
+  }
+
+  private void pass(Share share, Read read) {
+    share.spent += cost(read.request());
+    if (share.spent >= STATS_PER_TURN && !isTurnScheduled) {
+      isTurnScheduled = true;
+      // Unlike a task, a timer waits until the loop has been through its sockets.
+      loop.schedule(this::onTurn, 0);
+    }
+    answer.accept(read);
+  }
+
+  private void onTurn() {
+    isTurnScheduled = false;
+    shares.values().removeIf(share -> share.waiting.isEmpty());
+    sharedTurnsLeft = shares.size() > 1 ? SHARED_TURNS : Math.max(0, sharedTurnsLeft - 1);
+    for (Share share : List.copyOf(shares.values())) {
+      share.spent = 0;
+      while (hasRoom(share) && !share.waiting.isEmpty()) {
+        Read read = share.waiting.removeFirst();
+        countWaiting(read, -1);
+        if (read.call() != null && read.call().isAbandoned()) {
+          read.done().accept(FairQueue.ABANDONED);
+        } else {
+          pass(share, read);
+        }
+      }
+    }
+  }
+
+  private static void countWaiting(Read read, int change) {
+    if (read.share() != null) {
+      read.share().countAwaitingTurn(change);
+    }
+  }
+
+  private static int cost(Request request) {
+    if (request.hasListObjects()) {
+      ListObjects list = request.getListObjects();
+      long asked = list.hasMaxKeys() ? Integer.toUnsignedLong(list.getMaxKeys()) : Limits.PAGE_KEYS;
+      return STATS_PER_LIST + (int) Math.min(asked, Limits.PAGE_KEYS) / LISTED_KEYS_PER_STAT;
+    }
+    return request.hasStatMany() ? 1 + request.getStatMany().getKeysCount() : 1;
+  }
+}

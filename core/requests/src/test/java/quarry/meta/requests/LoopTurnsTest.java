@@ -1,0 +1,143 @@
+package quarry.meta.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.requests.LoopTurns.STATS_PER_TURN;
+import static quarry.meta.requests.LoopTurns.STATS_PER_TURN_ALONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.check.HandGate;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.BudgetedCall;
+import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+class LoopTurnsTest {
+  private static final Request STAT =
+      Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+  private static final Request LIST =
+      Request.newBuilder().setListObjects(ListObjects.getDefaultInstance()).build();
+
+  private final Budget budget = new Budget(BudgetLimits.of(1 << 30, 1024));
+  private final HandLoop loop = new HandLoop();
+  private final List<Read> passed = new ArrayList<>();
+  private final List<Reply> refused = new ArrayList<>();
+  private final LoopTurns turns = new LoopTurns(loop, passed::add);
+
+  @Test
+  void aHundredConnectionsOfOneCredentialGetWhatAnothersOneGets() {
+    new Connection("modest").reads(STAT, 1).forEach(turns);
+    for (int i = 0; i < 100; i++) {
+      new Connection("hog").reads(STAT, 1000).forEach(turns);
+    }
+    new Connection("modest").reads(STAT, 2 * STATS_PER_TURN).forEach(turns);
+
+    loop.fireTimers();
+
+    assertThat(passedFor("hog")).isEqualTo(2 * STATS_PER_TURN);
+    assertThat(passedFor("modest")).isEqualTo(2 * STATS_PER_TURN);
+  }
+
+  @Test
+  void listsCountForMoreAndAllAreAnsweredInOrder() {
+    Connection connection = new Connection("");
+    List<Read> reads = connection.reads(LIST, 1000);
+    reads.forEach(turns);
+    assertThat(passed).hasSizeBetween(300, 600);
+    assertThat(connection.share.awaitsTurn()).isTrue();
+
+    for (int turn = 0; turn < 100; turn++) {
+      loop.fireTimers();
+    }
+
+    assertThat(passed).isEqualTo(reads);
+    assertThat(connection.share.awaitsTurn()).isFalse();
+  }
+
+  @Test
+  void theWaitingReadsOfAClosedConnectionEndWithoutWork() {
+    Connection connection = new Connection("");
+    connection.reads(STAT, STATS_PER_TURN_ALONE + 100).forEach(turns);
+
+    connection.held.onClosed();
+    loop.fireTimers();
+
+    assertThat(passed).hasSize(STATS_PER_TURN_ALONE);
+    assertThat(refused).hasSize(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/processor-shared-by-connection.md",
+      withExceptions = AssertionError.class)
+  void theWorkersAreSharedByCredentialToo() {
+    HandGate replica = new HandGate();
+    replica.check(1);
+    FairQueue toWorkers = new FairQueue(replica.gate, passed::add);
+
+    for (int i = 0; i < 10; i++) {
+      new Connection("hog").reads(STAT, 1000).forEach(toWorkers);
+    }
+    new Connection("modest").reads(STAT, 1000).forEach(toWorkers);
+
+    assertThat(passedFor("hog")).isLessThanOrEqualTo(2 * passedFor("modest"));
+  }
+
+  private long passedFor(String credential) {
+    return passed.stream()
+        .filter(read -> read.call() != null && read.call().credential().equals(credential))
+        .count();
+  }
+
+  private final class Connection implements ConnectionBudget.Host {
+    final FairShare share = new FairShare(loop, () -> true);
+    final ConnectionBudget held = budget.open("address", this);
+
+    Connection(String credential) {
+      if (!held.admitClient(credential)) {
+        throw new IllegalStateException("no room for a connection");
+      }
+    }
+
+    List<Read> reads(Request request, int count) {
+      return Stream.generate(() -> new Read(request, refused::add, 0, share, new Call(held)))
+          .limit(count)
+          .toList();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void afterTick(Runnable task) {}
+
+    @Override
+    public long unsentBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static final class Call extends BudgetedCall {
+    Call(ConnectionBudget held) {
+      super(held);
+    }
+
+    @Override
+    public void accept(Reply reply) {}
+
+    @Override
+    protected void send(Reply reply) {}
+  }
+}
