@@ -33,3 +33,5 @@ A new client with TLS waits up to 500 ms for a seed that is silent. Each reply c
 
 A client with an old folder that hears from no valid node still believes the revoked one. All that it can see is then exactly what it would see of a real cluster of one, so no rule of its own can tell them apart.
 Copying it `revoked.txt`, changing its seeds, or replacing the authority does. The same holds for HTTPS clients, which know no list.
+
+`RevokedNodeTest.aClientWithAnOldFolderThatReachesOnlyARevokedVoterDoesNotBelieveIt` is expected to fail.

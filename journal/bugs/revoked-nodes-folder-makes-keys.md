@@ -38,3 +38,5 @@ Scripts that revoke a node need one more option.
 
 A node of release 0.2.0 cannot be told, and goes on answering reads for the adopted keys. The command fails and names each that it finds, but cannot find one that is down. The leader refuses their writes.
 Revoking the tenants' credentials would reach such nodes, but would end their certificates too.
+
+`RevokedNodeTest.aNodeOfTheSecondReleaseAnswersNoReadForAnAdoptedKeyThatHasEnded` is expected to fail.

@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -23,6 +25,8 @@ import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.security.Authority;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** What a node's credential is worth once it is revoked, and what the commands may touch. */
 @Tag("slow")
@@ -80,6 +84,23 @@ class RevokedNodeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/clients-believe-revoked-node.md",
+      withExceptions = AssertionError.class)
+  void aClientWithAnOldFolderThatReachesOnlyARevokedVoterDoesNotBelieveIt() throws IOException {
+    try (PosingNode voter = pose("voter-3")) {
+      cluster.kill("voter-3");
+      assumeThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+      Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
+
+      try (QuarryClient withOldFolder = client(voter.address())) {
+        assertThatThrownBy(() -> withOldFolder.put("photos", PUT))
+            .isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  @Test
   void aClientThatWasRevokedWhileAwayIsDeniedAndDoesNotWait() throws IOException {
     assertThat(credentials("revoke", "writer").code()).isZero();
 
@@ -121,6 +142,33 @@ class RevokedNodeTest {
 
     assertThat(revoke.code()).isNotZero();
     assertThat(revoke.err()).contains("the adopted keys still work at listener");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revoked-nodes-folder-makes-keys.md",
+      withExceptions = AssertionError.class)
+  void aNodeOfTheSecondReleaseAnswersNoReadForAnAdoptedKeyThatHasEnded() throws Exception {
+    cluster.credentials("add", "edge", "--role", "listener");
+    cluster.credentials(
+        "adopt", Files.writeString(temp.resolve("keys"), "writer AKIA1 hush-hush whole"));
+    cluster.kill("listener");
+    Files.writeString(
+        cluster.listenerCopy().resolve("adopted-keys.secret"),
+        Files.readString(cluster.folder("listener").resolve("adopted-keys.secret"))
+            .replaceFirst(".*", "quarry-meta-adopted-keys 1"));
+    cluster.build(MixedCluster.Build.SECOND);
+    cluster.start("listener", MixedCluster.Build.SECOND);
+    cluster.awaitReady("listener");
+
+    try (S3Client s3 = cluster.s3("AKIA1", "hush-hush")) {
+      s3.listObjectsV2(r -> r.bucket("photos"));
+      assumeThat(credentials("revoke", "edge", "--rotate").err())
+          .contains("still work at listener");
+
+      assertThatThrownBy(() -> s3.listObjectsV2(r -> r.bucket("photos")))
+          .isInstanceOf(S3Exception.class);
+    }
   }
 
   @Test

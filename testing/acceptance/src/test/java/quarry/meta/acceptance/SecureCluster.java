@@ -249,12 +249,16 @@ final class SecureCluster implements AutoCloseable {
 
   /** A client of the listener's S3 port. */
   S3Client s3(String name) throws IOException, GeneralSecurityException {
+    String[] pair = token(name).split("\\.", 2);
+    return s3(pair[0], pair[1]);
+  }
+
+  S3Client s3(String accessKey, String secret) throws IOException, GeneralSecurityException {
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
-    trusted.setCertificateEntry("authority", new CredentialFolder(folder(name)).authority());
+    trusted.setCertificateEntry("authority", new CredentialFolder(folder("admin")).authority());
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(trusted);
-    String[] pair = token(name).split("\\.", 2);
     return S3Client.builder()
         .httpClientBuilder(
             ApacheHttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
@@ -262,7 +266,7 @@ final class SecureCluster implements AutoCloseable {
         .forcePathStyle(true)
         .region(Region.US_EAST_1)
         .credentialsProvider(
-            StaticCredentialsProvider.create(AwsBasicCredentials.create(pair[0], pair[1])))
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secret)))
         .build();
   }
 
