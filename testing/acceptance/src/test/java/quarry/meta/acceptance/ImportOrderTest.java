@@ -212,6 +212,17 @@ class ImportOrderTest {
   }
 
   @Test
+  void theLaterExportGivesABucketItsTime() throws IOException {
+    client.deleteBucket(bucket);
+    Path monday = exportOf("another", 7, 100, "{'createdMs':" + JANUARY.toEpochMilli() + "}");
+    Path tuesday = exportOf("another", 7, 200, "{'createdMs':" + MARCH.toEpochMilli() + "}");
+
+    assertThat(load(tuesday, monday).code()).isZero();
+
+    assertThat(client.statBucket(bucket).orElseThrow().created()).isEqualTo(MARCH);
+  }
+
+  @Test
   void theIndexesOfTwoHistoriesShowNoOrder() throws IOException {
     Path first = exportOf("another", 7, 200, row("a", "old", JANUARY));
     Path second = exportOf("another", 8, 100, row("a", "new", JUNE));

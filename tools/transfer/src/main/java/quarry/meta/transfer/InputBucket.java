@@ -20,6 +20,22 @@ final class InputBucket {
   /** From its own row, or else 0. */
   long createdMs;
 
+  private ExportFormat.@Nullable Origin rowsExport;
+
+  /** Keeps the last row, unless an earlier one is from a later export of the same log. */
+  void addRow(Place place, long createdMs, ExportFormat.@Nullable Origin export) {
+    nameIn(export);
+    if (export != null
+        && rowsExport != null
+        && rowsExport.sharesLogWith(export)
+        && rowsExport.index() > export.index()) {
+      return;
+    }
+    this.row = place;
+    this.createdMs = createdMs;
+    this.rowsExport = export;
+  }
+
   void nameIn(ExportFormat.@Nullable Origin export) {
     if (export == null) {
       namedElsewhere = true;

@@ -65,10 +65,7 @@ final class SortedInput implements Closeable {
   }
 
   void addBucket(String name, long createdMs, Place place, ExportFormat.@Nullable Origin export) {
-    InputBucket bucket = buckets.computeIfAbsent(name, _ -> new InputBucket());
-    bucket.nameIn(export);
-    bucket.row = place;
-    bucket.createdMs = createdMs;
+    buckets.computeIfAbsent(name, _ -> new InputBucket()).addRow(place, createdMs, export);
   }
 
   void countOldVersion() {

@@ -1,0 +1,26 @@
+# In a container, a command that ran out of heap exited with "no such key"
+
+- **Kind:** wrong answer
+- **State:** fixed
+- **Found by:** independent model-run testing of import
+- **Cases:** out-of-heap-as-pid-1-exits-3
+
+## How it showed
+
+As process 1 of its namespace, `import` with too small a heap exited with 3.
+
+## Cause
+
+[The earlier fix](import-runs-out-of-heap.md) has the JVM send itself SIGKILL. The kernel drops that signal for process 1, and the JVM then exits with its own code, 3.
+
+## Fix
+
+As process 1, the launcher runs the JVM as its child, and passes on SIGINT and SIGTERM. Nodes still replace the shell, since their exit codes promise nothing.
+
+## Tests
+
+`LauncherTest.aContainersFirstProcessEndsAsKilledWhenItsHeapIsExhausted`, and `aContainersFirstProcessPassesOnItsExitCodeAndSigterm` for what must not change.
+
+## Cost
+
+One idle shell in such a container.

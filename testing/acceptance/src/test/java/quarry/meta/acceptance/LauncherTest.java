@@ -1,0 +1,99 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.launcher.LoopbackPorts;
+
+/** The script {@code quarry-meta}, where it is installed or started in an unusual way. */
+@Tag("slow")
+class LauncherTest {
+  private static final Path SCRIPT = Path.of("../../quarry-meta").toAbsolutePath();
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final List<String> AS_FIRST_PROCESS =
+      List.of("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", SCRIPT.toString());
+
+  private final List<Process> started = new ArrayList<>();
+  @TempDir private Path dir;
+
+  @AfterEach
+  void stop() {
+    started.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void aReleaseThatWasUnpackedOverAnotherRunsNeither() throws Exception {
+    Path script =
+        Files.copy(SCRIPT, dir.resolve("quarry-meta"), StandardCopyOption.COPY_ATTRIBUTES);
+    Path lib = Files.createDirectory(dir.resolve("lib"));
+    Files.createFile(lib.resolve("quarry-meta-cli-0.2.0.jar"));
+    Files.createFile(lib.resolve("quarry-meta-cli-0.3.0.jar"));
+
+    assertThat(exitCode(start(List.of(script.toString()), "--version"))).isOne();
+    assertThat(output()).contains("more than one release", "an empty folder");
+  }
+
+  @Test
+  void aContainersFirstProcessEndsAsKilledWhenItsHeapIsExhausted() throws Exception {
+    Files.write(dir.resolve("manifest.json"), new byte[40 << 20]);
+    Files.writeString(dir.resolve("manifest.checksum"), "0");
+
+    Process process = start(AS_FIRST_PROCESS, "import", "manifest.json", "--dry-run");
+
+    assertThat(exitCode(process)).as(this::output).isEqualTo(137);
+    assertThat(output()).contains("OutOfMemoryError");
+  }
+
+  @Test
+  void aContainersFirstProcessPassesOnItsExitCodeAndSigterm() throws Exception {
+    String down = "--seeds=127.0.0.1:" + LoopbackPorts.findFree(1);
+    assertThat(exitCode(start(AS_FIRST_PROCESS, "backup", "b.qmb", down, "--timeout=1")))
+        .as(this::output)
+        .isEqualTo(5);
+
+    Process waiting = start(AS_FIRST_PROCESS, "backup", "b.qmb", down, "--timeout=600");
+    await().atMost(PATIENCE).until(() -> waiting.descendants().anyMatch(LauncherTest::isJava));
+    waiting.children().forEach(ProcessHandle::destroy);
+
+    assertThat(exitCode(waiting)).as(this::output).isEqualTo(143);
+  }
+
+  private static boolean isJava(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/java");
+  }
+
+  private Process start(List<String> launcher, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(launcher);
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(dir.resolve("out").toFile());
+    builder.environment().put("QUARRY_META_NO_BUILD", "1");
+    builder.environment().put("QUARRY_META_JAVA_OPTS", "-Xmx32m");
+    started.add(builder.start());
+    return started.getLast();
+  }
+
+  private static int exitCode(Process process) throws InterruptedException {
+    assertThat(process.waitFor(PATIENCE)).as("it ended").isTrue();
+    return process.exitValue();
+  }
+
+  private String output() {
+    return contentOf(dir.resolve("out").toFile());
+  }
+}
