@@ -7,8 +7,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A returning node drops the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
-| open | [Copies from the first moments of a restore lose every later write](early-images-of-a-restore.md) |
 | narrowed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | narrowed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
@@ -26,6 +24,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A jump of all clocks deletes the archive's history](clock-jump-deletes-archived-history.md) |
 | fixed | [A paused listener costs the archive its first base](silent-node-costs-the-archives-first-base.md) |
 | fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
+| fixed | [A returning node dropped the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
 | fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
 | fixed | [A write goes to another cluster or history than the one it was meant for](write-names-no-cluster.md) |
@@ -36,6 +35,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
+| fixed | [Copies from the first moments of a restore lost every later write](early-images-of-a-restore.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
 | fixed | [Of two rows of one object, `import` stores the older location](older-location-takes-free-key.md) |
 | fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
@@ -51,7 +51,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | State | Bug |
 |---|---|
 | open | [A frozen machine answers a bounded-stale read past its bound](frozen-machine-answers-past-its-bound.md) |
-| narrowed | [A node that was behind a rotation denied valid keys](node-behind-rotation-denies-keys.md) |
 | narrowed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | narrowed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
@@ -62,32 +61,38 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A mirror wrote into a PostgreSQL database that was still being restored](mirror-wrote-into-a-restore.md) |
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
 | fixed | [A node of 0.1.0 gives the Java client stale scans and changes](old-node-gives-client-stale-reads.md) |
+| fixed | [A node that was behind a rotation denied valid keys](node-behind-rotation-denies-keys.md) |
 | fixed | [A read was answered after its credential was revoked, or past the lag limit](read-judged-only-on-arrival.md) |
+| fixed | [A release that was unpacked over another ran the older one](release-unpacked-over-another.md) |
 | fixed | [A restored cluster's archive answers for any past time](restored-archive-answers-for-any-time.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
 | fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
+| fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
 | fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
 | fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
+| fixed | [In a container, a command that ran out of heap exited with "no such key"](first-process-cannot-kill-itself.md) |
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
 | fixed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
 | fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
+| fixed | [`status` asked for no action when no restored voter had a store](status-misleads-when-no-voter-has-a-store.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
 
 ## Security
 
 | State | Bug |
 |---|---|
-| open | [One credential with many connections takes the processor](processor-shared-by-connection.md) |
+| narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
 | narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
 | narrowed | [At format level 1, another credential could take over a write session](session-taken-over-at-level-1.md) |
-| narrowed | [One credential took every connection, or every pin](one-credential-takes-every-place.md) |
+| narrowed | [One credential with many connections takes the processor](processor-shared-by-connection.md) |
 | fixed | [A restored cluster accepted the old cluster's adopted S3 keys](adopted-keys-of-another-cluster.md) |
 | fixed | [Certificates of a retired authority were still served](retired-authority-still-served.md) |
 | fixed | [Credential commands hit the wrong cluster, each other, or the quorum](credential-commands-trust-their-surroundings.md) |
 | fixed | [Old keys wrote after `rotate` had returned](change-judged-on-applied-settings.md) |
+| fixed | [One credential took every connection, or every pin](one-credential-takes-every-place.md) |
 | fixed | [One wrong clock stretched or ended a rotation's overlap](overlap-by-one-clock.md) |
 | fixed | [Revoked nodes and admins were obeyed after a crash of every voter](revocation-forgotten-after-crash.md) |
 | fixed | [The proxy let a key list what Quarry's policy hides from it](proxy-bypasses-quarrys-policies.md) |
@@ -96,17 +101,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A client's large batch never crosses a slow link](large-batch-never-crosses-slow-link.md) |
-| open | [A listener with data waits below empty ones](late-listener-waits-below-empty-ones.md) |
-| open | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
-| open | [A voter's checkpoint crawls when its round trips are long](copy-crawls-behind-delays.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
-| open | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
-| open | [Near its disk reserve, a node ends pins and copies that keep little](room-is-taken-back-too-eagerly.md) |
-| open | [Pinned scans can exhaust a 64 MiB listener](pinned-scans-end-smallest-listener.md) |
-| open | [SQLite's log grows, or is rewritten in turns, beside long readers](sqlite-log-repair-gets-in-the-way.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
+| narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |
 | narrowed | [One lost disk of two during a change of voters stopped the cluster](lost-disk-during-a-change-stops-the-cluster.md) |
@@ -114,33 +112,42 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [The meter stalled while an idle log's time was ahead of the clocks](idle-log-stalls-the-meter.md) |
 | narrowed | [The mirror or its backup waited for no need](mirror-waits-for-no-need.md) |
 | fixed | [A catch-up stays with a source that hangs, or fails at the same block](catch-up-stays-with-bad-source.md) |
+| fixed | [A client kept the term of an earlier history](client-keeps-a-term-of-an-earlier-history.md) |
 | fixed | [A client that was revoked while away waited for ever](revoked-client-waits-for-ever.md) |
+| fixed | [A client's large batch never crosses a slow link](large-batch-never-crosses-slow-link.md) |
 | fixed | [A damaged file before a gap stops the archiver](damaged-file-before-gap-stops-archiver.md) |
 | fixed | [A flush during a stall failed the store](flush-during-stall-fails-store.md) |
 | fixed | [A hung leader hands over, again and again, to a voter that cannot take over](handover-to-voter-that-is-behind.md) |
 | fixed | [A leader that sends heartbeats and no entries keeps the lead](leader-sends-heartbeats-and-no-entries.md) |
 | fixed | [A listener never receives an entry that takes over 1.5 s to arrive](large-entry-on-slow-link.md) |
+| fixed | [A listener with data waited below empty ones](late-listener-waits-below-empty-ones.md) |
 | fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
 | fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
 | fixed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
+| fixed | [A voter's checkpoint crawled behind delays that come and go](copy-crawls-behind-delays.md) |
+| fixed | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
 | fixed | [Disk that was kept for others stopped a node, or new keys](disk-kept-for-others.md) |
 | fixed | [Lists whose callers had gone held up a voter's later lists](abandoned-lists.md) |
 | fixed | [Long folder names made the mirror run out of heap](long-prefixes-crash-the-mirror.md) |
 | fixed | [Many small rows exhausted a 64 MiB listener's heap](small-rows-exhaust-small-listener.md) |
+| fixed | [Near its disk reserve, a node ended pins and copies that keep little](room-is-taken-back-too-eagerly.md) |
 | fixed | [One hung read stops every large batch, and the leader stays](one-hung-read-stops-batches.md) |
 | fixed | [One read, or a run of overwrites, ended the smallest listeners](reply-built-before-it-is-weighed.md) |
 | fixed | [One request's `caller` made an entry that killed its readers](forged-caller.md) |
 | fixed | [One reused seed stops a mirror or archiver that starts](reused-seed-stops-mirror-and-archiver.md) |
 | fixed | [Only the leader's memory stopped new keys](voter-short-of-memory.md) |
+| fixed | [Pinned scans exhausted a 64 MiB listener](pinned-scans-end-smallest-listener.md) |
 | fixed | [Pipelined renames exhausted the leader's heap](pipelined-renames-exhaust-heap.md) |
 | fixed | [PostgreSQL's `quote_all_identifiers` stopped the mirror](quoted-identifiers-stopped-the-mirror.md) |
 | fixed | [Replaying long keys exhausted the heap at every start](replay-exhausts-heap.md) |
+| fixed | [SQLite's log grows, or is rewritten in turns, beside long readers](sqlite-log-repair-gets-in-the-way.md) |
 | fixed | [The Java client hangs up on a reply that is arriving](client-hangs-up-on-arriving-reply.md) |
 | fixed | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
 | fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
+| fixed | [Two removals at format level 1 and a power cut stopped the cluster](second-removal-at-level-1-stops-roll-call.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
 | fixed | [`import` runs out of heap, and exits as if a key were missing](import-runs-out-of-heap.md) |
@@ -149,12 +156,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A cluster's first month cannot be proved](first-month-cannot-be-proved.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
+| fixed | [A cluster's first month cannot be proved](first-month-cannot-be-proved.md) |
 | fixed | [A cluster's own export brings back a deleted bucket](own-export-revives-bucket.md) |
 | fixed | [A leader hands over on a stale offer](leader-trusts-stale-offer.md) |
 | fixed | [A leader on lossy links was taken for deaf](leader-on-lossy-links-taken-for-deaf.md) |
@@ -164,6 +171,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [History that 0.2.0 let expire is listed as a gap](expired-history-is-listed-as-a-gap.md) |
 | fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
+| fixed | [The simulator did not count entries on a swapped disk](simulator-misses-swapped-entries.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |
 | fixed | [`UpgradeRefusalTest` races its own deadline](upgrade-test-races-its-deadline.md) |

@@ -1,3 +1,18 @@
+# A client's large batch never crosses a slow link
+
+- **Kind:** crash or hang
+- **State:** fixed
+- **Found by:** independent model-run testing of the Java client
+- **Cases:** large-batch-never-crosses-slow-link
+
+## How it showed
+
+A batch of 4 MiB needs 7 s at 5 Mbit/s. It ended as unknown after 40 s, and small puts failed meanwhile.
+
+## Cause
+
+The ping waits behind the frame, so the client closes a healthy link after 3 s.
+
 ## Fix
 
 While a request has been arriving for half a second, the node sends what a ping's answer would be, at most twice a second (`ClientChannel`). Clients of every release take that as a sign of life.
