@@ -30,5 +30,4 @@ One more base, copied from its start. The gap is listed until then. The manifest
 
 ## What remains
 
-A kill in the second between the end of that copy and the manifest's write loses it, and the gap stays listed. Changes still wait for up to
-`--timeout`, once, while the silent node is asked.
+Changes still wait for up to `--timeout`, once, while the silent node is asked.

@@ -69,7 +69,16 @@ public final class Tally {
     } else {
       return;
     }
-    throw new IOException(
+    throw new DamagedStoreException(
         "the node's store is damaged: " + difference + ". Nothing was written; use another node");
+  }
+
+  /** The fault is the node's, so reading the same pin again is of no use. */
+  public static final class DamagedStoreException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private DamagedStoreException(String message) {
+      super(message);
+    }
   }
 }

@@ -200,8 +200,7 @@ public final class Archiver implements Closeable {
       if (e.code() != ErrorCode.CURSOR_COMPACTED) {
         throw e;
       }
-      skipGap();
-      return true;
+      return skipGap();
     }
     resume();
     ChangePage page = reply.value();
@@ -238,22 +237,48 @@ public final class Archiver implements Closeable {
     LOG.info("Archiving cluster {} after {}", archive.clusterId(), archive.end());
   }
 
-  private void skipGap() throws IOException {
+  /** Returns false if it has to wait. */
+  private boolean skipGap() throws IOException {
     write();
+    if (begun && awaitsWrittenBase()) {
+      return false;
+    }
     Pinned pinned = source.pin(Optional.empty());
     requireSameHistory(cursor(), pinned);
     if (pinned.cursor().index() <= cursor().index()) {
       // The entries after the cursor are still to come.
       pinned.release().run();
-      return;
+      return true;
     }
     resume();
+    if (awaitsWrittenBase()) {
+      pinned.release().run();
+      return false;
+    }
     LOG.error(
         "The archive fell behind the log, and has a gap {}. It goes on from a new base, and fills"
             + " the gap if a node with the entries returns",
         writer.skipTo(pinned.toStored()));
     gaps.onNewGap();
+    bases.drop(writer.current());
     bases.start(pinned);
+    return true;
+  }
+
+  /**
+   * Adds a base that is whole, and returns whether one is still being read back. The next copy
+   * would take its file, and its pin may be gone.
+   */
+  private boolean awaitsWrittenBase() throws IOException {
+    Archive archive = writer.current();
+    if (bases.isIdle() && baseRetry.isDue()) {
+      Optional<Cursor> earliest = BaseCopier.nextDue(archive);
+      if (earliest.isPresent()) {
+        tryForBase(() -> Optional.of(bases.takeUpFinished(earliest.get(), archive)));
+      }
+    }
+    addCopiedBase();
+    return bases.hasWrittenWanted(writer.current());
   }
 
   static void requireSameHistory(Cursor archived, Pinned pinned) {
@@ -274,14 +299,20 @@ public final class Archiver implements Closeable {
     lag.onWritten();
   }
 
-  private void tendBases() throws IOException {
+  private boolean addCopiedBase() throws IOException {
     Optional<BaseFile> copied = tryForBase(bases::result);
-    if (copied.isPresent() && copied.get().getAt().getIndex() <= cursor().index()) {
-      write();
-      add(copied.get());
-      bases.cancel();
-      baseRetry.reset();
-    } else if (bases.isIdle() && !unavailable && baseRetry.isDue() && !startEarlierBase()) {
+    if (copied.isEmpty() || copied.get().getAt().getIndex() > cursor().index()) {
+      return false;
+    }
+    write();
+    add(copied.get());
+    bases.drop(writer.current());
+    baseRetry.reset();
+    return true;
+  }
+
+  private void tendBases() throws IOException {
+    if (!addCopiedBase() && bases.isIdle() && !unavailable && baseRetry.isDue() && !startEarlierBase()) {
       Optional<Pinned> pinned = tryForBase(this::pinIfNeeded);
       if (pinned.isPresent()) {
         writer.beginBase(pinned.get().toStored());
@@ -326,7 +357,11 @@ public final class Archiver implements Closeable {
       return step.get();
     } catch (IOException | QuarryException e) {
       LOG.warn("A base could not be copied, and will be tried again: {}", e.getMessage());
-      bases.cancel();
+      if (e instanceof IOException) {
+        bases.drop(writer.current());
+      } else {
+        bases.cancel();
+      }
       baseRetry.failed();
       return Optional.empty();
     }

@@ -23,6 +23,7 @@ import quarry.meta.backup.PartialBackup;
 import quarry.meta.client.Cursor;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Presence;
+import quarry.meta.namespace.Tally.DamagedStoreException;
 
 /**
  * Copies a base into {@link ArchiveFolder#nextBase} on another thread, so that the changes are
@@ -32,7 +33,7 @@ import quarry.meta.files.Presence;
 final class BaseCopier {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
 
-  private record Copy(CompletableFuture<BaseFile> result, AtomicBoolean cancelled) {}
+  private record Copy(long index, Runnable releasePin, CompletableFuture<BaseFile> result, AtomicBoolean cancelled) {}
 
   private final ArchiveFolder folder;
   private final LogSource source;
@@ -112,21 +113,21 @@ final class BaseCopier {
       return false;
     }
     PartialBackup.discard(folder.nextBase());
-    start(_ -> readFinished(Point.of(at), archive.clusterId()));
+    start(at.getIndex(), () -> {}, _ -> readFinished(Point.of(at), archive.clusterId()));
     return true;
   }
 
   /** Starts a copy, in place of any other. */
   void start(Pinned pinned) {
-    start(cancelled -> copy(pinned, cancelled));
+    start(pinned.cursor().index(), pinned.release(), cancelled -> copy(pinned, cancelled));
   }
 
-  private void start(IOFunction<AtomicBoolean, BaseFile> work) {
+  private void start(long index, Runnable releasePin, IOFunction<AtomicBoolean, BaseFile> work) {
     cancel();
     mayHaveLeftovers = true;
     AtomicBoolean cancelled = new AtomicBoolean();
     copy =
-        new Copy(
+        new Copy(index, releasePin,
             CompletableFuture.supplyAsync(() -> Uncheck.apply(work, cancelled), thread), cancelled);
   }
 
@@ -150,6 +151,24 @@ final class BaseCopier {
         : Optional.empty();
   }
 
+  /** Whether it has written all of a base that the archive needs, and can add once it is read. */
+  boolean hasWrittenWanted(Archive archive) throws IOException {
+    return copy != null
+        && copy.index <= archive.end().index()
+        && archive.wantsBaseAt(copy.index)
+        && Presence.exists(folder.nextBase());
+  }
+
+  /** Cancels, and releases the pin unless the archive has moments to which only that leads. */
+  void drop(Archive archive) {
+    Copy dropped = copy;
+    cancel();
+    if (dropped != null && !archive.wantsBaseAt(dropped.index)) {
+      dropped.releasePin.run();
+    }
+  }
+
+  /** Keeps the pin, so that the copy can go on. */
   void cancel() {
     if (copy != null) {
       copy.cancelled.set(true);
@@ -171,13 +190,13 @@ final class BaseCopier {
                     throw new CancellationException();
                   }
                 });
-        BaseFile base = readBack(pinned.point(), written);
+        return readBack(pinned.point(), written);
+      } catch (DamagedStoreException e) {
         pinned.release().run();
-        return base;
+        throw e;
       } catch (IOException e) {
         // On a full disk, the changes need the room more.
         if (!Thread.currentThread().isInterrupted()) {
-          pinned.release().run();
           partial.forget();
         }
         throw e;

@@ -50,10 +50,22 @@ final class EarlierPins {
     renewals.keySet().retainAll(pins);
     for (NextBase pin : pins) {
       Renewal renewal = renewals.computeIfAbsent(pin, _ -> new Renewal(monotonicMs));
-      if (!writer.current().wantsBaseAt(pin.getAt().getIndex()) || isLost(pin, renewal)) {
+      boolean isWanted = writer.current().wantsBaseAt(pin.getAt().getIndex());
+      if (!isWanted || isLost(pin, renewal)) {
         renewals.remove(pin);
         writer.giveUp(pin);
       }
+      if (!isWanted) {
+        threads.execute(() -> release(pin));
+      }
+    }
+  }
+
+  private void release(NextBase pin) {
+    try {
+      source.renew(pin.getToken()).ifPresent(held -> held.release().run());
+    } catch (QuarryException silent) {
+      // Its lease runs out.
     }
   }
 

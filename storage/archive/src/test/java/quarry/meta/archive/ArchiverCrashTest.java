@@ -24,7 +24,7 @@ class ArchiverCrashTest extends ArchiveFixture {
   private static final ArchiveOptions SHORT = new ArchiveOptions(ofSeconds(3), ofSeconds(2));
 
   /** What a crash left, when the archiver had reported this index durable. */
-  private record Crashed(Image image, long durableIndex) {}
+  private record Crashed(Image image, long durableIndex, Map<Long, Integer> openPins) {}
 
   private final List<Crashed> crashes = new ArrayList<>();
   private final Set<Object> seen = new HashSet<>();
@@ -67,6 +67,8 @@ class ArchiverCrashTest extends ArchiveFixture {
         assertThat(left.end().index()).isGreaterThanOrEqualTo(crashed.durableIndex);
         assertExact(left);
       }
+      cluster.openPins.clear();
+      cluster.openPins.putAll(crashed.openPins);
       cluster.pinsFrom = i % 2 == 0 ? 0 : Long.MAX_VALUE;
       ArchiveOptions keepAll = new ArchiveOptions(ofSeconds(9999), null);
       List<Gap> missing =
@@ -150,8 +152,9 @@ class ArchiverCrashTest extends ArchiveFixture {
   private void keep(Image image) {
     TreeMap<Path, Integer> contents = new TreeMap<>();
     image.files().forEach((path, bytes) -> contents.put(path, Arrays.hashCode(bytes)));
-    if (seen.add(List.of(contents, durableIndex))) {
-      crashes.add(new Crashed(image, durableIndex));
+    Map<Long, Integer> openPins = Map.copyOf(cluster.openPins);
+    if (seen.add(List.of(contents, durableIndex, openPins))) {
+      crashes.add(new Crashed(image, durableIndex, openPins));
     }
   }
 }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -56,6 +58,10 @@ final class ModelCluster implements LogSource, InstantSource {
 
   final List<ChangeEntry> entries = new ArrayList<>();
   final List<Integer> scannedRanges = new ArrayList<>();
+
+  /** How many pins at each index have not been released. */
+  final Map<Long, Integer> openPins = new HashMap<>();
+
   long nowMs = START_MS;
   long logTimeMs = START_MS;
 
@@ -78,6 +84,9 @@ final class ModelCluster implements LogSource, InstantSource {
 
   /** The node that holds the pins at lower indexes does not answer. */
   long silentBelow;
+
+  /** The node that holds the pins at lower indexes has a damaged store. */
+  long damagedBelow;
 
   private final List<State> states = new ArrayList<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
@@ -213,7 +222,12 @@ final class ModelCluster implements LogSource, InstantSource {
   public Pinned pin(Optional<String> token) {
     refuseIf(down, ErrorCode.UNAVAILABLE);
     long from = Math.max(pinsFrom, silentBelow);
-    return pinAt(token.map(Long::valueOf).filter(held -> held >= from).orElse(index()));
+    Optional<Long> held = token.map(Long::valueOf).filter(openPins::containsKey);
+    if (held.isPresent() && held.get() >= from) {
+      return pinAt(held.get());
+    }
+    openPins.merge(index(), 1, Integer::sum);
+    return pinAt(index());
   }
 
   @Override
@@ -221,7 +235,9 @@ final class ModelCluster implements LogSource, InstantSource {
     long index = Long.parseLong(token);
     renewals++;
     refuseIf(down || index < silentBelow, ErrorCode.UNAVAILABLE);
-    return index < pinsFrom ? Optional.empty() : Optional.of(pinAt(index));
+    return index < pinsFrom || !openPins.containsKey(index)
+        ? Optional.empty()
+        : Optional.of(pinAt(index));
   }
 
   private Pinned pinAt(long index) {
@@ -230,7 +246,7 @@ final class ModelCluster implements LogSource, InstantSource {
         new Cursor("model", historyId, index, entry.getHash()),
         entry.getTimeMs(),
         new Pin(index),
-        () -> {});
+        () -> openPins.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1));
   }
 
   @Override
@@ -283,7 +299,7 @@ final class ModelCluster implements LogSource, InstantSource {
 
     @Override
     public long loggedObjects() {
-      return state.objects.size();
+      return state.objects.size() + (index < damagedBelow ? 1 : 0);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.namespace.read.Pins;
 
 /** An archive gives every moment that it lists, and damage costs no more of them than it must. */
@@ -127,6 +129,126 @@ class MomentsTest extends ArchiveFixture {
       Archive archive = churn(archiver, 1);
       assertThat(archive.gaps()).isEqualTo(archive.missingEntries());
       assertExact(archive);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapDoesNotCostABaseThatIsWholeThoughItsPinIsLost(boolean restarts) throws IOException {
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      catchUp(archiver);
+      churn(archiver, 4);
+      copies.remove().run();
+      cluster.churn(10);
+      cluster.trimmedThrough = cluster.index();
+      cluster.pinsFrom = 2;
+      if (!restarts) {
+        assertBothSidesOfTheGapGetABase(archiver, copies);
+        return;
+      }
+    }
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      assertBothSidesOfTheGapGetABase(archiver, copies);
+    }
+  }
+
+  private void assertBothSidesOfTheGapGetABase(Archiver archiver, Queue<Runnable> copies)
+      throws IOException {
+    for (int round = 0; round < 3; round++) {
+      pass(archiver, ofSeconds(3));
+      while (!copies.isEmpty()) {
+        copies.remove().run();
+      }
+    }
+    Archive archive = churn(archiver, 1);
+    assertThat(archive.bases()).extracting(Point::index).containsExactly(1L, 15L);
+    assertThat(archive.gaps()).hasSize(1).isEqualTo(archive.missingEntries());
+    assertExact(archive);
+  }
+
+  @Test
+  void aPinIsReleasedOnlyOnceItsBaseIsInTheManifest() throws IOException {
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      catchUp(archiver);
+      copies.remove().run();
+      assertThat(cluster.openPins).containsOnlyKeys(1L);
+      assertThat(churn(archiver, 1).bases()).hasSize(1);
+      assertThat(cluster.openPins).isEmpty();
+    }
+  }
+
+  @Test
+  void aDiskThatIsFullForAWhileDoesNotCostTheFirstBase() throws IOException {
+    DiskWithoutRoomForABase disk = new DiskWithoutRoomForABase();
+    try (Archiver archiver = archiver(folder(), ArchiveOptions.UNCHANGED, disk)) {
+      catchUp(archiver);
+      churn(archiver, 5);
+      pass(archiver, ofSeconds(20));
+      assertThat(folder().resolve("bases")).isEmptyDirectory();
+
+      disk.isFull = false;
+      pass(archiver, ofSeconds(60));
+      Archive archive = churn(archiver, 1);
+      assertThat(archive.bases()).extracting(Point::index).containsExactly(1L);
+      assertThat(cluster.openPins).isEmpty();
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void aFullDiskKeepsNoPinForMomentsThatHaveABase() throws IOException {
+    DiskWithoutRoomForABase disk = new DiskWithoutRoomForABase();
+    disk.isFull = false;
+    try (Archiver archiver = archiver(folder(), new ArchiveOptions(null, ofSeconds(2)), disk)) {
+      catchUp(archiver);
+      disk.isFull = true;
+      churn(archiver, 30);
+      assertThat(churn(archiver, 1).awaitedPins()).hasSize(1);
+      assertThat(cluster.openPins).isEmpty();
+    }
+  }
+
+  private static final class DiskWithoutRoomForABase extends DurableFiles {
+    boolean isFull = true;
+
+    @Override
+    public void sync(Path file, FileChannel channel) throws IOException {
+      if (isFull && file.endsWith("backup")) {
+        throw new IOException("No space left on device");
+      }
+    }
+
+    @Override
+    public void syncFolder(Path folder) {}
+  }
+
+  @Test
+  void aPinOfADamagedStoreIsNotTriedAgain() throws IOException {
+    cluster.damagedBelow = 2;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      churn(archiver, 5);
+      pass(archiver, ofSeconds(20));
+      assertThat(churn(archiver, 1).bases()).extracting(Point::index).containsExactly(6L);
+      assertThat(cluster.openPins).isEmpty();
+    }
+  }
+
+  @Test
+  void anEarlierPinWhoseMomentsHaveExpiredIsReleased() throws IOException {
+    try (Archiver archiver = archiver()) {
+      silenceTheFirstPin(archiver);
+    }
+    cluster.silentBelow = 0;
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(1), null))) {
+      for (int round = 0; round < 5; round++) {
+        churn(archiver, 20);
+      }
+      assertThat(churn(archiver, 1).awaitedPins()).doesNotContainKey(1L);
+      assertThat(cluster.openPins).doesNotContainKey(1L);
     }
   }
 
