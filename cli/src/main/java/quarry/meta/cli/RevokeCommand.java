@@ -84,9 +84,10 @@ final class RevokeCommand extends CredentialsCommand.Action {
 
   private String afterRotation(Authority authority) throws IOException {
     String adopted =
-        authority.adoptedKeyCount() == 0
+        !authority.hasEverAdoptedKeys()
             ? ""
-            : " The adopted keys have ended too: change them in Quarry, and adopt the new ones."
+            : " The adopted keys have ended too: change them in Quarry, with any that you had"
+                + " dropped, and adopt the new ones."
                 + " Upgrade any node of 0.2.0 that is down before you start it.";
     return ", and rotated. From %s, copy each node its access-keys.secret, then each client its keys.env.%s"
         .formatted(folder, adopted);

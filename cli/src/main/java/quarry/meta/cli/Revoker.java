@@ -60,7 +60,7 @@ record Revoker(Authority authority, QuarryClient client) {
    * Release 0.2.0 cannot be told that the adopted keys have ended, and goes on reading for them.
    */
   void requireAdoptedKeysEnded() throws IOException {
-    if (authority.adoptedKeyCount() == 0) {
+    if (!authority.hasEverAdoptedKeys()) {
       return;
     }
     List<String> old =

@@ -39,7 +39,6 @@ public final class Authority {
   public static final String KEYS_FILE = "keys.env";
 
   private static final String FOLDER = "authority";
-  private static final String LEAKED_FILE = "leaked-secrets.sha256";
   private static final String CLUSTER_FILE = "cluster-id";
 
   /** Present once the cluster is known to be past format level 1, and so to take long keys. */
@@ -59,6 +58,7 @@ public final class Authority {
 
   private final Path root;
   private final CredentialFolder own;
+  private final LeakedSecrets leakedSecrets;
 
   private final String clusterId;
 
@@ -87,6 +87,7 @@ public final class Authority {
   public Authority(Path root) throws IOException {
     this.root = root;
     this.own = new CredentialFolder(root.resolve(FOLDER));
+    this.leakedSecrets = new LeakedSecrets(own.path());
     if (!Presence.isDirectory(own.path())) {
       throw new IOException(root + " was not made by 'quarry-meta init'");
     }
@@ -232,9 +233,11 @@ public final class Authority {
         .filter(credential -> !credential.revoked())
         .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
     Set<String> revoked = revocations().keyIds();
-    Set<String> leaked = recordLeakedSecrets(revoked);
+    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
+    Set<String> leaked = leakedSecrets.update(last, revoked);
     AdoptedKeys.Listed keys =
         AdoptedKeys.parse(AdoptedKeys.idAfter(revoked), list, holders, leaked);
+    leakedSecrets.noteReplaced(last);
     PrivateFiles.write(
         own.path(),
         AdoptedKeys.LIMITED_FILE,
@@ -247,18 +250,6 @@ public final class Authority {
       }
     }
     return keys;
-  }
-
-  /** Keeps the hashes of every set that has ended, since the next file will not show them. */
-  private Set<String> recordLeakedSecrets(Set<String> revoked) throws IOException {
-    Path file = own.path().resolve(LEAKED_FILE);
-    Set<String> leaked =
-        new HashSet<>(Presence.exists(file) ? Files.readAllLines(file) : List.of());
-    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
-    if (revoked.contains(last.id()) && leaked.addAll(last.secretHashes())) {
-      PrivateFiles.write(own.path(), LEAKED_FILE, String.join("\n", leaked));
-    }
-    return leaked;
   }
 
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */
@@ -296,11 +287,15 @@ public final class Authority {
 
   /** As {@link #revoke}, for all the keys adopted so far. Later ones are not affected. */
   public Revocations revokeAdoptedKeys() throws IOException {
-    return revokeIds(List.of(AdoptedKeys.read(own, clusterId).id()));
+    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
+    Revocations list = revokeIds(List.of(last.id()));
+    leakedSecrets.update(last, list.keyIds());
+    return list;
   }
 
-  public int adoptedKeyCount() throws IOException {
-    return AdoptedKeys.read(own, clusterId).count();
+  /** Dropped keys count, since a node's folder may still hold them, or have leaked with them. */
+  public boolean hasEverAdoptedKeys() throws IOException {
+    return !leakedSecrets.everAdopted(AdoptedKeys.read(own, clusterId)).isEmpty();
   }
 
   private Revocations revokeIds(List<String> more) throws IOException {

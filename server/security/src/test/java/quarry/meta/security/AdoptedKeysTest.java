@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdoptedKeysTest {
   private static final Duration DAY = Duration.ofDays(1);
@@ -87,6 +88,56 @@ class AdoptedKeysTest {
     assertThat(authority.adopt("acme AKIA1 hush/hush+2 whole").adopted().count()).isOne();
     assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
+  }
+
+  @Test
+  void aSecretThatWasDroppedBeforeTheLeakWasKnownIsNotAdoptedAgain() throws IOException {
+    authority.adopt("acme AKIA2 hush-two whole");
+    authority.adopt("# none");
+    authority.revokeAdoptedKeys();
+
+    assertThat(authority.hasEverAdoptedKeys()).isTrue();
+    for (String secret : List.of("hush/hush+1", "hush-two")) {
+      assertThatThrownBy(() -> authority.adopt("acme AKIA1 " + secret + " whole"))
+          .hasMessageContaining("may have leaked");
+    }
+  }
+
+  @Test
+  void aDroppedSecretComesBackIfNothingHasLeakedSinceItWasAdopted() throws IOException {
+    authority.revokeAdoptedKeys();
+    authority.adopt("acme AKIA2 hush-two whole");
+    authority.adopt("# none");
+
+    assertThat(authority.adopt("acme AKIA2 hush-two whole").adopted().count()).isOne();
+  }
+
+  @Test
+  void aNewAuthorityRefusesTheLeakedSecretsOnceItHasTheOldOnesFile() throws IOException {
+    Authority restored = newAuthorityAfterALeak();
+    String leaked = "authority/leaked-secrets.sha256";
+    Files.copy(temp.resolve("c1").resolve(leaked), temp.resolve("c2").resolve(leaked));
+
+    assertThatThrownBy(() -> restored.adopt("acme AKIA1 hush/hush+1 whole"))
+        .hasMessageContaining("may have leaked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-authority-forgets-leaked-secrets.md",
+      withExceptions = AssertionError.class)
+  void aNewAuthorityRefusesTheLeakedSecretsByItself() throws IOException {
+    Authority restored = newAuthorityAfterALeak();
+
+    assertThatThrownBy(() -> restored.adopt("acme AKIA1 hush/hush+1 whole"))
+        .hasMessageContaining("may have leaked");
+  }
+
+  private Authority newAuthorityAfterALeak() throws IOException {
+    authority.revokeAdoptedKeys();
+    Authority restored = Authority.create(temp.resolve("c2"), "c2");
+    restored.add("acme", Role.READ, List.of(), DAY);
+    return restored;
   }
 
   @Test

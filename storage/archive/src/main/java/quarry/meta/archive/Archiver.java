@@ -312,7 +312,11 @@ public final class Archiver implements Closeable {
   }
 
   private void tendBases() throws IOException {
-    if (!addCopiedBase() && bases.isIdle() && !unavailable && baseRetry.isDue() && !startEarlierBase()) {
+    if (!addCopiedBase()
+        && bases.isIdle()
+        && !unavailable
+        && baseRetry.isDue()
+        && !startEarlierBase()) {
       Optional<Pinned> pinned = tryForBase(this::pinIfNeeded);
       if (pinned.isPresent()) {
         writer.beginBase(pinned.get().toStored());

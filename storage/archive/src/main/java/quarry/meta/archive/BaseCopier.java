@@ -33,7 +33,11 @@ import quarry.meta.namespace.Tally.DamagedStoreException;
 final class BaseCopier {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
 
-  private record Copy(long index, Runnable releasePin, CompletableFuture<BaseFile> result, AtomicBoolean cancelled) {}
+  private record Copy(
+      long index,
+      Runnable releasePin,
+      CompletableFuture<BaseFile> result,
+      AtomicBoolean cancelled) {}
 
   private final ArchiveFolder folder;
   private final LogSource source;
@@ -127,8 +131,11 @@ final class BaseCopier {
     mayHaveLeftovers = true;
     AtomicBoolean cancelled = new AtomicBoolean();
     copy =
-        new Copy(index, releasePin,
-            CompletableFuture.supplyAsync(() -> Uncheck.apply(work, cancelled), thread), cancelled);
+        new Copy(
+            index,
+            releasePin,
+            CompletableFuture.supplyAsync(() -> Uncheck.apply(work, cancelled), thread),
+            cancelled);
   }
 
   /** Frees the room of a copy that will not go on. Only while it {@link #isIdle}. */
