@@ -299,7 +299,7 @@ final class ModelCluster implements LogSource, InstantSource {
 
     @Override
     public long loggedObjects() {
-      return state.objects.size() + (index < damagedBelow ? 1 : 0);
+      return state.objects.size() + (index < damagedBelow ? 1L : 0L);
     }
 
     @Override
