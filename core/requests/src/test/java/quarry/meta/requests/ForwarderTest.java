@@ -104,4 +104,19 @@ class ForwarderTest {
 
     assertThat(histories).containsExactly(1L, 2L, 2L);
   }
+
+  @Test
+  void aSessionOfAnEarlierHistoryTakesNoWriteThatNamesTheNodesNewOne() {
+    historyId = 7;
+    forwarder.handle(WRITE, replies::add);
+    forwarded.getFirst().accept(Replies.ok(1));
+    historyId = 8;
+
+    forwarder.handle(WRITE.toBuilder().setHistoryId(8).build(), replies::add);
+
+    assertThat(forwarded).hasSize(1);
+    assertThat(replies.getFirst().getHistoryId()).isEqualTo(7);
+    assertThat(replies.getLast().getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(replies.getLast().getMessage()).contains("another history");
+  }
 }

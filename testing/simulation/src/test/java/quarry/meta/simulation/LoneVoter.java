@@ -39,16 +39,25 @@ final class LoneVoter {
   final Raft raft;
   final SimLog log;
   final SimVoterStore store;
-  private final World world = new World(1, null);
+  private final World world;
+  private final Disk disk;
   private final SimProcess process;
   private final List<Sent> sent = new ArrayList<>();
 
   LoneVoter() {
+    this(new World(1, null));
+  }
+
+  private LoneVoter(World world) {
+    this(world, new Disk(world, "v1"));
+  }
+
+  private LoneVoter(World world, Disk disk) {
+    this.world = world;
+    this.disk = disk;
     MachineClock clock = new MachineClock(world);
     process = new SimProcess(world, clock);
-    Drive drive =
-        new Drive(
-            world, "v1", process, new Disk(world, "v1"), MILLIS / 10, () -> FormatLevel.NEWEST);
+    Drive drive = new Drive(world, "v1", process, disk, MILLIS / 10, () -> FormatLevel.NEWEST);
     store = new SimVoterStore(drive);
     log = new SimLog(drive, 1_000, _ -> {}, _ -> {});
     List<Peer> voters = List.of(peer("v1"), peer("v2"), peer("v3"));
@@ -79,6 +88,12 @@ final class LoneVoter {
     voter.campaign();
     voter.receive("v2", voter.grant("v2"));
     return voter;
+  }
+
+  /** Kills it, and starts another process on its disk. */
+  LoneVoter restarted() {
+    process.kill();
+    return new LoneVoter(world, disk);
   }
 
   static Peer peer(String id) {

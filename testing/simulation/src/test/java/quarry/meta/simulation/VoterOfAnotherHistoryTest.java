@@ -106,6 +106,17 @@ class VoterOfAnotherHistoryTest {
   }
 
   @Test
+  void aBlankVoterThatRestartsStillShowsTheStartIdThatMayHaveBeenNamed() {
+    LoneVoter first = new LoneVoter();
+    ByteString named = first.raft.incarnation().getStartId();
+
+    LoneVoter second = first.restarted();
+
+    assertThat(second.raft.incarnation().getStartId()).isNotEqualTo(named);
+    assertThat(second.raft.incarnation().getBlankStartIdsList()).contains(named);
+  }
+
+  @Test
   void aFollowerKeepsACommittedHistoryBeforeItAcknowledgesAWrite() {
     LoneVoter voter = new LoneVoter();
     voter.append(1, voter.log.last(), 0, founding(voter, HISTORY));

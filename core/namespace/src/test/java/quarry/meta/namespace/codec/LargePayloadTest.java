@@ -39,9 +39,10 @@ class LargePayloadTest {
       assertThat(applied.effects().get(i).toRow())
           .usingRecursiveComparison()
           .isEqualTo(payload.effects().get(i).toRow());
+      byte[] old = payload.effects().get(i).before();
+      assertThat(applied.effects().get(i).before())
+          .isEqualTo(old == null ? null : Arrays.copyOf(old, Math.min(old.length, 128)));
     }
-    assertThat(applied.effects())
-        .allMatch(effect -> Effect.length(effect.before()) <= Payload.OLD_HEAD_BYTES);
     assertThat(applied.events()).isEqualTo(payload.events());
   }
 

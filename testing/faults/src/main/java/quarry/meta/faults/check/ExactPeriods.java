@@ -35,6 +35,7 @@ final class ExactPeriods extends Checker {
       index = read.call().index();
       reads.add(read);
       for (Period period : read.periods()) {
+        require(period.lastIndex() < index, "%s was not closed yet: %s", period, read);
         Period before = byStart.put(period.startMs(), period);
         if (before != null && !before.equals(period)) {
           boolean isFilled =

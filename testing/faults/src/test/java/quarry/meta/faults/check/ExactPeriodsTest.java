@@ -97,6 +97,13 @@ class ExactPeriodsTest {
   }
 
   @Test
+  void norMayOneThatIsFilledLater() throws IOException {
+    read(14, period(0, 1, 14, false, 8000));
+    read(20, FIRST, SECOND);
+    assertThat(story.broken()).containsExactly("P4");
+  }
+
+  @Test
   void aPeriodMayNotVanish() throws IOException {
     read(20, FIRST, SECOND);
     read(20, FIRST);
