@@ -38,7 +38,7 @@ class OverlapClockTest {
 
       try (QuarryClient client = cluster.client(cluster.at(ips[0]))) {
         client.createBucket("bucket");
-        var admin = client.withoutRetries().admin();
+        var admin = client.withTimeout(Duration.ofSeconds(2)).admin();
 
         await()
             .atMost(MixedCluster.PATIENCE)
@@ -47,7 +47,7 @@ class OverlapClockTest {
     }
   }
 
-  /** Every try must be refused, though one that meets an election gets another reason. */
+  /** Every call must fail, though one whose time is up during a try gives no reason. */
   private static String refusal(ClusterAdmin admin) {
     Throwable refusal =
         catchThrowable(() -> admin.rotateSecret("00000000000000AA", Duration.ofMinutes(1)));

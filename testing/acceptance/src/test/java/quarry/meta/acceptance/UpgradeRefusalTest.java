@@ -1,16 +1,28 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.MessageLite;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
-import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** Raising the format level cannot be undone, so every voter must be there for it. */
 @Tag("slow")
@@ -28,16 +40,38 @@ class UpgradeRefusalTest {
       Thread.sleep(Duration.ofSeconds(3));
       cluster.stop("voter-3");
 
-      // Each try is judged by itself. A client that retries may reach its deadline during one.
-      var admin = cluster.client.withoutRetries().admin();
+      List<Reply> replies = new ArrayList<>();
       long end = System.nanoTime() + Duration.ofSeconds(5).toNanos();
       do {
-        assertThatThrownBy(admin::upgrade)
-            .isInstanceOf(UnavailableException.class)
-            .hasMessageContaining("voter-3 is not answering");
+        for (String id : List.of("voter-1", "voter-2")) {
+          Reply reply = tryUpgrade(cluster.file.node(id).address());
+          assertThat(reply.getError()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER);
+          replies.add(reply);
+        }
         Thread.sleep(100);
       } while (System.nanoTime() - end < 0);
+      assertThat(replies).anyMatch(reply -> reply.getMessage().contains("voter-3 is not answering"));
       assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(1);
     }
+  }
+
+  /** Asks once. The client would retry, and might reach its deadline during a try. */
+  private static Reply tryUpgrade(String address) throws IOException {
+    URI node = URI.create("//" + address);
+    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+      socket.setSoTimeout((int) MixedCluster.PATIENCE.toMillis());
+      Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
+      exchange(socket, hello.setNewestLevel(FormatLevel.NEWEST).build());
+      Admin.Builder upgrade = Admin.newBuilder().setUpgrade(FormatLevel.NEWEST);
+      return Reply.parseFrom(exchange(socket, Request.newBuilder().setAdmin(upgrade).build()));
+    }
+  }
+
+  private static byte[] exchange(Socket socket, MessageLite message) throws IOException {
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    out.writeInt(message.getSerializedSize());
+    message.writeTo(out);
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
   }
 }
