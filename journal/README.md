@@ -105,6 +105,7 @@ The reviews are model-labelled.
 | [review-of-archive-and-bills](review-of-archive-and-bills.md) | A review of the archive, the cold log, billing periods and the log's time | Its fixes are |
 | [review-of-late-changes](review-of-late-changes.md) | A review of write order, addresses, backups and the disk reserve | Its fix is |
 | [review-of-speed-and-quorum-changes](review-of-speed-and-quorum-changes.md) | A review of the announcement, the entries for the time, and the faster read and write paths | Its fixes are |
+| [review-of-changed-tests](review-of-changed-tests.md) | A review of tests and cases that changed after 0.2.0, and of whether some fixes' tests fail without them | Its fixes are |
 
 ## Measurements
 

@@ -23,7 +23,7 @@ the past. An overlap now begins only while a majority agrees on the time.
 
 ## Tests
 
-`TlsAccessTest.theLeadersOwnClockNeitherStretchesNorEndsAnOverlap`, and `noOverlapBeginsWhileTheVotersClocksDisagree`.
+`TlsAccessTest.theLeadersOwnClockNeitherStretchesNorEndsAnOverlap`, and `noOverlapBeginsWhileTheVotersClocksDisagree`. `OverlapClockTest` shows the refusal on real nodes.
 
 ## Cost
 

@@ -16,7 +16,8 @@ during a try, the outcome is indeed unknown to the client.
 
 ## Fix
 
-The test makes single tries for the same five seconds, and each must be refused with the voter's name.
+The test makes single tries for the same five seconds, over a socket of its own. Each must be refused, and the leader must name the voter.
+A first fix used `withoutRetries()`, which applies only to reads, and so left the race.
 
 ## Tests
 

@@ -50,7 +50,8 @@ class UpgradeRefusalTest {
         }
         Thread.sleep(100);
       } while (System.nanoTime() - end < 0);
-      assertThat(replies).anyMatch(reply -> reply.getMessage().contains("voter-3 is not answering"));
+      assertThat(replies)
+          .anyMatch(reply -> reply.getMessage().contains("voter-3 is not answering"));
       assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(1);
     }
   }
