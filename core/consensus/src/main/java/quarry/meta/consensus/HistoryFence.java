@@ -1,5 +1,6 @@
 package quarry.meta.consensus;
 
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -8,6 +9,7 @@ import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 
 /**
@@ -22,14 +24,19 @@ final class HistoryFence implements Transport {
   private final Transport transport;
   private final Supplier<StateMetadata> held;
   private final Supplier<@Nullable History> committed;
+  private final Predicate<Position> isInLog;
   private boolean fencedOut;
 
   /** After a crash the store may lack the history, which {@code committed} then gives. */
   HistoryFence(
-      Transport transport, Supplier<StateMetadata> held, Supplier<@Nullable History> committed) {
+      Transport transport,
+      Supplier<StateMetadata> held,
+      Supplier<@Nullable History> committed,
+      Predicate<Position> isInLog) {
     this.transport = transport;
     this.held = held;
     this.committed = committed;
+    this.isInLog = isInLog;
   }
 
   /** Whether the latest word from a voter was that it has another history. */
@@ -75,14 +82,22 @@ final class HistoryFence implements Transport {
    */
   private boolean mayReplaceWithOther(PeerMessage unnamed) {
     if (unnamed.getCatchUp().hasManifest()) {
-      var theirs = unnamed.getCatchUp().getManifest().getStateMetadata().getMembership();
-      return theirs.hasHistory() ? isOther(theirs.getHistory()) : own() != null;
+      StateMetadata offered = unnamed.getCatchUp().getManifest().getStateMetadata();
+      Membership theirs = offered.getMembership();
+      return theirs.hasHistory()
+          ? isOther(theirs.getHistory())
+          : own() != null && !leadsToOwnHistory(offered);
     }
     FeedRefusal refusal = unnamed.getRelay().getRefusal();
     return refusal.getReason() == FeedRefusal.Reason.BEHIND
         && (own() != null
             || (held.get().getPosition().getIndex() > 0
                 && (refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0)));
+  }
+
+  /** The only copy for a lost store may be from just before the history's entry in its log. */
+  private boolean leadsToOwnHistory(StateMetadata checkpoint) {
+    return !held.get().getMembership().hasHistory() && isInLog.test(checkpoint.getPosition());
   }
 
   private @Nullable History own() {

@@ -36,7 +36,12 @@ final class ReplicaParts {
       LocalProgress progress,
       ProbeTarget target) {
     this.settings = settings;
-    this.fence = new HistoryFence(ports.transport(), applier::held, progress::committedHistory);
+    this.fence =
+        new HistoryFence(
+            ports.transport(),
+            applier::held,
+            progress::committedHistory,
+            position -> HashChain.holds(ports.log(), position));
     this.host = ports.withTransport(fence);
     this.applier = applier;
     this.voters = voters;

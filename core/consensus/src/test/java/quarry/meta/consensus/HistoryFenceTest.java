@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.StateMetadata;
 
@@ -23,11 +24,27 @@ class HistoryFenceTest {
   void aCheckpointThatIsPassedOnSpeaksForItself(
       long ownId, long ownIndex, long offeredId, boolean admitted) {
     HistoryFence fence =
-        new HistoryFence((to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex), () -> null);
+        new HistoryFence(
+            (to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex), () -> null, _ -> true);
     PeerMessage.Builder offer = PeerMessage.newBuilder();
     offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(offeredId, 100));
 
     assertThat(fence.admits(new Peer("l2", "l2:1"), false, offer.build())).isEqualTo(admitted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostStoreTakesACheckpointFromBeforeItsHistoryOnlyIfItsLogHasThatEntry(boolean inLog) {
+    HistoryFence fence =
+        new HistoryFence(
+            (to, lane, sent) -> {},
+            () -> stateMetadata(0, 0),
+            () -> stateMetadata(7, 60).getMembership().getHistory(),
+            position -> inLog && position.getIndex() == 40);
+    PeerMessage.Builder offer = PeerMessage.newBuilder();
+    offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(0, 40));
+
+    assertThat(fence.admits(new Peer("v2", "v2:1"), true, offer.build())).isEqualTo(inLog);
   }
 
   private static StateMetadata stateMetadata(long historyId, long index) {
