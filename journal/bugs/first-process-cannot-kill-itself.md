@@ -15,11 +15,11 @@ As process 1 of its namespace, `import` with too small a heap exited with 3.
 
 ## Fix
 
-As process 1, the launcher runs the JVM as its child, and passes on SIGINT and SIGTERM. Nodes still replace the shell, since their exit codes promise nothing.
+As process 1, the launcher runs the JVM as its child, and passes on the signals that the JVM handles. The first try left out SIGHUP and SIGQUIT, which a tester noticed. Nodes still replace the shell, since their exit codes promise nothing.
 
 ## Tests
 
-`LauncherTest.aContainersFirstProcessEndsAsKilledWhenItsHeapIsExhausted`, and `aContainersFirstProcessPassesOnItsExitCodeAndSigterm` for what must not change.
+`LauncherTest.aContainersFirstProcessEndsAsKilledWhenItsHeapIsExhausted`, and `aContainersFirstProcessPassesOnItsExitCodeAndSignals` for what must not change.
 
 ## Cost
 

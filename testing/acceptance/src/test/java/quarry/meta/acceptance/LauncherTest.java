@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.launcher.LoopbackPorts;
 
 /** The script {@code quarry-meta}, where it is installed or started in an unusual way. */
@@ -23,7 +25,15 @@ class LauncherTest {
   private static final Path SCRIPT = Path.of("../../quarry-meta").toAbsolutePath();
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final List<String> AS_FIRST_PROCESS =
-      List.of("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", SCRIPT.toString());
+      List.of(
+          "env",
+          "--default-signal",
+          "unshare",
+          "--map-root-user",
+          "--pid",
+          "--fork",
+          "--kill-child",
+          SCRIPT.toString());
 
   private final List<Process> started = new ArrayList<>();
   @TempDir private Path dir;
@@ -56,8 +66,9 @@ class LauncherTest {
     assertThat(output()).contains("OutOfMemoryError");
   }
 
-  @Test
-  void aContainersFirstProcessPassesOnItsExitCodeAndSigterm() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15})
+  void aContainersFirstProcessPassesOnItsExitCodeAndSignals(int signal) throws Exception {
     String down = "--seeds=127.0.0.1:" + LoopbackPorts.findFree(1);
     assertThat(exitCode(start(AS_FIRST_PROCESS, "backup", "b.qmb", down, "--timeout=1")))
         .as(this::output)
@@ -65,9 +76,10 @@ class LauncherTest {
 
     Process waiting = start(AS_FIRST_PROCESS, "backup", "b.qmb", down, "--timeout=600");
     await().atMost(PATIENCE).until(() -> waiting.descendants().anyMatch(LauncherTest::isJava));
-    waiting.children().forEach(ProcessHandle::destroy);
+    long first = waiting.children().findFirst().orElseThrow().pid();
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + first).start().waitFor();
 
-    assertThat(exitCode(waiting)).as(this::output).isEqualTo(143);
+    assertThat(exitCode(waiting)).as(this::output).isEqualTo(128 + signal);
   }
 
   private static boolean isJava(ProcessHandle process) {
