@@ -38,7 +38,7 @@ A model-labelled review, by a reviewer who wrote none of the tests. It compares 
 
 ## Adapted cases
 
-The hunks of `testing/cases/adapted.patch` were judged by reading. A pass of a case that is narrower or looser does not show that the original's bug is gone.
+The hunks of `testing/cases/adapted.patch` were judged by reading, and one original was run. A pass of a case that is narrower or looser does not show that the original's bug is gone.
 
 | Hunks | Verdict |
 |---|---|
@@ -49,7 +49,7 @@ The hunks of `testing/cases/adapted.patch` were judged by reading. A pass of a c
 | `restored-founder-forks-log`, `removed-founder-serves-second-cluster` | Looser. Growth from one voter is always refused without `--no-old-images`, so both pass before their fault |
 | `revoked-listeners-folder-still-writes` | Narrower. It checks that a plain revocation is refused, and then does what its control does. `--not-leaked` is not tried |
 | `trust-disk-on-older-copy-loses-writes` | Easier, by a wait of 6 s. It is an addition, and the original stays |
-| `level-1-removed-voter-revives-old-log` | Narrower: 0.1.0 makes the removal. Its stated reason looks outdated, since a leader at level 1 can again remove a dead one of two |
+| `level-1-removed-voter-revives-old-log` | Narrower: 0.1.0 makes the removal. It is no longer needed, since the original case runs again, and holds |
 | `usage-shows-totals-beyond-the-log` | Looser. The voter is created again, so the history differs too, and any failure passes |
 | `writes/rig.py` | Narrower by default: the voter runs 0.2.0, and only `one-batch-blocks-json-changes-for-good` upgrades it. The other four need a second run with `WRITER=new` |
 | `large-entry-never-crosses-slow-link` | Half the entry on half the link, with the same 5 s and the same ratio of bytes. As strict for the listener |
