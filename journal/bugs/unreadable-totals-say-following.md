@@ -17,7 +17,7 @@ and each failure to delete the old rows dropped the updaters.
 ## Fix
 
 Corruption that the audit or a commit meets withdraws the view. On PostgreSQL the mirror then truncates the table, which keeps its grants and indexes, and builds it again.
-`TRUNCATE` empties older snapshots too, so it first waits until none can show the view as published. The meter's pages are truncated likewise, which costs the open period.
+`TRUNCATE` empties older snapshots too, so the SQL view is changed to refuse those. The meter's pages are truncated likewise, which costs the open period.
 Old rows that cannot be deleted hold nothing else up.
 
 ## Tests

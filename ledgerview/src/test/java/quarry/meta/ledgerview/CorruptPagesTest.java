@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.RandomAccessFile;
@@ -15,12 +16,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ChecksumAudit;
@@ -35,6 +39,8 @@ class CorruptPagesTest {
   private static final String ROWS = "ledgerview_rows_bucket_usage";
   private static final String INDEX =
       "SELECT applied_index FROM view_progress WHERE view_name = 'bucket_usage'";
+  private static final String PROBLEMS =
+      "SELECT problem FROM ledgerview_generations WHERE problem IS NOT NULL";
 
   private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
   private final List<String> databases = new ArrayList<>();
@@ -70,44 +76,144 @@ class CorruptPagesTest {
     assertThat(query(url, INDEX)).containsExactly("" + cluster.head());
   }
 
+  /** The mirror need not know of the snapshot, as it cannot of one on a standby. */
   @Test
-  void aSnapshotFromBeforeNeverFindsTheTableEmpty() throws Exception {
+  void aSnapshotFromBeforeHoldsNothingUpAndNeverFindsTheTableEmpty() throws Exception {
     corruptOnPostgres(ROWS);
     try (MirrorProcess mirror = start();
-        Connection reader = DriverManager.getConnection(url)) {
-      reader.setAutoCommit(false);
-      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        Connection reader = snapshot()) {
       assertThat(query(reader, INDEX)).hasSize(1);
       run(mirror, 100);
-      assertThat(query(url, INDEX)).isEmpty();
-      assertThat(mirror.failures.getLast()).hasMessageContaining("older transactions");
 
-      reader.rollback();
+      assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+      assertThatThrownBy(() -> query(reader, "SELECT count(*) FROM bucket_usage"))
+          .hasMessageContaining("was emptied after this transaction began");
+    }
+  }
+
+  @Test
+  void aViewThatWasEmptiedKeepsItsOptionsAndOutlastsARewriteAndTheLossOfItsEntry()
+      throws Exception {
+    corruptOnPostgres(ROWS);
+    query(url, "ALTER VIEW bucket_usage SET (security_barrier)");
+    String sum = "SELECT sum(bytes) FROM bucket_usage";
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 100);
+      try (Connection reader = snapshot()) {
+        assertThat(query(reader, INDEX)).hasSize(1);
+        query(url, "VACUUM FULL " + ROWS);
+        assertThat(query(reader, sum)).containsExactly("30");
+      }
+      query(url, "DELETE FROM ledgerview_generations; DELETE FROM " + ROWS);
       run(mirror, 100);
     }
 
+    assertThat(query(url, sum)).containsExactly("30");
+    assertThat(query(url, "SELECT reloptions FROM pg_class WHERE relname = 'bucket_usage'"))
+        .containsExactly("{security_barrier=true}");
+  }
+
+  /** Readers that got in at a time-out could outlast every later try too. */
+  @Test
+  @Tag("slow")
+  void theTruncationKeepsItsPlaceBehindALongReaderAndSaysSo() throws Exception {
+    corruptOnPostgres(ROWS);
+    String waits =
+        "SELECT extract(epoch FROM clock_timestamp() - query_start)::int FROM pg_stat_activity"
+            + " WHERE datname = current_database() AND wait_event_type = 'Lock'";
+    try (MirrorProcess mirror = start();
+        Connection reader = snapshot()) {
+      query(reader, "SELECT * FROM bucket_usage LIMIT 0");
+      FutureTask<Boolean> running = new FutureTask<>(() -> run(mirror, 100), true);
+      Thread.ofPlatform().start(running);
+      int longest = 0;
+      for (int now = 0; now >= longest && longest < 12 && !running.isDone(); Thread.sleep(50)) {
+        now = query(url, waits).stream().mapToInt(Integer::parseInt).max().orElse(0);
+        longest = Math.max(longest, now);
+      }
+      List<String> problems = query(url, PROBLEMS);
+      reader.rollback();
+      running.get();
+
+      assertThat(longest).isGreaterThanOrEqualTo(12);
+      assertThat(problems).anyMatch(problem -> problem.contains("transactions that have read it"));
+    }
     assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+    assertThat(query(url, PROBLEMS)).isEmpty();
   }
 
   @Test
   void noOtherMirrorBuildsUntilTheTableIsTruncated() throws Exception {
     corruptOnPostgres(ROWS);
-    try (MirrorProcess other = start();
-        Connection reader = DriverManager.getConnection(url)) {
-      reader.setAutoCommit(false);
-      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-      assertThat(query(reader, INDEX)).hasSize(1);
+    try (MirrorProcess other = start()) {
       try (MirrorProcess finder = start()) {
+        finder.hook = CorruptPagesTest::refuseToTruncate;
         run(finder, 100);
       }
+      other.hook = CorruptPagesTest::refuseToTruncate;
       run(other, 100);
       assertThat(other.builds).isZero();
+      assertThat(query(url, INDEX)).isEmpty();
+      assertThat(query(url, PROBLEMS)).anyMatch(problem -> problem.contains("permission denied"));
 
-      reader.rollback();
+      other.hook = (_, _) -> {};
       run(other, 100);
     }
 
     assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+  }
+
+  private static void refuseToTruncate(String step, Object statement) throws SQLException {
+    if (step.equals("executeUpdate") && statement.toString().contains("TRUNCATE")) {
+      throw new SQLException("permission denied");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ledgerview_meter_pages_pkey",
+        "ledgerview_meter_pkey",
+        "ledgerview_periods_pkey",
+        "ledgerview_periods_by_end",
+        "ledgerview_period_rows_pkey",
+        "ledgerview_gaps_pkey",
+        "ledgerview_generations_pkey"
+      })
+  void onPostgresACorruptIndexOfTheBookkeepingCostsNothing(String index) throws Exception {
+    corruptOnPostgres(index);
+    cluster.clockMs = FakeCluster.START_MS + 10_000;
+    cluster.write(Op.put("later", 1));
+    cluster.clockMs += 10_000;
+    cluster.write();
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 100);
+      mirror.failures.clear();
+      run(mirror, 100);
+      assertThat(mirror.failures).isEmpty();
+    }
+
+    assertThat(query(url, "SELECT complete FROM billing_periods")).containsExactly("1", "1");
+    assertThat(query(url, "SELECT sum(byte_ms) FROM usage_periods WHERE period = 2"))
+        .containsExactly("310000");
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("31");
+  }
+
+  @Test
+  void onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap() throws Exception {
+    corruptOnPostgres("ledgerview_gaps", "INSERT INTO ledgerview_gaps VALUES (0, 0, '')");
+    cluster.write();
+    cluster.compact();
+    try (MirrorProcess mirror = start()) {
+      for (int second : new int[] {5, 20}) {
+        run(mirror, 100);
+        cluster.clockMs = FakeCluster.START_MS + second * 1000L;
+        cluster.write();
+      }
+      run(mirror, 100);
+    }
+
+    assertThat(query(url, "SELECT complete FROM billing_periods")).containsExactly("0", "1");
   }
 
   @Test
@@ -128,8 +234,28 @@ class CorruptPagesTest {
   }
 
   @Test
-  void onPostgresTheMetersPagesCostOnlyTheOpenPeriod() throws Exception {
-    corruptOnPostgres("ledgerview_meter_pages");
+  @ExpectedToFail(
+      value = "journal/bugs/corrupt-index-stops-billing.md",
+      withExceptions = AssertionError.class)
+  void onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews() throws Exception {
+    corruptOnPostgres("ledgerview_generations");
+    cluster.write();
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 100);
+      mirror.failures.clear();
+      run(mirror, 20);
+
+      assertThat(mirror.failures).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ledgerview_meter", "ledgerview_meter_pages"})
+  void onPostgresTheMetersTablesCostOnlyTheOpenPeriod(String table) throws Exception {
+    cluster.clockMs = FakeCluster.START_MS - 5000;
+    cluster.write();
+    cluster.clockMs = FakeCluster.START_MS;
+    corruptOnPostgres(table);
     for (int second : new int[] {1, 20}) {
       cluster.clockMs = FakeCluster.START_MS + second * 1000L;
       cluster.write();
@@ -138,7 +264,7 @@ class CorruptPagesTest {
       run(mirror, 100);
     }
 
-    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1";
+    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1 AND period = 3";
     assertThat(query(url, periods)).containsExactly("300000");
   }
 
@@ -161,15 +287,18 @@ class CorruptPagesTest {
     }
 
     assertThat(query(url, INDEX)).isEmpty();
-    assertThat(query(url, "SELECT problem FROM ledgerview_generations WHERE problem IS NOT NULL"))
+    assertThat(query(url, PROBLEMS))
         .anyMatch(problem -> problem.contains("malformed") || problem.contains("corrupt"));
   }
 
   /** In a copy of the database, since none of that one's pages are in the server's memory yet. */
-  private void corruptOnPostgres(String table) throws SQLException {
+  private void corruptOnPostgres(String table, String... preparation) throws SQLException {
     assumeTrue(System.getenv("QUARRY_TEST_POSTGRES") != null, "QUARRY_TEST_POSTGRES is not set");
     createDatabase("");
     build();
+    for (String statement : preparation) {
+      query(url, statement);
+    }
     String file = query(url, "SELECT pg_relation_filenode('%s')".formatted(table)).getFirst();
     int version = Integer.parseInt(query(url, "SHOW server_version_num").getFirst());
     createDatabase(
@@ -183,6 +312,13 @@ class CorruptPagesTest {
             + " PLACING decode(repeat('a5', 100), 'hex') FROM 1))";
     String spoilt = query(url, spoil).getFirst();
     query(url, "SELECT lo_export(%s, '%s')".formatted(spoilt, path));
+  }
+
+  private Connection snapshot() throws SQLException {
+    Connection reader = DriverManager.getConnection(url);
+    reader.setAutoCommit(false);
+    reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    return reader;
   }
 
   private void createDatabase(String how) throws SQLException {

@@ -212,35 +212,29 @@ final class Catalog {
 
   /** Starts a build in the emptied table. The withdrawn generation stays, for its index. */
   void noteTruncated() throws SQLException {
-    sql.update("UPDATE ledgerview_generations SET damaged = 1 WHERE view_name = ?", view);
+    sql.update(
+        "UPDATE ledgerview_generations SET damaged = 1, problem = NULL WHERE view_name = ?", view);
     List<StoredGeneration> generations = generations(true);
     if (!generations.isEmpty()) {
       startBuild(generations.getLast().generation().definition());
     }
   }
 
-  /**
-   * Withdraws and locks every generation, and marks the table as corrupt. Returns whether no
-   * snapshot can still show any as published, which takes a later transaction. Only for PostgreSQL.
-   */
-  boolean withdrawFromEverySnapshot() throws SQLException {
+  /** Withdraws and locks every generation, and marks the table as corrupt. Only for PostgreSQL. */
+  void markCorrupt() throws SQLException {
     sql.query(
         "SELECT 1 FROM ledgerview_generations WHERE view_name = ? ORDER BY generation FOR UPDATE",
         _ -> 1,
         view);
-    int withdrawn =
-        sql.update(
-            "UPDATE ledgerview_generations SET damaged = %d WHERE view_name = ? AND damaged <> %d"
-                .formatted(CORRUPT, CORRUPT),
-            view);
-    String older =
-        """
-        SELECT 1 FROM ledgerview_generations g, pg_stat_activity a
-        WHERE view_name = ? AND g.state <> 'building' AND a.datname = current_database()
-          AND a.usesysid IS NOT NULL AND a.pid <> pg_backend_pid()
-          AND age(a.backend_xmin) >= age(g.xmin)
-        """;
-    return withdrawn == 0 && sql.query(older, _ -> 1, view).isEmpty();
+    sql.update("UPDATE ledgerview_generations SET damaged = ? WHERE view_name = ?", CORRUPT, view);
+  }
+
+  /** Says why the table has not been truncated yet. */
+  void setProblemOfCorrupt(String problem) throws SQLException {
+    if (isCorrupt(true)) {
+      sql.update(
+          "UPDATE ledgerview_generations SET problem = ? WHERE view_name = ?", problem, view);
+    }
   }
 
   /** Withdraws whatever rows the view has, and starts a build in their place. */

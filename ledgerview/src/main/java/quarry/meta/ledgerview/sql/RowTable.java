@@ -95,11 +95,17 @@ final class RowTable {
                 names(table.key()),
                 dialect.tableOptions(true)));
     sql.update(
-        """
-        CREATE VIEW "%1$s" AS SELECT %2$s FROM %3$s
-        WHERE generation = (SELECT generation FROM view_progress WHERE view_name = '%1$s')
-        """
-            .formatted(table.name(), names(table.columns()), name));
+        "CREATE VIEW \"%s\" AS %s"
+            .formatted(table.name(), viewQuery(table.name(), names(table.columns()))));
+  }
+
+  /** The query of the SQL view. It ends in a condition. */
+  static String viewQuery(String view, String columns) {
+    return """
+    SELECT %s FROM %s
+    WHERE generation = (SELECT generation FROM view_progress WHERE view_name = '%s')
+    """
+        .formatted(columns, nameFor(view), view);
   }
 
   /**

@@ -23,7 +23,7 @@ final class Schema {
   private static final long FORMAT = 3;
 
   /** Every table but those of the views' rows. */
-  private static final List<String> BOOKKEEPING =
+  static final List<String> BOOKKEEPING =
       Stream.of(
               "meta",
               "generations",

@@ -68,20 +68,8 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public Stored load() {
     mustDiscard = true;
-    try {
-      Stored whole = readIfWhole();
-      return whole != null ? whole : own.transact(sql -> load(sql, pages));
-    } catch (DatabaseException e) {
-      if (!e.isCorruption() || !dialect.canTruncate() || !hasCorruptPages()) {
-        throw e;
-      }
-      return own.transact(
-          sql -> {
-            MeterRow.lock(sql);
-            sql.update("TRUNCATE ledgerview_meter_pages");
-            return load(sql, pages);
-          });
-    }
+    Stored whole = readIfWhole();
+    return whole != null ? whole : own.transact(sql -> load(sql, pages));
   }
 
   /**
@@ -98,16 +86,7 @@ final class SqlPeriodStore implements PeriodStore {
           ? stored(sql, row, accounts, false)
           : null;
     } catch (SQLException e) {
-      throw new DatabaseException(dialect, e);
-    }
-  }
-
-  private boolean hasCorruptPages() {
-    try {
-      own.transact(pages::read);
-      return false;
-    } catch (DatabaseException e) {
-      return e.isCorruption();
+      throw own.mended(new DatabaseException(dialect, e));
     }
   }
 

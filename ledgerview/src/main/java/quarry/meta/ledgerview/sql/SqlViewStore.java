@@ -12,6 +12,7 @@ import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
+import quarry.meta.protocol.Texts;
 
 /** A view in an SQL database. Its rows and its index change in the same transaction. */
 final class SqlViewStore implements ViewStore {
@@ -53,17 +54,11 @@ final class SqlViewStore implements ViewStore {
     }
     Loaded loaded = inTurn(shared, sql -> load(sql, clusterId));
     if (loaded.isCorrupt) {
-      own.update(
-          sql -> {
-            if (new Catalog(sql, view).isCorrupt(true)) {
-              tryToTruncate(sql);
-            }
-          });
+      truncate();
       loaded = inTurn(shared, sql -> load(sql, clusterId));
     }
     if (loaded.isCorrupt) {
-      throw new IllegalStateException(
-          view + " has a corrupt page, and is rebuilt once older transactions have ended");
+      throw new IllegalStateException(view + " has a corrupt page again");
     }
     if (loaded.misfit != null) {
       throw new IllegalStateException(loaded.misfit);
@@ -87,19 +82,34 @@ final class SqlViewStore implements ViewStore {
     return new Loaded(state, misfit, own.dialect().canTruncate() && catalog.isCorrupt(false));
   }
 
-  /** An older snapshot would find the table empty, at the index of the rows that it had. */
-  private void tryToTruncate(Sql sql) throws SQLException {
-    Catalog catalog = new Catalog(sql, view);
-    if (catalog.withdrawFromEverySnapshot()) {
-      sql.update("TRUNCATE " + RowTable.nameFor(view));
-      catalog.noteTruncated();
+  private void truncate() {
+    explainCorrupt("is rebuilt once the transactions that have read it have ended");
+    try {
+      own.update(
+          sql -> {
+            Catalog catalog = new Catalog(sql, view);
+            if (catalog.isCorrupt(true)) {
+              catalog.markCorrupt();
+              long newest = catalog.generations(true).getLast().generation().number();
+              new PageRepair(sql).emptyView(view, newest);
+              catalog.noteTruncated();
+            }
+          });
+    } catch (DatabaseException e) {
+      explainCorrupt("could not be emptied: " + Texts.escape(String.valueOf(e.getMessage())));
+      throw e;
     }
+  }
+
+  private void explainCorrupt(String outlook) {
+    String problem = view + " has a corrupt page, and " + outlook;
+    own.update(sql -> new Catalog(sql, view).setProblemOfCorrupt(problem));
   }
 
   /** A corrupt page would trouble every generation, so it stops each mirror until it is gone. */
   private DatabaseException noted(DatabaseException failure) {
     if (failure.isCorruption() && own.dialect().canTruncate()) {
-      own.update(this::tryToTruncate);
+      own.update(sql -> new Catalog(sql, view).markCorrupt());
     }
     return failure;
   }

@@ -86,6 +86,30 @@ final class WriterConnection implements AutoCloseable {
 
   /** Waits only for the transaction that is under way. */
   <T> T transactFirst(Work<T> work) {
+    try {
+      return inTurn(work);
+    } catch (DatabaseException e) {
+      throw mended(e);
+    }
+  }
+
+  /** Returns the failure, after which the next try may find its corrupt page gone. */
+  DatabaseException mended(DatabaseException failure) {
+    if (failure.isCorruption() && dialect.canTruncate()) {
+      try {
+        inTurn(
+            sql -> {
+              new PageRepair(sql).mendBookkeeping(failure);
+              return true;
+            });
+      } catch (DatabaseException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    return failure;
+  }
+
+  private <T> T inTurn(Work<T> work) {
     boolean isFit = false;
     turn.lock();
     try {

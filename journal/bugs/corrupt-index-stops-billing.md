@@ -1,0 +1,34 @@
+# A corrupt index stops billing
+
+- **Kind:** crash or hang
+- **State:** narrowed
+- **Found by:** independent model-run testing of billing and Ledgerview
+- **Cases:** clients7/corrupt-index-stops-billing
+
+## How it showed
+
+On PostgreSQL, one corrupt page in the index of the meter's pages stopped billing, across restarts. One in `ledgerview_gaps` stopped it at the next gap.
+
+## Cause
+
+Only the meter's load looked for corruption, and only in the table of its pages. The commit failed for ever.
+
+## Fix
+
+Any writer's transaction that meets a corrupt page hands the failure to `PageRepair`, which finds the relation that it names. An index of the bookkeeping is built again.
+The meter's row, its pages and the gaps are truncated, and the meter takes that for damage as before. The load's own repair is gone.
+
+## Tests
+
+`CorruptPagesTest.onPostgresACorruptIndexOfTheBookkeepingCostsNothing`, `onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap` and `onPostgresTheMetersTablesCostOnlyTheOpenPeriod`.
+
+## Cost
+
+A repair waits for the transactions that have read its table, and new readers and the views may wait behind it. A corrupt page of the gaps gives up all of them.
+With the meter's row goes the periods' length, which is a day again unless `--billing-period` is given.
+
+## What remains
+
+A corrupt page in the rows of another table of the bookkeeping, such as the catalog or the closed periods, stalls whatever reads it until the database is restored. `status` gives PostgreSQL's error.
+Closed periods cannot be made again, and the catalog holds the history and the indexes that views must not fall below.
+`CorruptPagesTest.onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews` is expected to fail.
