@@ -37,7 +37,7 @@ that they saw before it was filled, and only up to where it then ended.
 
 ## Cost
 
-An incomplete period's amounts may rise once. Each of up to 16 gaps keeps a copy of the meter, about 1 MB for 40,000 accounts, and costs every node a small request a minute.
+An incomplete period's amounts may rise. Each of up to 16 gaps keeps a copy of the meter, about 1 MB for 40,000 accounts, and costs every node a small request a minute.
 After `adopt` or a gap the log is searched and read twice, and billing stalls meanwhile. A node that is down prolongs the search. Two tables and a column join format 3.
 
 ## What remains

@@ -24,6 +24,9 @@ final class FakeArchive implements LogArchive {
 
   boolean unreadable;
 
+  /** False while the base that follows the gap is unfinished. */
+  boolean hasBase = true;
+
   FakeArchive(FakeCluster cluster) {
     this.cluster = cluster;
   }
@@ -47,7 +50,7 @@ final class FakeArchive implements LogArchive {
 
   @Override
   public @Nullable UsageAtIndex usageAfterGap(long index) {
-    if (index < gapFrom || index >= gapTo) {
+    if (!hasBase || index < gapFrom || index >= gapTo) {
       return null;
     }
     RowChanges totals = new RowChanges(new BucketUsage());

@@ -165,6 +165,97 @@ class GapsTest extends OnEachEngine {
         .containsExactly("1|10000|1", "2|2000|0", "3|20000|0", "4|60000|1", "5|70000|1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "node in two steps", "archive"})
+  void soItIsIfThoseEntriesTurnUpLater(String source) throws Exception {
+    at(0, Op.put("a", 1));
+    at(12);
+    FakeCluster restored = new FakeCluster("cluster-b", rig.random);
+    IntStream.range(0, 100).forEach(_ -> at(restored, 5, Op.put("a", 5)));
+    long start = restored.head();
+    at(restored, 26);
+    at(restored, 35, Op.put("a", 7), new Op("zoo", "gone", 1, ""));
+    at(restored, 42, new Op("zoo", "gone", 2, ""));
+    restored.compact();
+    at(restored, 55);
+    at(restored, 60);
+    adopt(restored, null);
+    assertThat(incomplete()).containsExactly("2", "3", "4", "5", "6");
+
+    FakeArchive archive = new FakeArchive(restored);
+    archive.gapTo = start;
+    archive.hasBase = false;
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of())) {
+      mirror.withMeter(null, source.equals("archive") ? archive : null);
+      if (source.equals("node in two steps")) {
+        restored.regain(start + 2);
+        rig.pollUnchecked(300, mirror);
+        assertThat(incomplete()).containsExactly("2", "3", "4", "5");
+      }
+      if (!source.equals("archive")) {
+        restored.regain(start);
+      }
+      rig.pollUnchecked(600, mirror);
+      assertThat(mirror.failures).isEmpty();
+    }
+
+    assertThat(
+            rig.query("SELECT period, byte_ms, complete FROM usage_periods WHERE bucket = 'logs'"))
+        .containsExactly(
+            "1|10000|1", "2|2000|0", "3|20000|0", "4|60000|1", "5|70000|1", "6|70000|1");
+    assertThat(rig.query("SELECT byte_ms FROM usage_periods WHERE bucket = 'zoo' AND complete = 1"))
+        .containsExactlyInAnyOrder("5000", "18000", "20000");
+    at(50);
+    assertThat(verify("cluster-a", 10).unchecked()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 6})
+  void whatIsLeftOfAGapsPeriodsAfterAPruningIsFilled(int pruned) throws Exception {
+    rig.stopCheckingPeriods();
+    MirrorProcess mirror = skipEntries(null);
+    at(60);
+    rig.settlePeriods(mirror);
+    Engine.execute(
+        rig.url,
+        "DELETE FROM ledgerview_period_rows WHERE period <= " + pruned,
+        "DELETE FROM ledgerview_periods WHERE period <= " + pruned);
+    cluster.regain(0);
+    run(mirror);
+
+    assertThat(rig.query("SELECT period, byte_ms FROM usage_periods WHERE complete = 1"))
+        .isEqualTo(EXACT.subList(pruned, EXACT.size()));
+    assertThat(rig.query("SELECT 1 FROM ledgerview_gaps")).isEmpty();
+    assertThat(mirror.warnings)
+        .filteredOn(warning -> warning.contains("have been measured"))
+        .hasSize(pruned < 5 ? 1 : 0);
+  }
+
+  /** As after a failover that a pooler hides. */
+  @Test
+  void aFillThatTheDatabaseLosesUnnoticedIsMadeAgain() throws Exception {
+    rig.stopCheckingPeriods();
+    MirrorProcess mirror = skipEntries(null);
+    at(60);
+    rig.settlePeriods(mirror);
+    cluster.regain(0);
+    int[] losses = {0};
+    mirror.hook =
+        (step, _) -> {
+          if (step.equals("committed")
+              && losses[0] == 0
+              && !rig.query("SELECT 1 FROM billing_periods WHERE period = 2 AND complete = 1")
+                  .isEmpty()) {
+            losses[0]++;
+            Engine.execute(rig.url, "UPDATE ledgerview_periods SET complete = 0 WHERE period = 2");
+          }
+        };
+    rig.pollUnchecked(600, mirror);
+
+    assertThat(losses).containsExactly(1);
+    assertExact();
+  }
+
   @Test
   void measuringResumesWhereTheLogBeginsAndNotAtItsEnd() throws Exception {
     fallBehind();

@@ -4,7 +4,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.mirror.ViewRow;
 
 /**
  * What one bucket holds in one storage class, and has held in the open period. Times are {@link
@@ -58,6 +60,11 @@ final class Account {
   /** Whether it has had an object, even an empty one, for a millisecond or more. */
   boolean heldObjects(long nowMs) {
     return heldObjects || (objects > 0 && nowMs > sinceMs);
+  }
+
+  /** Its objects and bytes. */
+  List<Object> holding() {
+    return List.of(objects, ViewRow.narrow(bytes()));
   }
 
   boolean isEmpty() {

@@ -61,6 +61,21 @@ final class Accounts {
     }
   }
 
+  /** What they hold, as rows of {@code bucket_usage}. */
+  List<ViewRow> holdings() {
+    List<ViewRow> rows = new ArrayList<>();
+    for (AccountPage page : pages) {
+      for (String bucket : page.buckets()) {
+        for (Account account : page.accountsOf(bucket)) {
+          if (!account.isEmpty()) {
+            rows.add(new ViewRow(List.of(bucket, account.storageClass), account.holding()));
+          }
+        }
+      }
+    }
+    return rows;
+  }
+
   /**
    * The rows of a period that ends now, sorted. In an incomplete one, any account that is known may
    * have held objects, so each has a row that says so.

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.ledgerview.mirror.History;
 import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -27,6 +29,11 @@ final class GapFiller {
 
   private record Pause(long lengthMs, long untilMs) {}
 
+  /** One try at one gap. */
+  private interface Attempt {
+    long advance(long nowMs, long meterIndex);
+  }
+
   private final SourceReader source;
   private final GapStore store;
   private final MeterOptions options;
@@ -34,7 +41,7 @@ final class GapFiller {
   private final Runnable onTakenOver;
   private final Map<Long, Pause> pauses = new HashMap<>();
   private long nextLookMs = Long.MIN_VALUE;
-  private @Nullable Replay replay;
+  private @Nullable Attempt attempt;
 
   GapFiller(
       SourceReader source,
@@ -56,11 +63,11 @@ final class GapFiller {
    */
   long poll(long nowMs, long meterIndex) {
     try {
-      if (replay == null && nowMs >= nextLookMs) {
+      if (attempt == null && nowMs >= nextLookMs) {
         nextLookMs = nowMs + LOOK_INTERVAL_MS;
-        replay = startOne(nowMs);
+        attempt = startOne(nowMs);
       }
-      return replay == null ? nextLookMs : replay.advance(nowMs, meterIndex);
+      return attempt == null ? nextLookMs : attempt.advance(nowMs, meterIndex);
     } catch (WrongDatabaseException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -70,7 +77,7 @@ final class GapFiller {
   }
 
   /** Of those that are due, the one that has waited longest. */
-  private @Nullable Replay startOne(long nowMs) {
+  private @Nullable Attempt startOne(long nowMs) {
     List<Long> indexes = store.lastIndexes();
     pauses.keySet().retainAll(indexes);
     indexes.forEach(index -> pauses.putIfAbsent(index, new Pause(LOOK_INTERVAL_MS / 2, nowMs)));
@@ -84,16 +91,86 @@ final class GapFiller {
     long pauseMs = Math.min(MAX_PAUSE_MS, 2 * next.getValue().lengthMs());
     next.setValue(new Pause(pauseMs, nowMs + pauseMs));
     Gap gap = store.load(next.getKey());
-    return gap == null ? null : new Replay(gap);
+    if (gap == null) {
+      return null;
+    }
+    return gap.isBackward() ? new LookBack(gap) : new Replay(gap);
   }
 
   private long end() {
-    replay = null;
+    attempt = null;
     return nextLookMs;
   }
 
-  /** One try at one gap. */
-  private final class Replay {
+  private boolean turnsToArchive(MeterFeed feed, QuarryException failure) {
+    LogArchive archive = options.archive();
+    return failure.code() == ErrorCode.CURSOR_COMPACTED
+        && archive != null
+        && feed.readFrom(archive);
+  }
+
+  /** Works the totals of a backward gap back as far as it can, for a replay to start from. */
+  private final class LookBack implements Attempt {
+    private final Gap gap;
+    private final long measuredUntilMs;
+
+    /** Of the gap's last entry, without which no search for the others is of use. */
+    private final MeterFeed probe;
+
+    private @Nullable Rewind rewind;
+
+    LookBack(Gap gap) {
+      History history = new History(gap.meter().history().id(), 0);
+      this.gap = gap;
+      this.measuredUntilMs = Objects.requireNonNull(gap.meter().state().open()).timeMs();
+      this.probe = new MeterFeed(source, options.pacing(), gap.index() - 1, history);
+    }
+
+    @Override
+    public long advance(long nowMs, long meterIndex) {
+      try {
+        return rewind == null ? probe(nowMs) : rewind(rewind, nowMs);
+      } catch (QuarryException e) {
+        return rewind == null && turnsToArchive(probe, e) ? nowMs : end();
+      }
+    }
+
+    private long probe(long nowMs) {
+      ChangeEntry entry = probe.next();
+      if (probe.index() < gap.index()) {
+        return probe.receive(nowMs) ? nowMs : probe.dueMs();
+      }
+      if (entry != null && entry.getTimeMs() < measuredUntilMs) {
+        store.forget(gap);
+        return end();
+      }
+      UsageAtIndex known = new UsageAtIndex(gap.index(), gap.meter().history(), meter().holdings());
+      rewind = new Rewind(source, options, known, 0, measuredUntilMs);
+      return nowMs;
+    }
+
+    private long rewind(Rewind going, long nowMs) {
+      long dueMs = going.advance(nowMs);
+      UsageAtIndex earlier = going.result();
+      if (earlier == null) {
+        return dueMs;
+      }
+      if (earlier.index() < gap.index()) {
+        Meter meter = meter();
+        meter.resume(earlier);
+        store.split(gap, meter.save(earlier.index(), earlier.history()));
+        pauses.remove(gap.lastIndex());
+      }
+      return end();
+    }
+
+    private Meter meter() {
+      return new Meter(gap.meter(), gap.meter().state().length());
+    }
+  }
+
+  /** Measures a gap's entries from the first on. */
+  private final class Replay implements Attempt {
     private final Gap gap;
     private final Meter meter;
     private final MeterFeed feed;
@@ -113,9 +190,14 @@ final class GapFiller {
       this.appliedIndex = gap.index();
     }
 
-    long advance(long nowMs, long meterIndex) {
+    @Override
+    public long advance(long nowMs, long meterIndex) {
       // The stored periods say where each ends, since their length may have been changed.
-      long endMs = peek() == null ? Long.MAX_VALUE : store.endMs(meter.openNumber());
+      long number = meter.openNumber();
+      GapStore.Span span =
+          peek() == null ? new GapStore.Span(number, 0, Long.MAX_VALUE) : store.spanFrom(number);
+      boolean isPruned = span.number() > number;
+      long endMs = isPruned ? span.startMs() : span.endMs();
       for (ChangeEntry entry; (entry = peek()) != null && entry.getIndex() <= meterIndex; ) {
         if (entry.getTimeMs() < meter.lastEntryMs()) {
           store.distrust(gap, meter.openNumber());
@@ -123,9 +205,10 @@ final class GapFiller {
         }
         PeriodUsage usage = meter.closeBefore(entry, feed.history().id(), endMs);
         if (usage != null) {
-          if (!store.fill(gap, usage, isPastGap)) {
+          if (!store.fill(gap, usage, isPastGap) || (isPruned && isPastGap)) {
             return end();
           }
+          meter.renumberOpen(isPruned ? span.number() : number + 1);
           return isPastGap ? finish(usage.period().endMs()) : nowMs;
         }
         meter.apply(entry);
@@ -145,19 +228,21 @@ final class GapFiller {
     }
 
     private long takeOver(long nowMs, long meterIndex) {
-      if (!store.takeOver(gap, meter.save(meterIndex, feed.history()))) {
-        return nowMs + RETRY_MS;
-      }
-      onTakenOver.run();
-      return finish(meter.lastEntryMs());
+      return switch (store.takeOver(gap, meter.save(meterIndex, feed.history()))) {
+        case NOT_NOW -> nowMs + RETRY_MS;
+        case REFUSED -> end();
+        case DONE -> {
+          onTakenOver.run();
+          yield finish(meter.lastEntryMs());
+        }
+      };
     }
 
     private long read(long nowMs) {
       try {
         return feed.receive(nowMs) ? nowMs : feed.dueMs();
       } catch (QuarryException e) {
-        LogArchive archive = options.archive();
-        if (e.code() == ErrorCode.CURSOR_COMPACTED && archive != null && feed.readFrom(archive)) {
+        if (turnsToArchive(feed, e)) {
           return nowMs;
         }
         if (feed.index() > gap.index()) {

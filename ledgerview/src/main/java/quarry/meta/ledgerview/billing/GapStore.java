@@ -13,25 +13,40 @@ public interface GapStore {
   /** The oldest is forgotten when there are more. */
   int MAX_GAPS = 16;
 
+  /** A period's number and time. One that is open ends at {@link Long#MAX_VALUE}. */
+  record Span(long number, long startMs, long endMs) {}
+
+  /** How {@link #takeOver} ended. */
+  enum TakeOver {
+    DONE,
+    /** Nothing was changed, since the stored meter is at another index. */
+    NOT_NOW,
+    /** The stored meter stays. */
+    REFUSED
+  }
+
   /** Each gap's last index, in order. */
   List<Long> lastIndexes();
 
   @Nullable Gap load(long lastIndex);
 
-  /** The end of the period that was closed under this number, or else {@link Long#MAX_VALUE}. */
-  long endMs(long number);
+  /** The period with this number, or if that has been pruned the first one after it. */
+  Span spanFrom(long number);
 
   /**
-   * Puts a complete period in the place of the incomplete one with its number and span. Returns
-   * whether the gap and such a period were there. If not, or if it is the last, forgets the gap.
+   * Puts a period in the place of the incomplete one with its number and span, unless that has been
+   * pruned. Returns whether to go on. Forgets the gap if the span differs, or if it is the last.
    */
   boolean fill(Gap gap, PeriodUsage usage, boolean isLast);
 
-  /**
-   * Puts a meter that missed nothing in the place of the stored one, and forgets the gap. Returns
-   * false, with nothing changed, if the stored one is at another index.
-   */
-  boolean takeOver(Gap gap, PeriodStore.Stored meter);
+  /** Puts a meter that missed less in the place of the stored one, and forgets the gap. */
+  TakeOver takeOver(Gap gap, PeriodStore.Stored meter);
+
+  /** Replaces a backward gap with the part that can be replayed, and a backward one before that. */
+  void split(Gap gap, PeriodStore.Stored earlier);
+
+  /** For a gap whose entries are of no use. */
+  void forget(Gap gap);
 
   /** Notes that the gap's first entries have been measured. */
   void narrow(Gap rest);

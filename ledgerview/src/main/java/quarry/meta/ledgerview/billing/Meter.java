@@ -57,6 +57,16 @@ final class Meter {
     phase = MeterState.Phase.RESUMED;
   }
 
+  /** The rows of {@code bucket_usage} at its index. */
+  List<ViewRow> holdings() {
+    return accounts.holdings();
+  }
+
+  /** After it has closed a run of periods as one. */
+  void renumberOpen(long number) {
+    nextNumber = number;
+  }
+
   /** Whether the entries that it missed may have ended periods, as only the next can tell. */
   boolean awaitsTime() {
     return open != null && !isMeasuring();

@@ -93,6 +93,10 @@ final class MeterUpdater {
 
   /** Skips to a later index. Only after {@link #flush}. */
   void resume(UsageAtIndex usage) {
+    boolean isAdopted =
+        gap != null
+            ? gap.isBackward()
+            : state().phase() == MeterState.Phase.LOST && feed.index() == 0;
     if (gap != null) {
       gap = new Gap(gap.meter(), usage.index(), gap.firstNumber(), gap.resets());
     } else if (state().phase() == MeterState.Phase.MEASURING && state().open() != null) {
@@ -100,6 +104,10 @@ final class MeterUpdater {
       gap = new Gap(before, usage.index(), meter.openNumber(), store.resetTimes().size());
     }
     meter.resume(usage);
+    if (isAdopted && state().open() != null && usage.index() > 0) {
+      PeriodStore.Stored after = meter.save(usage.index(), usage.history());
+      gap = new Gap(after, usage.index(), meter.openNumber(), store.resetTimes().size());
+    }
     feed = new MeterFeed(source, pacing, usage.index(), usage.history());
     askForSettings();
   }

@@ -122,10 +122,30 @@ final class Rewind {
     }
     UsageAtIndex base = archive == null ? null : archive.usageAfterGap(feed.index());
     long limit = base == null ? known.index() : Math.min(base.index(), known.index());
+    limit = archive == null ? limit : earliestIn(archive, limit);
     // A log that was trimmed since the search would be trimmed again during another.
     long refused = hasSearched ? feed.index() + (limit - feed.index()) / 2 : feed.index();
     hasSearched = true;
     start = new LogStart(source.in(history), refused, limit);
+  }
+
+  /** An archive's entries may begin before its base, or while it has none. */
+  private long earliestIn(LogArchive archive, long limit) {
+    History any = new History(history.id(), 0);
+    long lacked = feed.index();
+    long held = Math.min(limit, archive.endIndex()) - 1;
+    if (held <= lacked || archive.pageAfter(held, any) == null) {
+      return limit;
+    }
+    while (held - lacked > 1) {
+      long middle = lacked + (held - lacked) / 2;
+      if (archive.pageAfter(middle, any) == null) {
+        lacked = middle;
+      } else {
+        held = middle;
+      }
+    }
+    return held;
   }
 
   private void startAfter(long later) {

@@ -17,7 +17,7 @@ import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.mirror.History;
 
-/** A gap in protobuf's encodings, without tags. Its meter is measuring. Part of the format. */
+/** A gap in protobuf's encodings, without tags. Its meter has totals. Part of the format. */
 final class GapCodec {
   private GapCodec() {}
 
@@ -38,7 +38,8 @@ final class GapCodec {
       meter.closedPeriods(),
       gap.lastIndex(),
       gap.firstNumber(),
-      gap.resets()
+      gap.resets(),
+      meter.state().phase() == MeterState.Phase.RESUMED ? 1 : 0
     };
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
@@ -71,11 +72,13 @@ final class GapCodec {
       long lastIndex = in.readInt64();
       long firstNumber = in.readInt64();
       int resets = in.readInt32();
+      MeterState.Phase phase =
+          in.readBool() ? MeterState.Phase.RESUMED : MeterState.Phase.MEASURING;
       Map<Integer, ByteString> pages = new HashMap<>();
       while (!in.isAtEnd()) {
         pages.put(in.readInt32(), in.readBytes());
       }
-      MeterState state = new MeterState(length, MeterState.Phase.MEASURING, open);
+      MeterState state = new MeterState(length, phase, open);
       return new Gap(
           new PeriodStore.Stored(version, history, state, lastEntryMs, pages, closedPeriods, false),
           lastIndex,

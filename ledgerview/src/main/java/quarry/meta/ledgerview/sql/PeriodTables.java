@@ -118,17 +118,27 @@ public final class PeriodTables {
         .orElse(null);
   }
 
-  /** Gives a period that was closed incomplete its exact amounts. Any other stays as it is. */
-  void complete(PeriodUsage usage, long checksum) throws SQLException {
+  @Nullable ClosedPeriod firstClosedFrom(long number) throws SQLException {
+    String query =
+        "SELECT * FROM ledgerview_periods WHERE closed = 1 AND period >= ? ORDER BY period LIMIT 1";
+    return sql.query(query, row -> StoredPeriod.read(row, checksumsMarks).period(), number).stream()
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Gives a period that was closed incomplete better amounts. Any other stays as it is. */
+  void improve(PeriodUsage usage, long checksum) throws SQLException {
     ClosedPeriod period = usage.period();
     int updated =
         sql.update(
             """
             UPDATE ledgerview_periods
-            SET complete = 1, missing_ms = 0, first_index = ?, last_index = ?, checksum = ?,
+            SET complete = ?, missing_ms = ?, first_index = ?, last_index = ?, checksum = ?,
               marks_checksum = marks_checksum - checksum + ?
             WHERE period = ? AND complete = 0
             """,
+            period.complete() ? 1 : 0,
+            period.missingMs(),
             period.firstIndex(),
             period.lastIndex(),
             checksum,

@@ -18,6 +18,9 @@ import quarry.meta.ledgerview.billing.PeriodUsage;
 final class SqlGapStore implements GapStore {
   private final WriterConnection connection;
 
+  /** The period that was filled last since {@link #load}. */
+  private @Nullable ClosedPeriod lastFilled;
+
   SqlGapStore(WriterConnection connection) {
     this.connection = connection;
   }
@@ -61,6 +64,7 @@ final class SqlGapStore implements GapStore {
 
   @Override
   public @Nullable Gap load(long lastIndex) {
+    lastFilled = null;
     record Row(long checksum, byte[] meter) {}
     String query = "SELECT checksum, meter FROM ledgerview_gaps WHERE last_index = ?";
     Optional<Gap> whole =
@@ -77,11 +81,18 @@ final class SqlGapStore implements GapStore {
   }
 
   @Override
-  public long endMs(long number) {
+  public Span spanFrom(long number) {
     return connection.transact(
         sql -> {
-          StoredPeriod stored = new PeriodTables(sql).closed(number);
-          return stored == null ? Long.MAX_VALUE : stored.period().endMs();
+          MeterRow meter = MeterRow.lock(sql);
+          PeriodTables periods = new PeriodTables(sql);
+          ClosedPeriod stored = periods.firstClosedFrom(number);
+          if (stored != null) {
+            return new Span(stored.number(), stored.startMs(), stored.endMs());
+          }
+          OpenPeriod open = meter.state().open();
+          long startMs = open == null ? Long.MAX_VALUE : open.startMs();
+          return new Span(periods.closedCount() + 1, startMs, Long.MAX_VALUE);
         });
   }
 
@@ -96,12 +107,16 @@ final class SqlGapStore implements GapStore {
           }
           PeriodTables periods = new PeriodTables(sql);
           StoredPeriod stored = periods.closed(period.number());
+          if (stored == null && period.number() > periods.closedCount()) {
+            return false;
+          }
           boolean fits =
-              stored != null
-                  && stored.period().startMs() == period.startMs()
-                  && stored.period().endMs() == period.endMs();
-          if (fits && period.complete()) {
-            periods.complete(usage, checksum);
+              stored == null
+                  || (stored.period().startMs() == period.startMs()
+                      && stored.period().endMs() == period.endMs());
+          if (stored != null && fits && isBetter(gap, period, stored.period())) {
+            periods.improve(usage, checksum);
+            lastFilled = period;
           }
           if (isLast || !fits) {
             forget(sql, gap.lastIndex());
@@ -110,17 +125,25 @@ final class SqlGapStore implements GapStore {
         });
   }
 
+  /** The periods up to an adopted log's first entry stay incomplete, but may now reach that. */
+  private static boolean isBetter(Gap gap, ClosedPeriod period, ClosedPeriod stored) {
+    return period.complete()
+        || (gap.meter().state().phase() == MeterState.Phase.RESUMED
+            && period.missingMs() <= stored.missingMs()
+            && period.lastIndex() <= stored.lastIndex());
+  }
+
   @Override
-  public boolean takeOver(Gap gap, PeriodStore.Stored meter) {
+  public TakeOver takeOver(Gap gap, PeriodStore.Stored meter) {
     return connection.transact(
         sql -> {
           if (!lock(sql, gap)) {
-            return true;
+            return TakeOver.REFUSED;
           }
           MeterRow row = MeterRow.lock(sql);
           long index = meter.version().index();
           if (row.version().index() != index) {
-            return false;
+            return TakeOver.NOT_NOW;
           }
           OpenPeriod own = Objects.requireNonNull(meter.state().open());
           OpenPeriod open = row.state().open();
@@ -139,7 +162,31 @@ final class SqlGapStore implements GapStore {
             sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
           }
           forget(sql, gap.lastIndex());
-          return true;
+          return fits ? TakeOver.DONE : TakeOver.REFUSED;
+        });
+  }
+
+  @Override
+  public void split(Gap gap, PeriodStore.Stored earlier) {
+    long index = earlier.version().index();
+    connection.update(
+        sql -> {
+          if (lock(sql, gap)) {
+            add(sql, new Gap(earlier, gap.lastIndex(), gap.firstNumber(), gap.resets()));
+            if (index > 0) {
+              add(sql, new Gap(earlier, index, gap.firstNumber(), gap.resets()));
+            }
+          }
+        });
+  }
+
+  @Override
+  public void forget(Gap gap) {
+    connection.update(
+        sql -> {
+          if (lock(sql, gap)) {
+            forget(sql, gap.lastIndex());
+          }
         });
   }
 
@@ -163,13 +210,25 @@ final class SqlGapStore implements GapStore {
         });
   }
 
-  /** Returns whether the gap is still to be filled. */
-  private static boolean lock(Sql sql, Gap gap) throws SQLException {
+  /** Returns whether the gap is still to be filled, and from where this mirror has got to. */
+  private boolean lock(Sql sql, Gap gap) throws SQLException {
     MeterRow.lock(sql);
     if (new TimeTables(sql).resetTimes().size() != gap.resets()) {
       forget(sql, gap.lastIndex());
     }
-    return indexes(sql).contains(gap.lastIndex());
+    return indexes(sql).contains(gap.lastIndex()) && !hasLostLastFill(sql);
+  }
+
+  /** A pooler can hide a failover, and so the loss of the latest commits. */
+  private boolean hasLostLastFill(Sql sql) throws SQLException {
+    ClosedPeriod filled = lastFilled;
+    if (filled == null) {
+      return false;
+    }
+    StoredPeriod stored = new PeriodTables(sql).closed(filled.number());
+    return stored != null
+        && (stored.period().missingMs() > filled.missingMs()
+            || (filled.complete() && !stored.period().complete()));
   }
 
   private static void forget(Sql sql, long lastIndex) throws SQLException {

@@ -150,8 +150,11 @@ final class SimPeriodStore implements PeriodStore {
     }
 
     @Override
-    public long endMs(long number) {
-      return number <= closedEndsMs.size() ? closedEndsMs.get((int) number - 1) : Long.MAX_VALUE;
+    public Span spanFrom(long number) {
+      long endMs =
+          number <= closedEndsMs.size() ? closedEndsMs.get((int) number - 1) : Long.MAX_VALUE;
+      // Nothing is pruned here, so nothing goes by the start.
+      return new Span(number, Long.MAX_VALUE, endMs);
     }
 
     @Override
@@ -162,18 +165,30 @@ final class SimPeriodStore implements PeriodStore {
     }
 
     @Override
-    public boolean takeOver(Gap gap, Stored meter) {
+    public TakeOver takeOver(Gap gap, Stored meter) {
       long index = meter.version().index();
-      return write(
-          new Version(version.writes(), index),
-          index,
-          () -> {
-            if (gaps.remove(gap.lastIndex()) != null) {
-              state = meter.state();
-              pages.clear();
-              pages.putAll(meter.pages());
-            }
-          });
+      boolean isWritten =
+          write(
+              new Version(version.writes(), index),
+              index,
+              () -> {
+                if (gaps.remove(gap.lastIndex()) != null) {
+                  state = meter.state();
+                  pages.clear();
+                  pages.putAll(meter.pages());
+                }
+              });
+      return isWritten ? TakeOver.DONE : TakeOver.NOT_NOW;
+    }
+
+    @Override
+    public void split(Gap gap, Stored earlier) {
+      throw new AssertionError("no other cluster is adopted here");
+    }
+
+    @Override
+    public void forget(Gap gap) {
+      gaps.remove(gap.lastIndex());
     }
 
     @Override
