@@ -45,12 +45,12 @@ The hunks of `testing/cases/adapted.patch` were judged by reading, and one origi
 | `cursor` for `afterIndex`, ` whole`, `--not-leaked`, a level of at least 2, the manual's copy command, the index of cases | As strict |
 | `leaders-clock-stretches-overlap` | As strict: only a refusal that names the cause leads to a second try |
 | `listener-overwrites-last-copy` | As strict: deleting the watermark lets the voter go back, as it did |
-| `node-exits-on-disk-fault-with-bad-adopted-file` | As strict, but it now looks for `shim.c` outside the cases' folder |
+| `node-exits-on-disk-fault-with-bad-adopted-file` | As strict. It looked for `shim.c` outside the cases' folder, which has been mended |
 | `restored-founder-forks-log`, `removed-founder-serves-second-cluster` | Looser. Growth from one voter is always refused without `--no-old-images`, so both pass before their fault |
 | `revoked-listeners-folder-still-writes` | Narrower. It checks that a plain revocation is refused, and then does what its control does. `--not-leaked` is not tried |
 | `trust-disk-on-older-copy-loses-writes` | Easier, by a wait of 6 s. It is an addition, and the original stays |
-| `level-1-removed-voter-revives-old-log` | Narrower: 0.1.0 makes the removal. It is no longer needed, since the original case runs again, and holds |
-| `usage-shows-totals-beyond-the-log` | Looser. The voter is created again, so the history differs too, and any failure passes |
+| `level-1-removed-voter-revives-old-log` | Narrower: 0.1.0 makes the removal. It is no longer needed, since the original case runs again, and holds. The hunk has been dropped |
+| `usage-shows-totals-beyond-the-log` | Looser. The voter is created again, so the history differs too, and any failure passes. It has been replaced by one that only deletes the watermark too, which shows at 0.2.0 and holds now |
 | `writes/rig.py` | Narrower by default: the voter runs 0.2.0, and only `one-batch-blocks-json-changes-for-good` upgrades it. The other four need a second run with `WRITER=new` |
 | `large-entry-never-crosses-slow-link` | Half the entry on half the link, with the same 5 s and the same ratio of bytes. As strict for the listener |
 | `one-batch-kills-small-listeners` | As strict. It gains options that are off by default |
