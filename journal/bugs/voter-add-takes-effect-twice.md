@@ -39,4 +39,5 @@ One more round trip. A change that a failover lost is not repeated to a leader o
 
 ## What remains
 
+A first request that is delayed has [a file of its own](delayed-admin-request-undoes-a-later-one.md).
 The tools of 0.2.0 still repeat blindly. If the lead moves on from ID while `voter lead ID` is cut off, that hands it back, which loses nothing.

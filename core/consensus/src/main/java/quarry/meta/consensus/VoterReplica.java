@@ -180,6 +180,11 @@ public final class VoterReplica extends AbstractReplica {
     }
   }
 
+  /** The term in which this voter leads, or 0. */
+  public long leadingTerm() {
+    return raft != null && raft.isLeader() ? raft.term() : 0;
+  }
+
   /** Null while the voter takes no part in Raft. */
   public @Nullable RaftStatus raftStatus() {
     return raft == null ? null : raft.status();

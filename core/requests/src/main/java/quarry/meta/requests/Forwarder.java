@@ -61,13 +61,10 @@ public final class Forwarder implements RequestHandler {
     } else if (spentNanos(request) >= TIMEOUT.toNanos()) {
       done.accept(NO_TIME_LEFT);
     } else if (request.hasAdmin()) {
-      send(
-          request.toBuilder().clearDecideBy().build(),
-          TIMEOUT.minusNanos(spentNanos(request)),
-          done);
+      send(withoutAge(request), TIMEOUT.minusNanos(spentNanos(request)), done);
     } else if (admit()) {
       send(
-          request.toBuilder().setDecideBy(request.getDecideBy().toBuilder().clearNanos()).build(),
+          withoutAge(request),
           TIMEOUT.minusNanos(spentNanos(request)),
           reply -> {
             try {
@@ -129,6 +126,10 @@ public final class Forwarder implements RequestHandler {
   /** A front end says how old the request is in its {@code decide_by}. */
   private static long spentNanos(Request request) {
     return request.getDecideBy().getNanos();
+  }
+
+  private static Request withoutAge(Request request) {
+    return request.toBuilder().setDecideBy(request.getDecideBy().toBuilder().clearNanos()).build();
   }
 
   private synchronized boolean admit() {

@@ -25,6 +25,7 @@ import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
+import quarry.meta.server.request.AdminFence;
 import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
 import quarry.meta.server.request.RequestDispatcher;
@@ -54,6 +55,7 @@ final class FrontEnds {
   private final RequestDispatcher dispatcher;
   private final Budget budget;
   private final Ports ports;
+  private volatile long leadingTerm;
 
   FrontEnds(NodeConfig config, ReplicaHost host, Auditor auditor, OpenParts openParts)
       throws IOException {
@@ -116,8 +118,12 @@ final class FrontEnds {
   void start(Access access) throws IOException {
     QuarryClient cluster = openParts.keep(clientOfLeader(access));
     RequestHandler requests =
-        access.attach(
-            new HostedClusterState(config.clusterId(), host, discovery, cluster), dispatcher);
+        new AdminFence(
+            access.attach(
+                new HostedClusterState(config.clusterId(), host, discovery, cluster), dispatcher),
+            () -> leadingTerm,
+            discovery::notLeader,
+            System::nanoTime);
     Forwarder forwarder =
         new Forwarder(
             new LeadersView(requests, cluster),
@@ -170,6 +176,7 @@ final class FrontEnds {
   }
 
   private void afterPoll() {
+    leadingTerm = host.voter == null ? 0 : host.voter.leadingTerm();
     changes.poll();
     discovery.poll();
     metrics.poll();

@@ -225,7 +225,11 @@ public final class Dispatcher {
     Call call = attempt.call;
     Remote remote = attempt.link.remote;
     settle(attempt);
-    router.leaderClock.onReply(reply, now);
+    if (call.kind != Call.Kind.ADMIN) {
+      router.leaderClock.onReply(reply, now);
+    } else if (reply.hasLeaderTime()) {
+      router.adminPass = reply.getLeaderTime();
+    }
     ReplyOutcome verdict = ReplyOutcome.of(call, reply);
     if (attempt.superseded && !ReplyOutcome.isDecided(reply.getError())) {
       call.inDoubt |= verdict == ReplyOutcome.DOUBTFUL || verdict == ReplyOutcome.UNKNOWABLE;
@@ -264,7 +268,7 @@ public final class Dispatcher {
         onRefused(call, remote, reply);
       }
       case TOO_LATE -> {
-        if (router.leaderClock.leavesTimeFor(call)) {
+        if (call.kind == Call.Kind.ADMIN || router.leaderClock.leavesTimeFor(call)) {
           retry(call, describe(remote, reply));
         } else {
           giveUp(call, describe(remote, reply));
@@ -309,9 +313,10 @@ public final class Dispatcher {
     giveUp(call, "Gave up after " + call.timeoutNanos / 1_000_000 + " ms; " + problem);
   }
 
-  /** An attempt with a {@code decide_by} may still be decided until the call's deadline. */
+  /** A write with a {@code decide_by} may still be decided until the call's deadline. */
   private void giveUp(Call call, String why) {
-    if (call.request.hasDecideBy() && call.mayHappen() && !closed && now - call.deadline < 0) {
+    boolean isBounded = call.kind == Call.Kind.WRITE && call.request.hasDecideBy();
+    if (isBounded && call.mayHappen() && !closed && now - call.deadline < 0) {
       call.lastProblem = why;
       router.hold(call);
     } else {

@@ -268,6 +268,29 @@ class WriteRoutingTest {
   }
 
   @Test
+  void adminChangeCarriesTheLeadersPassAndIsNotHeldOnceItIsLost() {
+    LeaderTime pass = LeaderTime.newBuilder().setClock(7).setNanos(9).build();
+    Reply late =
+        Replies.unavailable("late").toBuilder()
+            .setCause(Cause.TOO_LATE)
+            .setLeaderTime(pass)
+            .build();
+    first.script =
+        request -> request.hasDecideBy() && !request.getDecideBy().equals(pass) ? late : null;
+    Result change =
+        cluster.start(
+            Request.newBuilder().setAdmin(Admin.newBuilder().setRemoveVoter("v3")).build());
+    cluster.run(20);
+
+    assertThat(first.writes)
+        .extracting(Request::getDecideBy)
+        .containsExactly(LeaderTime.getDefaultInstance(), pass);
+    first.kill();
+    cluster.run(20);
+    assertThat(change.code()).isEqualTo(OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void closingTellsSentWritesFromUnsentOnes() {
     Result sent = startAndLose();
     cluster.run(5);

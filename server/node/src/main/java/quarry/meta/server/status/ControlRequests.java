@@ -1,5 +1,7 @@
 package quarry.meta.server.status;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -35,6 +37,8 @@ public final class ControlRequests implements RequestHandler {
           ErrorCode.OUTCOME_UNKNOWN, "the change was logged, but may never commit; ask again");
   private static final Reply UNCONFIRMED =
       Replies.unavailable("this voter cannot confirm that it still leads; nothing was changed");
+  private static final Reply OPPOSED =
+      Replies.unavailable("the opposite change of that voter is under way");
   private static final Reply PONG = Replies.ok(0);
   private static final Reply OVERLOADED = Replies.unavailable("too many status requests");
 
@@ -46,6 +50,9 @@ public final class ControlRequests implements RequestHandler {
   private final NodeUsage usage;
   private final @Nullable VoterReplica voter;
   private final AtomicInteger queued = new AtomicInteger();
+
+  /** First requests that this node is seeing through, though their callers may have gone. */
+  private final List<Admin> unanswered = new ArrayList<>();
 
   public ControlRequests(
       PolledLoop core,
@@ -104,20 +111,33 @@ public final class ControlRequests implements RequestHandler {
       done.accept(Replies.ok(index, discovery.directory()));
     } else if (voter == null) {
       done.accept(notLeader());
+    } else if (unanswered.stream().anyMatch(earlier -> areOpposite(earlier, request.getAdmin()))) {
+      done.accept(OPPOSED);
+    } else if (request.getAdmin().hasRepeatSince()) {
+      // Repeats may come for hours, and must not keep out the removal that would end them.
+      begin(voter, request.getAdmin(), done);
     } else {
-      Admin admin = request.getAdmin();
-      // This node repeats the request too, until it has seen it through.
-      RaftStatus raft = voter.raftStatus();
-      long since =
-          admin.hasRepeatSince() || raft == null ? admin.getRepeatSince() : raft.lastIndex();
-      Supplier<AdminResult> change = () -> administer(voter, admin, since);
-      if (admin.hasTransferLeader()
-          && !admin.getTransferLeader().equals(voter.status().self().getId())) {
-        // A leader that cannot confirm anything must still be able to hand over.
-        seeThrough(change, change.get(), 0, done);
-      } else {
-        confirm(voter.onceConfirmed(admin.getRemoveVoter(), change), change, 0, done);
-      }
+      unanswered.add(request.getAdmin());
+      begin(voter, request.getAdmin(), done.andThen(_ -> unanswered.remove(request.getAdmin())));
+    }
+  }
+
+  private static boolean areOpposite(Admin one, Admin other) {
+    return (one.hasAddVoter() && one.getAddVoter().getId().equals(other.getRemoveVoter()))
+        || (other.hasAddVoter() && other.getAddVoter().getId().equals(one.getRemoveVoter()));
+  }
+
+  private void begin(VoterReplica voter, Admin admin, Consumer<Reply> done) {
+    // This node repeats the request too, until it has seen it through.
+    RaftStatus raft = voter.raftStatus();
+    long since = admin.hasRepeatSince() || raft == null ? admin.getRepeatSince() : raft.lastIndex();
+    Supplier<AdminResult> change = () -> administer(voter, admin, since);
+    if (admin.hasTransferLeader()
+        && !admin.getTransferLeader().equals(voter.status().self().getId())) {
+      // A leader that cannot confirm anything must still be able to hand over.
+      seeThrough(change, change.get(), 0, done);
+    } else {
+      confirm(voter.onceConfirmed(admin.getRemoveVoter(), change), change, 0, done);
     }
   }
 

@@ -1,0 +1,87 @@
+package quarry.meta.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.RotateSecret;
+
+class AdminFenceTest {
+  private final List<String> carriedOut = new ArrayList<>();
+  private long term = 1;
+  private long now;
+  private final AdminFence fence =
+      new AdminFence(
+          (request, done) -> {
+            carriedOut.add(request.getAdmin().getRotateSecret().getFingerprint());
+            done.accept(Replies.ok(1));
+          },
+          () -> term,
+          () -> Replies.error(ErrorCode.NOT_LEADER, "another leads"),
+          () -> now);
+
+  @Test
+  void aDelayedRotationDoesNotFollowALaterOne() {
+    Request.Builder delayed = withPass("first");
+    ask(withPass("second"));
+
+    assertThat(ask(delayed).getCause()).isEqualTo(Cause.TOO_LATE);
+    assertThat(carriedOut).containsExactly("second");
+  }
+
+  @Test
+  void anOldClientIsServedAndEndsEarlierPasses() {
+    Request.Builder delayed = withPass("first");
+    ask(rotation("second"));
+    ask(delayed);
+
+    assertThat(carriedOut).containsExactly("second");
+  }
+
+  @Test
+  void aPassDoesNotOutliveAnotherLeader() {
+    Request.Builder delayed = withPass("first");
+    term = 2;
+    assertThat(ask(delayed).getCause()).isEqualTo(Cause.TOO_LATE);
+
+    delayed = withPass("first");
+    term = 0;
+    assertThat(ask(delayed).getError()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(carriedOut).isEmpty();
+  }
+
+  @Test
+  void aPassExpiresAndACallerThatStillWaitsGetsAnother() {
+    Request.Builder delayed = withPass("first");
+    now += AdminFence.PASS_LIFE.toNanos() + 1;
+    LeaderTime fresh = ask(delayed).getLeaderTime();
+    assertThat(carriedOut).isEmpty();
+
+    ask(delayed.setDecideBy(fresh));
+    assertThat(carriedOut).containsExactly("first");
+  }
+
+  private Request.Builder withPass(String fingerprint) {
+    Request.Builder request = rotation(fingerprint).setDecideBy(LeaderTime.getDefaultInstance());
+    return request.setDecideBy(ask(request).getLeaderTime());
+  }
+
+  private static Request.Builder rotation(String fingerprint) {
+    RotateSecret.Builder rotation = RotateSecret.newBuilder().setFingerprint(fingerprint);
+    return Request.newBuilder().setAdmin(Admin.newBuilder().setRotateSecret(rotation));
+  }
+
+  private Reply ask(Request.Builder request) {
+    List<Reply> replies = new ArrayList<>();
+    fence.handle(request.build(), replies::add);
+    return replies.getFirst();
+  }
+}

@@ -1,0 +1,157 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import com.google.protobuf.MessageLite;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterFile.Node;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.LeaderTime;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** An operator's request that the network delayed must not undo a later one. */
+@Tag("slow")
+class DelayedAdminTest {
+  private static final String JOURNAL = "journal/bugs/delayed-admin-request-undoes-a-later-one.md";
+
+  @TempDir Path dir;
+  private LocalCluster cluster;
+  private Node voter;
+  private QuarryClient client;
+  private ClusterAdmin admin;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster =
+        LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).withoutLedgerview().small());
+    voter = cluster.describe().voters().getFirst();
+    client = QuarryClient.builder(List.of(voter.address())).build();
+    admin = client.withTimeout(Duration.ofSeconds(30)).admin();
+    client.withTimeout(Duration.ofSeconds(30)).readIndex();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    client.close();
+    cluster.discard();
+  }
+
+  @Test
+  void aRequestThatArrivesAfterALaterOneIsRefused() throws IOException {
+    LeaderTime pass = send(removal().setDecideBy(LeaderTime.getDefaultInstance())).getLeaderTime();
+    admin.addStorageClass("GOLD");
+
+    send(removal().setDecideBy(pass));
+
+    assertThat(admin.storageClasses()).contains("GOLD");
+  }
+
+  @Test
+  void requestsThatAreMadeTogetherAllSucceed() {
+    List<String> names = IntStream.range(0, 20).mapToObj(i -> "CLASS_" + i).toList();
+
+    names.stream()
+        .map(
+            name ->
+                CompletableFuture.runAsync(
+                    () -> admin.addStorageClass(name), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(admin.storageClasses()).containsAll(names);
+  }
+
+  @Test
+  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
+  void aDelayedRequestOfAnOlderClientIsRefused() throws IOException {
+    Request.Builder delayed = removal();
+    admin.addStorageClass("GOLD");
+
+    send(delayed);
+
+    assertThat(admin.storageClasses()).contains("GOLD");
+  }
+
+  @Test
+  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
+  void aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused() throws Exception {
+    HttpRequest held = json("remove-storage-class").build();
+    assumeThat(statusOf(json("add-storage-class").build())).isEqualTo(200);
+
+    statusOf(held);
+
+    assertThat(admin.storageClasses()).contains("GOLD");
+  }
+
+  @Test
+  void aJsonRequestThatWasHeldPastItsDeadlineIsRefused() throws Exception {
+    String now = Long.toString(System.currentTimeMillis());
+    HttpRequest held = json("remove-storage-class").header("x-quarry-deadline", now).build();
+    assertThat(statusOf(json("add-storage-class").build())).isEqualTo(200);
+
+    assertThat(statusOf(held)).isEqualTo(503);
+    assertThat(admin.storageClasses()).contains("GOLD");
+  }
+
+  private static Request.Builder removal() {
+    return Request.newBuilder().setId(1).setAdmin(Admin.newBuilder().setRemoveStorageClass("GOLD"));
+  }
+
+  private HttpRequest.Builder json(String operation) {
+    return HttpRequest.newBuilder(URI.create(voter.http() + "/v1/" + operation))
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString("{\"name\": \"GOLD\"}"));
+  }
+
+  private static int statusOf(HttpRequest request) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+  /** Sends one attempt, exactly as it is given. */
+  private Reply send(Request.Builder request) throws IOException {
+    URI address = URI.create("tcp://" + voter.address());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.setSoTimeout(30_000);
+      Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
+      exchange(socket, hello.setNewestLevel(FormatLevel.NEWEST).build());
+      return Reply.parseFrom(exchange(socket, request.build()));
+    }
+  }
+
+  private static byte[] exchange(Socket socket, MessageLite message) throws IOException {
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    out.writeInt(message.getSerializedSize());
+    message.writeTo(out);
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
+  }
+}
