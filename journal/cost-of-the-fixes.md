@@ -9,7 +9,10 @@ The two builds ran alternately, three times each, with `up` and `bench --keys 10
 | `bafbf3bb` | 6.08, 6.78, 6.46 | 9.54, 10.43, 9.47 | Not kept |
 | 0.2.0, in a second series | 6.18, 5.86, 6.27 | 9.98, 9.34, 9.41 | 42, 33, 42 |
 | `d3a19ee5` | 6.43, 6.08, 6.40 | 9.60, 9.41, 10.05 | 74, 73, 74 |
+| 0.2.0, in a third series | 7.14, 6.91, 6.37 | 10.56, 10.18, 9.79 | 43, 43, 43 |
+| `07e55f31` | 7.71, 6.08, 5.98 | 11.46, 9.22, 9.22 | 88, 73, 73 |
 
-In the second series the read p99 was about 0.2 ms higher in each pair, which is within the spread between runs. No request failed in it.
+In the second series the read p99 was about 0.2 ms higher in each pair, which is within the spread between runs. No request failed in it, nor in the third.
+There listeners take reads in turns by credential; with one credential, the runs differ more from each other than the builds do. The worst run also had one gap of 40 ms between writes.
 
 Ledgerview's lag nearly doubled, and stays under its target of 100 ms. The likely cause is that [SQLite's checkpoints now hold the write lock](bugs/sqlite-log-trusted-after-failed-sync.md); it was not timed alone.

@@ -17,7 +17,7 @@ A model-labelled review, by a reviewer who wrote none of the tests. It compares 
 | `SmallDiskTest` | The old tests are as strict. The new one at full speed skips when its bound is missed, so that bound [guards nothing](bugs/small-disk-at-full-speed.md) |
 | `LoopReaderTest`, `PinAndScanTest` | As strict. Their numbers follow a smaller page and a new price for rows |
 | `LargePayloadTest` | It had come to accept any head up to the product's own constant. **It now checks the exact bytes** |
-| `UpgradeRefusalTest` | Its tries were not single, since `withoutRetries()` applies only to reads. So it [still raced its deadline](bugs/upgrade-test-races-its-deadline.md). **Mended** |
+| `UpgradeRefusalTest` | Its tries were not single, since `withoutRetries()` applies only to reads. So it [still raced its deadline](bugs/upgrade-test-races-its-deadline.md). **Mended**, and a second reader found the new form as strict |
 
 ## Fixes taken out
 

@@ -20,9 +20,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
+| fixed | [A disk that was full for a moment cost the archive its first base](full-disk-costs-first-base.md) |
 | fixed | [A field is lost around the upgrade from 0.1.0](field-lost-around-upgrade.md) |
+| fixed | [A gap deleted a base that was whole](finished-base-is-deleted-at-a-gap.md) |
 | fixed | [A jump of all clocks deletes the archive's history](clock-jump-deletes-archived-history.md) |
 | fixed | [A paused listener costs the archive its first base](silent-node-costs-the-archives-first-base.md) |
+| fixed | [A pruned period gives up its gap](pruned-period-gives-up-gap.md) |
 | fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
 | fixed | [A returning node dropped the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
 | fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
@@ -31,6 +34,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A write session of one history was used in the next](session-used-in-another-history.md) |
 | fixed | [After `adopt`, a restored log is not billed from its start](restored-log-is-not-billed-from-its-start.md) |
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
+| fixed | [An adopted log's first entries are asked for only once](adopt-stores-no-gap.md) |
 | fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
 | fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
@@ -52,6 +56,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [A frozen machine answers a bounded-stale read past its bound](frozen-machine-answers-past-its-bound.md) |
 | narrowed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
+| narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | narrowed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
 | narrowed | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
@@ -65,6 +70,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A read was answered after its credential was revoked, or past the lag limit](read-judged-only-on-arrival.md) |
 | fixed | [A release that was unpacked over another ran the older one](release-unpacked-over-another.md) |
 | fixed | [A restored cluster's archive answers for any past time](restored-archive-answers-for-any-time.md) |
+| fixed | [A standby's reader finds a truncated view empty](standby-reader-sees-truncated-view.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
 | fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
 | fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
@@ -86,8 +92,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
 | narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
+| narrowed | [After a restore, the new authority adopts secrets that had leaked](new-authority-forgets-leaked-secrets.md) |
 | narrowed | [At format level 1, another credential could take over a write session](session-taken-over-at-level-1.md) |
 | narrowed | [One credential with many connections takes the processor](processor-shared-by-connection.md) |
+| fixed | [A leaked secret could be adopted again, if it was dropped before the revocation](leaked-adopted-key-comes-back.md) |
 | fixed | [A restored cluster accepted the old cluster's adopted S3 keys](adopted-keys-of-another-cluster.md) |
 | fixed | [Certificates of a retired authority were still served](retired-authority-still-served.md) |
 | fixed | [Credential commands hit the wrong cluster, each other, or the quorum](credential-commands-trust-their-surroundings.md) |
@@ -104,6 +112,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
+| narrowed | [A corrupt index stops billing](corrupt-index-stops-billing.md) |
 | narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |
@@ -124,12 +133,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
 | fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
 | fixed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
+| fixed | [A voter with a lost store refused the only checkpoints there were](lost-store-refuses-its-only-copy.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
 | fixed | [A voter's checkpoint crawled behind delays that come and go](copy-crawls-behind-delays.md) |
 | fixed | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
 | fixed | [Disk that was kept for others stopped a node, or new keys](disk-kept-for-others.md) |
+| fixed | [Later readers keep a corrupt view withdrawn](later-readers-keep-corrupt-view-withdrawn.md) |
 | fixed | [Lists whose callers had gone held up a voter's later lists](abandoned-lists.md) |
 | fixed | [Long folder names made the mirror run out of heap](long-prefixes-crash-the-mirror.md) |
 | fixed | [Many small rows exhausted a 64 MiB listener's heap](small-rows-exhaust-small-listener.md) |
