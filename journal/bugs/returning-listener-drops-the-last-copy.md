@@ -35,6 +35,6 @@ Serving before the gate opens would fall short: it races the copy, and the archi
 ## Cost
 
 A node that copies a checkpoint no longer frees its log at once, and one that restarts daily keeps its cold log up to its share of the disk. No format changed; 0.2.0 deletes detached segments at its start.
-Ledgerview reads a detached stretch a page at a time, and slowly while a node is down, since each refused guess waits for that node.
+Ledgerview reads a detached stretch a page at a time ([why](dead-voter-costs-the-kept-stretch.md)).
 
 The cold log's limits apply: there is none at format level 1, nor within 2 GiB of the disk's reserve.

@@ -41,6 +41,9 @@ public final class ChangePrefetcher {
   /** How many entries a full page is expected to hold at least; 0 while pages are not full. */
   private long stride;
 
+  /** The end of the backlog in which a guess was last refused. No more are made before it. */
+  private long exactUpTo;
+
   public ChangePrefetcher(SourceReader source, long afterIndex, History history) {
     this.source = source;
     this.fetchedIndex = afterIndex;
@@ -87,6 +90,10 @@ public final class ChangePrefetcher {
     } catch (QuarryException e) {
       // A guess may fall short of the log, and has no hash, which a detached stretch asks for.
       if (done.isGuess && e.code() == ErrorCode.CURSOR_COMPACTED) {
+        // Each such refusal waits for any node that is down, and holds up the exact request.
+        inFlight.removeIf(Fetch::isGuess);
+        exactUpTo = sourceIndex;
+        stride = 0;
         return false;
       }
       throw e;
@@ -105,7 +112,7 @@ public final class ChangePrefetcher {
     sourceIndex = Math.max(answer.index(), fetchedIndex);
     // A little short, since an overlap costs less than a gap.
     long span = page.getLastIndex() - startOf(all, done.afterIndex);
-    stride = page.getLastIndex() < answer.index() ? span - span / 8 : 0;
+    stride = page.getLastIndex() < answer.index() && fetchedIndex >= exactUpTo ? span - span / 8 : 0;
     return true;
   }
 

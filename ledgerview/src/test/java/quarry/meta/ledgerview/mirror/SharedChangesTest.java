@@ -97,6 +97,32 @@ class SharedChangesTest {
     assertThat(log.fetchedIndex()).isEqualTo(4);
   }
 
+  @Test
+  void afterARefusedGuessNoOtherHoldsUpTheBacklog() {
+    ChangePrefetcher log = new ChangePrefetcher(views, 1, new History(0, 123));
+    log.fetch();
+    take(log, 0, 3, 20);
+    sent.get(2).complete(COMPACTED);
+    take(log, 1, 8, 20);
+    log.receive();
+    int exact = sent.size();
+    log.fetch();
+
+    assertThat(sent).as("one request, for the next page").hasSize(exact + 1);
+    take(log, exact, 12, 20);
+    assertThat(sent).hasSize(exact + 2);
+    take(log, exact + 1, 20, 100);
+    assertThat(sent).as("guesses in a later backlog").hasSizeGreaterThan(exact + 3);
+  }
+
+  /** Answers a request with a page, uses that up, and fetches. */
+  private void take(ChangePrefetcher log, int request, long lastIndex, long sourceIndex) {
+    sent.get(request).complete(page(lastIndex).toBuilder().setIndex(sourceIndex).build());
+    assertThat(log.receive()).isTrue();
+    log.next(Long.MAX_VALUE);
+    log.fetch();
+  }
+
   private static Reply page(long lastIndex) {
     ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(lastIndex);
     return Replies.ok(
