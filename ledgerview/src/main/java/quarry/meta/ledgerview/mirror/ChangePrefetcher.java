@@ -112,7 +112,8 @@ public final class ChangePrefetcher {
     sourceIndex = Math.max(answer.index(), fetchedIndex);
     // A little short, since an overlap costs less than a gap.
     long span = page.getLastIndex() - startOf(all, done.afterIndex);
-    stride = page.getLastIndex() < answer.index() && fetchedIndex >= exactUpTo ? span - span / 8 : 0;
+    stride =
+        page.getLastIndex() < answer.index() && fetchedIndex >= exactUpTo ? span - span / 8 : 0;
     return true;
   }
 

@@ -181,9 +181,14 @@ public final class ReplicaStorage implements AutoCloseable {
     state.folder().condemn(reason);
   }
 
-  /** Notes, for a rescue, that an entry is committed. May wait for the disk. */
+  /**
+   * Notes, for a rescue, that an entry is committed. The last run's note of a later entry of this
+   * log is kept, since a replay passes through earlier ones. May wait for the disk.
+   */
   public void noteCommitted(Position committed) throws IOException {
-    CommitNote.write(folder, committed);
+    if (committed.getIndex() > log.notedIndex()) {
+      CommitNote.write(folder, committed);
+    }
   }
 
   static StartMark openMark(Disk disk, StorageOptions options) throws IOException {

@@ -315,6 +315,30 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void aReplayDoesNotLowerTheCommitNote() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.requireLevel(FormatLevel.SECOND);
+      storage.noteCommitted(storage.log().positionAt(50));
+    }
+    try (ReplicaStorage storage = open()) {
+      storage.noteCommitted(storage.log().positionAt(45));
+    }
+    assertThat(CommitNote.read(data()).orElseThrow().getIndex()).isEqualTo(50);
+  }
+
+  @Test
+  void aCommitNoteOfAnotherLogIsReplacedByALowerOne() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      Position own = storage.log().positionAt(50);
+      storage.noteCommitted(own.toBuilder().setHash(own.getHash() + 1).build());
+    }
+    try (ReplicaStorage storage = open()) {
+      storage.noteCommitted(storage.log().positionAt(45));
+    }
+    assertThat(CommitNote.read(data()).orElseThrow().getIndex()).isEqualTo(45);
+  }
+
+  @Test
   void aSpoolThatWasTrimmedAheadOfTheStoreIsKept() throws IOException {
     try (ReplicaStorage storage = open()) {
       storage.log().reset(Position.newBuilder().setIndex(1_000).build());

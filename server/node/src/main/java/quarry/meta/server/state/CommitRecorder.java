@@ -24,7 +24,6 @@ public final class CommitRecorder implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("commit-note").daemon().factory());
 
-  /** What is applied at a start may be behind the note of the last run, which is then kept. */
   private long notedIndex;
 
   public CommitRecorder(CurrentNamespace state, ReplicaStorage storage) {

@@ -122,6 +122,11 @@ public final class FileLog implements Log, AutoCloseable {
     }
   }
 
+  /** The entry that {@link #noteCommitted} accepted, or 0. */
+  public synchronized long notedIndex() {
+    return notedIndex;
+  }
+
   @Override
   public synchronized long coldBaseIndex() {
     return cold.baseIndex(index.base().getIndex());
