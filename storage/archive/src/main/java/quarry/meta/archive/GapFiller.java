@@ -1,6 +1,7 @@
 package quarry.meta.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
@@ -28,9 +30,17 @@ final class GapFiller {
   /** Each question goes to every node. */
   static final long LONGEST_RETRY_MS = 60_000;
 
+  /** The first entries leave free this many times what they take, for what must be archived. */
+  private static final int SPARE_ROOM = 3;
+
   private record Question(Gap gap, CompletableFuture<ChangePage> page) {}
 
+  interface Room {
+    long freeBytes() throws IOException;
+  }
+
   private final ArchiveWriter writer;
+  private final Room room;
   private final LogSource source;
   private final Executor thread;
   private final Backoff retry;
@@ -43,7 +53,12 @@ final class GapFiller {
   private boolean isPrologueGone;
 
   GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs) {
+    this(writer, source, thread, monotonicMs, () -> Files.getFileStore(writer.folder.path()).getUsableSpace());
+  }
+
+  GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs, Room room) {
     this.writer = writer;
+    this.room = room;
     this.source = source;
     this.thread = thread;
     this.retry = new Backoff(RETRY_MS, LONGEST_RETRY_MS, monotonicMs);
@@ -69,6 +84,11 @@ final class GapFiller {
       askedDownTo = gap.to().index();
       return false;
     }
+    if (isPrologue(gap) && !hasRoomFor(gap, page.get())) {
+      LOG.warn("Leaving out the log's first entries after {}: the disk has little room", gap.from());
+      isPrologueGone = true;
+      return false;
+    }
     writer.fill(gap, page.get());
     if (writer.current().reachFrom(gap.from().index()) >= gap.to().index()) {
       LOG.info(
@@ -80,6 +100,16 @@ final class GapFiller {
     retry.reset();
     askIfDue();
     return true;
+  }
+
+  private boolean hasRoomFor(Gap prologue, ChangePage page) throws IOException {
+    long taken =
+        writer.current().files().stream()
+            .filter(file -> file.getStart().getIndex() < prologue.to().index())
+            .mapToLong(ChangeFile::getBytes)
+            .sum();
+    long wanted = Pages.through(page, prologue.to()).getSerializedSize();
+    return room.freeBytes() - wanted >= SPARE_ROOM * (taken + wanted);
   }
 
   private void askIfDue() {

@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 class GapFillerTest extends ArchiveFixture {
@@ -79,6 +80,57 @@ class GapFillerTest extends ArchiveFixture {
     gapThread = Runnable::run;
     try (Archiver archiver = archiver()) {
       assertThat(entriesAfter(catchUp(archiver), 0)).isEqualTo(cluster.entries);
+    }
+  }
+
+  @Test
+  void theFirstEntriesTakeAtMostAQuarterOfTheFreeRoom() throws IOException {
+    cluster.churn(200);
+    gapThread = _ -> {};
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+    }
+    long room = cluster.entries.stream().mapToLong(ChangeEntry::getSerializedSize).sum();
+    for (int start = 0; start < 3; start++) {
+      try (ArchiveWriter writer = new ArchiveWriter(folder(), NO_SYNCS, cluster::monotonicMs)) {
+        GapFiller.Room free = () -> room - writer.current().changeBytes();
+        GapFiller filler = new GapFiller(writer, cluster, Runnable::run, cluster::monotonicMs, free);
+        while (filler.step()) {
+          cluster.nowMs++;
+        }
+        assertThat(writer.current().changeBytes()).isBetween(1L, room / 4);
+        assertExact(writer.current());
+      }
+    }
+  }
+
+  @Test
+  void aShorterRetentionFreesTheFirstEntriesAtOnce() throws IOException {
+    cluster.churn(20);
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      assertThat(churn(archiver, 30).start().index()).isZero();
+    }
+    try (Archiver archiver = archiver(new ArchiveOptions(ofSeconds(1), null))) {
+      Archive archive = catchUp(archiver);
+      assertThat(archive.start()).isEqualTo(archive.bases().getFirst());
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/half-fetched-first-entries.md", withExceptions = AssertionError.class)
+  void halfFetchedFirstEntriesAreNoGapToTheSecondRelease() throws IOException {
+    cluster.churn(20);
+    Queue<Runnable> questions = new ArrayDeque<>();
+    gapThread = questions::add;
+    try (Archiver archiver = archiver()) {
+      archiver.step();
+      questions.remove().run();
+      archiver.step();
+
+      // That release takes every hole between the files for a gap.
+      assertThat(archiver.archive().orElseThrow().holes()).isEmpty();
     }
   }
 

@@ -44,19 +44,21 @@ class ReplayTest extends ArchiveFixture {
     }
   }
 
-  @Test
-  void whatItDoesNotHoldIsRefusedWithTheReason() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatItDoesNotHoldIsRefusedWithTheReason(boolean hasFirstEntries) throws IOException {
     cluster.churn(4);
-    cluster.trimmedThrough = 1;
+    cluster.trimmedThrough = hasFirstEntries ? 0 : 1;
     Archive archive = archiveOf(1, 10);
 
     assertThatThrownBy(() -> stateAt(archive, 4)).hasMessageContaining("later base is at index 5");
     assertThatThrownBy(() -> stateAt(archive, 16)).hasMessageContaining("it ends at index 15");
-    assertThatThrownBy(() -> archive.indexAt(0)).hasMessageContaining("it starts at index 5");
+    assertThatThrownBy(() -> stateAt(archive, archive.indexAt(0)))
+        .hasMessageContaining(hasFirstEntries ? "later base is at index 5" : "it starts at index 5");
     // Another entry may yet have the same time.
     assertThatThrownBy(() -> archive.indexAt(cluster.logTimeMs)).hasMessageContaining("it ends at");
     assertThatThrownBy(() -> archive.bucketAt(9, "log", temp)).hasMessageContaining("no bucket");
-    assertThat(entriesAfter(archive, 4)).isEmpty();
+    assertThat(entriesAfter(archive, 4)).hasSize(hasFirstEntries ? 11 : 0);
   }
 
   @Test
