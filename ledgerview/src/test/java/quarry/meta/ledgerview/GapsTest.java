@@ -269,6 +269,28 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
+  void totalsFromBeforeTheLogsStartCostNoneOfTheLog() throws Exception {
+    at(0, Op.put("a", 1));
+    at(12);
+    rig.settlePeriods(start(null));
+    at(13);
+    at(14, Op.put("a", 2));
+    try (MirrorProcess withoutMeter = rig.start(List.of(new BucketUsage()))) {
+      rig.pollUnchecked(50, withoutMeter);
+    }
+    at(32, Op.put("a", 3));
+    cluster.compact();
+    for (int second = 35; second < 100; second += 5) {
+      at(second);
+    }
+    resumeAt(101);
+
+    assertThat(rig.query("SELECT byte_ms, complete FROM usage_periods WHERE period >= 5"))
+        .hasSize(6)
+        .containsOnly("30000|1");
+  }
+
+  @Test
   void aLogThatIsTrimmedFasterThanItIsReadBackDoesNotKeepTheMeterFromItsEnd() throws Exception {
     fallBehind();
     cluster.entryGapMs = 1;

@@ -159,6 +159,10 @@ public final class MeterMirror {
     long dueMs = rewind.advance(nowMs);
     UsageAtIndex result = rewind.result();
     if (result != null) {
+      // Totals from before the log's start lead nowhere, and that was no try.
+      if (!rewind.hasGoneBack() && rewinds > 0) {
+        rewinds--;
+      }
       rewind = null;
       resume(driven, result);
     }

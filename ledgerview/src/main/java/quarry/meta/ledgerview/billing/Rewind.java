@@ -67,6 +67,10 @@ final class Rewind {
     return this;
   }
 
+  boolean hasGoneBack() {
+    return hasUndone;
+  }
+
   /** Null until {@link #advance} has come to an end. */
   @Nullable UsageAtIndex result() {
     return result;

@@ -285,7 +285,8 @@ final class ArchiveWriter implements Closeable {
     List<Point> bases = current().bases();
     int oldest = Retention.oldestBaseNeeded(current(), nowMs);
     // The log's first entries go with the first base, since each drop holds back the next.
-    boolean keepsFirstEntries = current().start().index() == 0 && !current().manifest.getNeedsRoom();
+    boolean keepsFirstEntries =
+        current().start().index() == 0 && !current().manifest.getNeedsRoom();
     if (oldest < 0 || (oldest == 0 && keepsFirstEntries)) {
       return;
     }

@@ -53,10 +53,20 @@ final class GapFiller {
   private boolean isPrologueGone;
 
   GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs) {
-    this(writer, source, thread, monotonicMs, () -> Files.getFileStore(writer.folder.path()).getUsableSpace());
+    this(
+        writer,
+        source,
+        thread,
+        monotonicMs,
+        () -> Files.getFileStore(writer.folder.path()).getUsableSpace());
   }
 
-  GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs, Room room) {
+  GapFiller(
+      ArchiveWriter writer,
+      LogSource source,
+      Executor thread,
+      LongSupplier monotonicMs,
+      Room room) {
     this.writer = writer;
     this.room = room;
     this.source = source;
@@ -85,7 +95,8 @@ final class GapFiller {
       return false;
     }
     if (isPrologue(gap) && !hasRoomFor(gap, page.get())) {
-      LOG.warn("Leaving out the log's first entries after {}: the disk has little room", gap.from());
+      LOG.warn(
+          "Leaving out the log's first entries after {}: the disk has little room", gap.from());
       isPrologueGone = true;
       return false;
     }

@@ -94,7 +94,8 @@ class GapFillerTest extends ArchiveFixture {
     for (int start = 0; start < 3; start++) {
       try (ArchiveWriter writer = new ArchiveWriter(folder(), NO_SYNCS, cluster::monotonicMs)) {
         GapFiller.Room free = () -> room - writer.current().changeBytes();
-        GapFiller filler = new GapFiller(writer, cluster, Runnable::run, cluster::monotonicMs, free);
+        GapFiller filler =
+            new GapFiller(writer, cluster, Runnable::run, cluster::monotonicMs, free);
         while (filler.step()) {
           cluster.nowMs++;
         }
@@ -119,7 +120,9 @@ class GapFillerTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/half-fetched-first-entries.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/half-fetched-first-entries.md",
+      withExceptions = AssertionError.class)
   void halfFetchedFirstEntriesAreNoGapToTheSecondRelease() throws IOException {
     cluster.churn(20);
     Queue<Runnable> questions = new ArrayDeque<>();
