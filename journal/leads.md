@@ -31,7 +31,6 @@ What independent model-run testing suspected from the code and did not show. The
 ## Memory bounds and revocation
 
 - The stale-read change was only read. The shared case's run gave no verdict (it printed none within its 90 s limit, on busy cores). ad900b45 and a1601f08 landed late and were not tested.
-- `credentials adopt` of an unchanged export after `revoke --rotate` would revive every leaked key under the next id, with no warning.
 - A 0.2.0 listener's ListBuckets token has no shape, so the new proxy sends page 2 to the store.
 - Emoji take 3 times their size in JSON; a batch with emoji in keys too should pass the 256 MiB listener's limit.
 - `adopted-N` names no cluster, and the data folder's list is trusted by signature alone: try two clusters under one company authority.
@@ -56,3 +55,22 @@ What independent model-run testing suspected from the code and did not show. The
 - `TlsAccessTest.revoke` repeats an unconfirmed revocation, so a first attempt that never confirms would pass.
 - `SlowReadTest.aSlowDeletionOfABucketHoldsUpThatBucketAlone` may no longer set up its race, since the search now reads one key first.
 - The cases in `testing/cases/adapted.patch` for a founder's image and for `--trust-disk` are weaker than their originals.
+
+## Kept logs, pins and the archive
+
+- A voter's note of what is committed is up to half a second old, so a kept log can lack its last write. One that was killed under 0.2.0 has no note.
+- A cursor at index 0 has no hash, so a kept log cannot give the archive its first entries.
+- A damaged log is made anew at index 0, and `ColdLog` then deletes the whole cold log.
+- A base that is pinned ahead of the archive's end is given up if a gap then spans it.
+- Not run: a power cut between linking a kept log and resetting it; `reset-time` during a rewind, or a rewind with a node down.
+
+## Clients, credentials and changes of voters
+
+- `Discovery.endedHistory` is undone only by a majority of the other history's voters. If those are elsewhere, a client may ignore the live history for good.
+- `VoterRecord.configuredVoters` stays as at the start, so a voter that has run for long may report old names to a roll call.
+- `ConfirmedRequest.removeUnconfirmed` hides the reason for a refused removal while half of the voters are down.
+- A newcomer that is added under another spelling of its address, and reboots before its promotion, should ask for `--moved` while the roll call waits for it.
+- Elections churned for 75 s after a power cut of voters that were short of processor time, while `JitWarmUp` ran. Seen once.
+- An archiver whose cluster is replaced under another authority logs one warning and waits, where the runbook says that it exits.
+- A node that cannot read a new `certificate.pem` says so only in its log.
+- Two builds of one version that are unpacked over each other pass the launcher's check.

@@ -28,11 +28,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A pruned period gives up its gap](pruned-period-gives-up-gap.md) |
 | fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
 | fixed | [A returning node dropped the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
+| fixed | [A second crash lowered a voter's commit note](second-crash-lowers-the-commit-note.md) |
 | fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
 | fixed | [A write goes to another cluster or history than the one it was meant for](write-names-no-cluster.md) |
 | fixed | [A write session of one history was used in the next](session-used-in-another-history.md) |
 | fixed | [After `adopt`, a restored log is not billed from its start](restored-log-is-not-billed-from-its-start.md) |
+| fixed | [After a gap, billing skips half of the log](gap-skips-half-of-the-log.md) |
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
 | fixed | [An adopted log's first entries are asked for only once](adopt-stores-no-gap.md) |
 | fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
@@ -49,6 +51,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The filling of a billing gap stops early](filling-a-gap-stops-early.md) |
 | fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
 | fixed | [Versions repeat after a second restore of one backup](versions-repeat-after-second-restore.md) |
+| fixed | [With a node down, Ledgerview lost a detached stretch while reading it](dead-voter-costs-the-kept-stretch.md) |
 
 ## Wrong answer
 
@@ -158,6 +161,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The Java client hangs up on a reply that is arriving](client-hangs-up-on-arriving-reply.md) |
 | fixed | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
 | fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
+| fixed | [The log's first entries fill the archive's disk](first-entries-fill-the-archives-disk.md) |
 | fixed | [Two removals at format level 1 and a power cut stopped the cluster](second-removal-at-level-1-stops-roll-call.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
@@ -169,6 +173,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
+| open | [Release 0.2.0 takes half-fetched first entries for a gap](half-fetched-first-entries.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |

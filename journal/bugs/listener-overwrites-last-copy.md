@@ -23,7 +23,7 @@ A listener also stores that it has diverged, in `state/live`. Until it serves ag
 
 Terms alone would not do: a restart after the copy was taken gives both logs the same term at the same index. Setting the old store aside at every catch-up would double each listener's disk.
 
-The case in `testing/cases/adapted` also removes the voter's watermark, without which the voter now refuses its old disk.
+The case in `testing/cases/adapted.patch` also removes the voter's watermark, without which the voter now refuses its old disk.
 
 ## Tests
 

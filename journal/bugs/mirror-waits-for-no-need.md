@@ -16,7 +16,7 @@ and no time-out covers a reply that is stuck in a Unix socket.
 
 ## Fix
 
-- The manual copies with `VACUUM INTO`, which reads one snapshot. The case in `testing/cases/adapted` takes its command from the manual.
+- The manual copies with `VACUUM INTO`, which reads one snapshot. The case in `testing/cases/adapted.patch` takes its command from the manual.
 - A statement ends at 64 KB of values. A gap's meter, which was one value of megabytes, is sent in such pieces too.
 - The meter is loaded from a snapshot, with no lock. Every later write compares its version, as before.
 
