@@ -3,7 +3,7 @@
 - **Kind:** crash or hang
 - **State:** fixed
 - **Found by:** a model-run reading of the journal and the manual's caveats
-- **Cases:** none
+- **Cases:** late-listener-waits-below-an-outrun-one
 
 ## How it showed
 
@@ -15,8 +15,9 @@ An empty listener's log starts too late to feed it. Nor may it take that one's w
 
 ## Fix
 
-A full voter whose every place below is at an empty listener takes such a listener as an extra child, once two rounds of its search have failed. It feeds it, or tells it that it is behind, and asks it to move at once.
+A full voter whose every place below is at a listener that needs a checkpoint takes such a listener as an extra child, once two rounds of its search have failed. It feeds it, or tells it that it is behind, and asks it to move at once.
 The child keeps the voter until another parent accepts it. Telling it only to copy a checkpoint would cost an hour where a few entries are missing.
+The first fix counted only empty listeners. Independent model-run testing showed the same wait below an outrun one, whose log has also started afresh.
 
 ## Tests
 

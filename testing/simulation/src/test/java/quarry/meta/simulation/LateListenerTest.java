@@ -7,7 +7,9 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 
-/** A listener with data returns while an empty one, which is filling, has the voter's one place. */
+/**
+ * A listener with data returns while one that is copying a checkpoint has the voter's one place.
+ */
 class LateListenerTest {
   @OnManySeeds
   void oneThatTheVotersLogStillReachesReplaysIt(long seed) {
@@ -19,6 +21,36 @@ class LateListenerTest {
     assertServesBeforeTheEmptyOne(seed, 300, 1);
   }
 
+  @OnManySeeds
+  void oneBelowAnOutrunListenerDoesNotWaitForItsCopy(long seed) {
+    Story story = new Story(seed, withOnePlaceAtEachNode());
+    Machine late = story.cluster.machine("l1");
+    Machine outrun = story.cluster.machine("l2");
+    write(story, 5);
+    stopWithData(story, outrun);
+    write(story, 300);
+    long beforeStop = story.committed();
+    stopWithData(story, late);
+    write(story, 5);
+    story.world.runFor(10 * SECONDS);
+    outrun.start();
+    node(outrun).checkpoints().slowConversions(1000 * SECONDS);
+    story.await(() -> !Tree.parentIdOf(outrun).isEmpty());
+    story.world.runFor(2 * SECONDS);
+
+    late.start();
+    story.read(late);
+
+    assertThat(node(outrun).namespace().appliedIndex()).isPositive().isLessThan(beforeStop);
+  }
+
+  private static void stopWithData(Story story, Machine listener) {
+    story.read(listener);
+    node(listener).flush();
+    story.world.runFor(SECONDS);
+    listener.kill();
+  }
+
   private static void assertServesBeforeTheEmptyOne(long seed, int missedWrites, long copies) {
     Story story = new Story(seed, withOnePlaceAtEachNode());
     Machine late = story.cluster.machine("l1");
@@ -26,10 +58,7 @@ class LateListenerTest {
     empty.kill();
     empty.disk().wipe();
     write(story, 300);
-    story.read(late);
-    node(late).flush();
-    story.world.runFor(SECONDS);
-    late.kill();
+    stopWithData(story, late);
     write(story, missedWrites);
     story.world.runFor(10 * SECONDS);
     empty.start();

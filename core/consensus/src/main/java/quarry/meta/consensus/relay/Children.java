@@ -249,17 +249,16 @@ final class Children {
   }
 
   /**
-   * Whether the asker has data, and every place below this voter is at an empty listener. Those
-   * lack the entries that it needs, and it cannot take their word that it is behind, since they
-   * name no history. So the voter feeds it until one of them can.
+   * Whether the asker has data, and every place below this voter is at a listener that needs a
+   * checkpoint. Their logs start too late for it, and an empty one, which names no history, cannot
+   * even tell it so. The voter feeds it until one of them can.
    */
   private boolean isStranded(Follow follow) {
     if (!node.progress().isVoter() || !follow.getLastResort() || follow.getLast().getIndex() == 0) {
       return false;
     }
     List<NodeInfo> places = descendants().filter(info -> info.getVacancies() > 0).toList();
-    return !places.isEmpty()
-        && places.stream().allMatch(info -> info.getCatchingUp() && info.getAppliedIndex() == 0);
+    return !places.isEmpty() && places.stream().allMatch(NodeInfo::getCatchingUp);
   }
 
   private boolean isFull() {
