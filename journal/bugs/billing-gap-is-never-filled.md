@@ -44,5 +44,6 @@ After `adopt` or a gap the log is searched and read twice, and billing stalls me
 
 Nothing is filled that 0.2.0 left incomplete, nor a database's first period, the period of a damaged meter, or a gap with a reset of the time in or after it.
 `verify --archive` gives their sums, unless a wrong clock dated their writes. It needs one archive that holds the whole period, so not that of a restore itself.
+A log that a returning node has kept is served only to a cursor with a hash, and `LogStart` and `Rewind` have none. So once its first segment is trimmed, billing cannot use the rest. That was seen once, and has no test of its own.
 
 `GapsTest.aDatabasesFirstPeriodIsFilledToo` is expected to fail. To fill it, every database that is begun on an old cluster would have to ask for the first entry for ever.

@@ -16,10 +16,11 @@ A voter was killed, killed again while it replayed its log, and then outrun. It 
 ## Fix
 
 `ReplicaStorage` writes no note below the one that it found at its start, if the log holds that note's entry. A note of another log is replaced.
+The fixer then noticed that the note outlived a reset of the log, and would vouch for uncommitted entries of the next. A reset now ends it.
 
 ## Tests
 
-`ReplicaStorageTest.aReplayDoesNotLowerTheCommitNote` and `aCommitNoteOfAnotherLogIsReplacedByALowerOne`.
+`ReplicaStorageTest.aReplayDoesNotLowerTheCommitNote`, `aCommitNoteVouchesForNothingInALogThatReplacesItsOwn` and `aCommitNoteOfAnotherLogIsReplacedByALowerOne`.
 
 ## Cost
 

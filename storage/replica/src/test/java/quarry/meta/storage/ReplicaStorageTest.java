@@ -327,6 +327,23 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void aCommitNoteVouchesForNothingInALogThatReplacesItsOwn() throws IOException {
+    try (ReplicaStorage storage = open()) {
+      storage.requireLevel(FormatLevel.SECOND);
+      storage.noteCommitted(storage.log().positionAt(50));
+    }
+    try (ReplicaStorage storage = open()) {
+      storage.log().reset(Position.newBuilder().setIndex(5).build());
+      Logs.fill(storage.log(), 60);
+      Calls.finish(storage.log()::sync);
+      storage.log().resetKeeping(Position.newBuilder().setIndex(1_000).build(), 20);
+      Calls.finish(storage.log()::sync);
+      assertThat(storage.log().holdsDetached(20)).isTrue();
+      assertThat(storage.log().holdsDetached(21)).isFalse();
+    }
+  }
+
+  @Test
   void aCommitNoteOfAnotherLogIsReplacedByALowerOne() throws IOException {
     try (ReplicaStorage storage = open()) {
       Position own = storage.log().positionAt(50);

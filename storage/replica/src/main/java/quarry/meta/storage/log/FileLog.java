@@ -244,6 +244,7 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   private void startAfresh(Position base, DiskWorker.Job beforeDeleting) {
+    notedIndex = 0;
     writer.begin(begin(index, base, true));
     deleteDroppedSegments(beforeDeleting);
     tail.clear();
