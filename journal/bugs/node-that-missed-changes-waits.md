@@ -20,4 +20,4 @@ Letting the voter's roll call pass would let an old, smaller cluster serve. Havi
 
 ## Tests
 
-`MissedChangesTest` has both as expected to fail, the second with three of seven voters down.
+`MissedChangesTest` has both as expected to fail, the second with three of seven voters down, and with three of five during overlapping removals. At level 2, a voter that missed two removals, of working or of dead voters, holds nobody up.

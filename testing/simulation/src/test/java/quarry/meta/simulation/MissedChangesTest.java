@@ -32,6 +32,19 @@ class MissedChangesTest {
   }
 
   @Test
+  void aVoterThatMissedTwoRemovalsOfWorkingVotersAnswersARollCall() {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.SECOND);
+    List<Machine> followers = story.followers();
+    followers.getLast().cutPower();
+    for (Machine leaving : followers.subList(0, 2)) {
+      story.removeVoter(leaving);
+      leaving.kill();
+    }
+
+    assertRecoversFromPowerCut(story);
+  }
+
+  @Test
   void aVoterThatMissedTwoRemovalsAnswersARollCall() {
     assertRecoversAfterTwoRemovals(FormatLevel.SECOND);
   }
@@ -62,6 +75,52 @@ class MissedChangesTest {
     story.cluster.machines().forEach(Machine::cutPower);
     story.cluster.voters().forEach(Machine::start);
     assertThat(story.write()).isLessThan(2 * SECONDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void atTheFirstLevelAWorkingVoterKeepsItsVoteUntilAnEarlierRemovalEnds(boolean firstStops) {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.FIRST);
+    List<Machine> followers = story.followers();
+    Machine first = followers.get(0);
+    Machine second = followers.get(1);
+    followers.getLast().cutPower();
+    takeVote(story, first);
+    if (firstStops) {
+      first.kill();
+    }
+
+    AdminResult verdict = askToRemove(story, second);
+    List.of(second, first, second).forEach(each -> askToRemove(story, each));
+
+    assertRecoversFromPowerCut(story);
+    assertThat(verdict.message()).contains("voter remove " + first.id());
+    assertThat(story.cluster.isMember(first)).isFalse();
+    story.removeVoter(second);
+  }
+
+  @Test
+  void atTheFirstLevelADeadVoterGoesDuringARemovalWhichThenWaitsForThoseThatMissedIt() {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.FIRST);
+    List<Machine> followers = story.followers();
+    overlapRemovalsUnseenByTheLast(story, followers);
+
+    AdminResult verdict = askToRemove(story, followers.getFirst());
+
+    assertRecoversFromPowerCut(story);
+    assertThat(verdict.message()).contains("Start " + followers.getLast().id());
+  }
+
+  @Test
+  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+  void aVoterThatMissedOverlappingRemovalsOfDeadVotersAnswersARollCallAtTheFirstLevel() {
+    Story story = new Story(1, Setup.plain(5, 0), FormatLevel.FIRST);
+    List<Machine> followers = story.followers();
+    overlapRemovalsUnseenByTheLast(story, followers);
+    followers.getFirst().kill();
+    askToRemove(story, followers.getFirst());
+
+    assertRecoversFromPowerCut(story);
   }
 
   /** The operator asks for each removal at once, and corrects the files only when refused. */
@@ -119,9 +178,39 @@ class MissedChangesTest {
     followers.subList(0, 2).forEach(Machine::kill);
     story.world.runFor(2 * SECONDS);
     followers.subList(0, 2).forEach(story::removeVoter);
+
+    assertRecoversFromPowerCut(story);
+  }
+
+  /** Leaves the first follower without a vote, the second removed, and the last down. */
+  private static void overlapRemovalsUnseenByTheLast(Story story, List<Machine> followers) {
+    story.cluster.makeConfigurationsReadOnly();
+    followers.get(1).kill();
+    takeVote(story, followers.get(0));
+    takeVote(story, followers.get(1));
+    followers.getLast().cutPower();
+    story.removeVoter(followers.get(1));
+    Configuration current = Configuration.of(status(story.leader()).membership());
+    List.of(story.leader(), followers.get(2)).forEach(each -> each.configure(current));
+  }
+
+  /** Takes only the first of a removal's two steps. */
+  private static void takeVote(Story story, Machine machine) {
+    askToRemove(story, machine);
+    story.await(() -> !story.cluster.voters().contains(machine));
+  }
+
+  /** Asks once, after the cluster has settled. */
+  private static AdminResult askToRemove(Story story, Machine machine) {
+    story.world.runFor(2 * SECONDS);
+    return story.ask(story.leader(), voter -> voter.removeVoter(machine.id()));
+  }
+
+  private static void assertRecoversFromPowerCut(Story story) {
     story.world.runFor(SECONDS);
-    story.cluster.voters().forEach(Machine::cutPower);
-    story.cluster.voters().forEach(Machine::start);
+    List<Machine> members = story.cluster.inService();
+    members.forEach(Machine::cutPower);
+    members.forEach(Machine::start);
 
     assertThat(story.write()).isLessThan(2 * SECONDS);
   }

@@ -20,14 +20,25 @@ final class FirstLevelRemoval {
    * such member, or two dead voters would keep each other.
    */
   static @Nullable AdminResult refusal(Membership membership, String id, Followers followers) {
-    String last = membership.getLastRemoved();
-    if (!Memberships.isAtFirstLevel(membership)
-        || last.isEmpty()
-        || Memberships.find(membership, last) != null) {
+    if (!Memberships.isAtFirstLevel(membership)) {
       return null;
     }
     Function<String, @Nullable Incarnation> working = followers.standingsIf(followers::isReachable);
-    boolean waitsForAll = Memberships.isVoter(membership, id) && working.apply(id) != null;
+    boolean waitsForAll = working.apply(id) != null;
+    if (waitsForAll && Memberships.isVoter(membership, id)) {
+      // One that has lost its vote is not yet the last removed, but configurations may list it.
+      for (Member member : RollCall.roll(membership)) {
+        if (member.getJoining()) {
+          return AdminResult.busy(
+              "the change of %s is unfinished. If this lasts, run 'quarry-meta voter remove %s' first"
+                  .formatted(member.getId(), member.getId()));
+        }
+      }
+    }
+    String last = membership.getLastRemoved();
+    if (last.isEmpty() || Memberships.find(membership, last) != null) {
+      return null;
+    }
     List<String> stale = new ArrayList<>();
     List<String> away = new ArrayList<>();
     boolean readOnly = false;
