@@ -117,6 +117,9 @@ final class ModelState {
   }
 
   void allow(Event event, int times) {
+    if (times < 0 || times > 7) {
+      throw new IllegalArgumentException("the budget of " + event + " must be 0 to 7: " + times);
+    }
     budgets |= (long) times << event.shift();
   }
 
