@@ -163,7 +163,8 @@ class TwoHistoriesTest {
 
       assertThat(Cli.PLAIN.run("status", "--seeds", config.advertise()).out())
           .doesNotContain("No action is needed", "'init'", "copying from")
-          .contains("waiting for a checkpoint", "No voter has a store", "restore a backup");
+          .contains("waiting for a checkpoint", "No voter has a store", "restore a backup")
+          .contains("start the voters that are down", "listener", "backup FILE --data-dir");
     } finally {
       voter.destroyForcibly().waitFor();
       Files.deleteIfExists(

@@ -97,8 +97,10 @@ public final class StatusReporter {
       return "";
     }
     if (self.getCatchingUp() && status.transfer() == null && replica instanceof VoterReplica) {
-      return "It needs a checkpoint, and no node is sending one yet. If this lasts, start the nodes"
-          + " that are down. If none has a store, restore a backup on empty folders.";
+      return "It needs a checkpoint, and no node is sending one yet. If this lasts, start the"
+          + " voters that are down. If none has a store, restore a backup on empty folders. If a"
+          + " listener has one, first stop it and rescue its writes: 'quarry-meta backup FILE"
+          + " --data-dir FOLDER' makes the backup to restore.";
     }
     if (self.getCatchingUp()) {
       return "It is copying a checkpoint from another node. No action is needed.";
