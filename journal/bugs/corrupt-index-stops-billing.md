@@ -32,3 +32,11 @@ With the meter's row goes the periods' length, which is a day again unless `--bi
 A corrupt page in the rows of another table of the bookkeeping, such as the catalog or the closed periods, stalls whatever reads it until the database is restored. `status` gives PostgreSQL's error.
 Closed periods cannot be made again, and the catalog holds the history and the indexes that views must not fall below.
 `CorruptPagesTest.onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews` is expected to fail.
+
+Testing of the repair showed three more:
+
+- `SqlViewStore` blames a view for a corrupt page in any relation that its transaction touched, so a sound view can be withdrawn and built again. It should go by the server's message.
+  `onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView` is expected to fail.
+- A meter whose row is lost in the same period as the end of a gap stores a backward gap under that gap's index, and so replaces it. Its closed periods are then never filled.
+  That showed twice on real programs, and has no test: one that deleted the row on the model's log passed. A guard in `SqlGapStore.add` was dropped, since `narrow` must replace there. It belongs in `SqlPeriodStore`'s commit.
+- A meter that is damaged before any period has closed does not go back to the log's start.

@@ -44,6 +44,7 @@ class CorruptPagesTest {
 
   private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
   private final List<String> databases = new ArrayList<>();
+  private int spoiltPage;
   private String url = "";
   private long nowMs;
 
@@ -199,6 +200,32 @@ class CorruptPagesTest {
     assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("31");
   }
 
+  /** A failed batch quotes its statement, and so names the sound table too. */
+  @Test
+  void onPostgresACorruptLeafOfAnIndexDoesNotEmptyItsTable() throws Exception {
+    spoiltPage = 1;
+    onPostgresACorruptIndexOfTheBookkeepingCostsNothing("ledgerview_meter_pages_pkey");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/corrupt-index-stops-billing.md",
+      withExceptions = AssertionError.class)
+  void onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView() throws Exception {
+    spoiltPage = 1;
+    corruptOnPostgres(
+        "ledgerview_definitions_pkey", "INSERT INTO ledgerview_definitions VALUES ('other', '')");
+    cluster.write(Op.put("later", 1));
+    cluster.write();
+    cluster.compact();
+    try (MirrorProcess mirror = start()) {
+      for (int step = 0; step < 100; step++) {
+        run(mirror, 1);
+        assertThat(query(url, INDEX)).isNotEmpty();
+      }
+    }
+  }
+
   @Test
   void onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap() throws Exception {
     corruptOnPostgres("ledgerview_gaps", "INSERT INTO ledgerview_gaps VALUES (0, 0, '')");
@@ -264,7 +291,7 @@ class CorruptPagesTest {
       run(mirror, 100);
     }
 
-    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1 AND period = 3";
+    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1";
     assertThat(query(url, periods)).containsExactly("300000");
   }
 
@@ -309,7 +336,8 @@ class CorruptPagesTest {
         "SELECT lo_from_bytea(0, overlay(pg_read_binary_file('"
             + path
             + "')"
-            + " PLACING decode(repeat('a5', 100), 'hex') FROM 1))";
+            + " PLACING decode(repeat('a5', 100), 'hex') FROM %d))"
+                .formatted(spoiltPage * 8192 + 1);
     String spoilt = query(url, spoil).getFirst();
     query(url, "SELECT lo_export(%s, '%s')".formatted(spoilt, path));
   }

@@ -2,6 +2,8 @@ package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +84,7 @@ final class PageRepair {
             NAMED_RELATIONS,
             row -> new Relation(row.getString(1), row.getBoolean(2)),
             String.join(",", Schema.BOOKKEEPING),
-            String.valueOf(failure.getCause()).replaceAll("[^\\w/.]+", " "));
+            serverMessageOf(failure).replaceAll("[^\\w/.]+", " "));
     for (Relation relation : named) {
       if (relation.isIndex) {
         LOG.warn("an index of {} has a corrupt page, and is built again", relation.table);
@@ -98,6 +100,17 @@ final class PageRepair {
         sql.update("TRUNCATE " + relation.table);
       }
     }
+  }
+
+  /** The driver's own text for a batch quotes the statement, which names sound tables too. */
+  private static String serverMessageOf(DatabaseException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof PSQLException refusal) {
+        ServerErrorMessage error = refusal.getServerErrorMessage();
+        return error == null ? "" : String.valueOf(error.getMessage());
+      }
+    }
+    return "";
   }
 
   /** A statement that gave up would let in the readers behind it, who may outlast the next try. */
