@@ -20,6 +20,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
+| fixed | [A corrupt index made the mirror empty a sound table](corrupt-index-empties-its-table.md) |
 | fixed | [A disk that was full for a moment cost the archive its first base](full-disk-costs-first-base.md) |
 | fixed | [A field is lost around the upgrade from 0.1.0](field-lost-around-upgrade.md) |
 | fixed | [A gap deleted a base that was whole](finished-base-is-deleted-at-a-gap.md) |
@@ -112,6 +113,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
@@ -123,6 +125,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [One unreadable sector keeps a node down](bad-sector-keeps-node-down.md) |
 | narrowed | [The meter stalled while an idle log's time was ahead of the clocks](idle-log-stalls-the-meter.md) |
 | narrowed | [The mirror or its backup waited for no need](mirror-waits-for-no-need.md) |
+| narrowed | [Two removals at format level 1 and a power cut stopped the cluster](second-removal-at-level-1-stops-roll-call.md) |
 | fixed | [A catch-up stays with a source that hangs, or fails at the same block](catch-up-stays-with-bad-source.md) |
 | fixed | [A client kept the term of an earlier history](client-keeps-a-term-of-an-earlier-history.md) |
 | fixed | [A client that was revoked while away waited for ever](revoked-client-waits-for-ever.md) |
@@ -162,7 +165,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
 | fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
 | fixed | [The log's first entries fill the archive's disk](first-entries-fill-the-archives-disk.md) |
-| fixed | [Two removals at format level 1 and a power cut stopped the cluster](second-removal-at-level-1-stops-roll-call.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
 | fixed | [`import` runs out of heap, and exits as if a key were missing](import-runs-out-of-heap.md) |
